@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Sweep;
@@ -37,9 +38,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncAdmin {
   private final Engine engine;
+  private final Caller caller;
 
   AsyncAdmin(Engine engine) {
+    this(engine, Caller.PATIENT);
+  }
+
+  private AsyncAdmin(Engine engine, Caller caller) {
     this.engine = engine;
+    this.caller = caller;
+  }
+
+  /** For Tidewater's own gateway: one that sends changes only while this caller waits. */
+  public AsyncAdmin onBehalfOf(Caller other) {
+    return new AsyncAdmin(engine, other);
   }
 
   public CompletableFuture<Optional<JobView>> lookUp(String id) {
@@ -59,7 +71,7 @@ public final class AsyncAdmin {
   public CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
     Objects.requireNonNull(id, "id");
     return engine.call(
-        core -> core.cancel(queue, id).thenApply(job -> job.map(Compression::expand)));
+        core -> core.cancel(queue, id, caller).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<JobPage> listDead(
@@ -80,12 +92,12 @@ public final class AsyncAdmin {
       int limit,
       @Nullable String cursor) {
     return engine.call(core ->
-        core.sweep(new Sweep(operation, selection, dryRun), limit, cursor)
+        core.sweep(new Sweep(operation, selection, dryRun, caller), limit, cursor)
             .thenApply(AsyncAdmin::expand));
   }
 
   public BulkOperation bulk(Operation operation, Selection selection) {
-    return new BulkOperation(engine, operation, selection);
+    return new BulkOperation(engine, operation, selection, caller);
   }
 
   public CompletableFuture<PolicyState> policy(String queue, String type) {
@@ -100,7 +112,7 @@ public final class AsyncAdmin {
     String problem = change.check(name);
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
-        : ask(
+        : edit(
                 ControlReply.PolicyFound.class,
                 id -> new ControlRequest.ChangePolicy(id, name, change))
             .thenApply(ControlReply.PolicyFound::state);
@@ -113,7 +125,7 @@ public final class AsyncAdmin {
   /** Null deletes it. */
   public CompletableFuture<Defined> putLimit(String name, @Nullable Limit limit) {
     Objects.requireNonNull(name, "name");
-    return ask(
+    return edit(
             ControlReply.DefinitionsFound.class, id -> new ControlRequest.PutLimit(id, name, limit))
         .thenApply(ControlReply.DefinitionsFound::defined);
   }
@@ -124,7 +136,7 @@ public final class AsyncAdmin {
     String problem = schedule == null ? null : schedule.check();
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
-        : ask(
+        : edit(
                 ControlReply.DefinitionsFound.class,
                 id -> new ControlRequest.PutSchedule(id, name, schedule))
             .thenApply(ControlReply.DefinitionsFound::defined);
@@ -206,13 +218,18 @@ public final class AsyncAdmin {
 
   /** Gives the cluster's ID. */
   private CompletableFuture<Long> change(LongFunction<ControlRequest> request) {
-    return ask(Done.class, request).thenApply(Done::clusterId);
+    return edit(Done.class, request).thenApply(Done::clusterId);
   }
 
   /** Sends any node the request that the function makes from a request ID. */
   private <R extends ControlReply> CompletableFuture<R> ask(
       Class<R> replyType, LongFunction<ControlRequest> request) {
     return engine.call(core -> core.control(request).thenApply(replyType::cast));
+  }
+
+  private <R extends ControlReply> CompletableFuture<R> edit(
+      Class<R> replyType, LongFunction<ControlRequest> request) {
+    return engine.call(core -> core.control(request, caller).thenApply(replyType::cast));
   }
 
   private static JobPage expand(JobPage page) {

@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
@@ -21,6 +22,7 @@ public final class BulkOperation {
   private final Engine engine;
   private final Operation operation;
   private final Selection selection;
+  private final Caller caller;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final AtomicBoolean started = new AtomicBoolean();
   private final AtomicLong count = new AtomicLong();
@@ -31,7 +33,8 @@ public final class BulkOperation {
   private volatile boolean stopping;
   private boolean resting;
 
-  BulkOperation(Engine engine, Operation operation, Selection selection) {
+  BulkOperation(Engine engine, Operation operation, Selection selection, Caller caller) {
+    this.caller = caller;
     this.engine = engine;
     this.operation = operation;
     this.selection = selection;
@@ -107,7 +110,7 @@ public final class BulkOperation {
     long startNanos = System.nanoTime();
     engine
         .core()
-        .sweep(new Sweep(operation, selection, dryRun), limit, cursor)
+        .sweep(new Sweep(operation, selection, dryRun, caller), limit, cursor)
         .thenAccept(page -> {
           cursor = page.cursor();
           progress.accept(count.addAndGet(page.count()));

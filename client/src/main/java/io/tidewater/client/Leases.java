@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Poll;
@@ -95,9 +96,20 @@ public final class Leases {
   }
 
   private final Engine engine;
+  private final Caller caller;
 
   Leases(Engine engine) {
+    this(engine, Caller.PATIENT);
+  }
+
+  private Leases(Engine engine, Caller caller) {
     this.engine = engine;
+    this.caller = caller;
+  }
+
+  /** For Tidewater's own gateway: one that sends extensions only while this caller waits. */
+  public Leases onBehalfOf(Caller other) {
+    return new Leases(engine, other);
   }
 
   /**
@@ -164,7 +176,9 @@ public final class Leases {
     }
     return engine.call(core -> {
       List<CompletableFuture<Outcome.Status>> results =
-          copy.stream().map(each -> core.report(each).exceptionally(Leases::unanswered)).toList();
+          copy.stream()
+              .map(each -> core.report(each, caller).exceptionally(Leases::unanswered))
+              .toList();
       if (promptExtensions && results.size() > 1) {
         endSoonAfterAnExtension(copy, results);
       }

@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.EnqueueResult;
@@ -68,7 +69,8 @@ final class Producer {
     return result;
   }
 
-  CompletableFuture<List<Receipt>> submitAll(List<NewJob> given, @Nullable List<Origin> origins) {
+  CompletableFuture<List<Receipt>> submitAll(
+      List<NewJob> given, @Nullable List<Origin> origins, Caller caller) {
     List<NewJob> jobs = given.stream().map(this::prepare).toList();
     if (jobs.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -85,7 +87,7 @@ final class Producer {
                     result.complete(Arrays.asList(receipts));
                   }
                 };
-    engine.run(() -> engine.core().enqueueAll(jobs, origins, hearings));
+    engine.run(() -> engine.core().enqueueAll(jobs, origins, caller, hearings));
     return result;
   }
 

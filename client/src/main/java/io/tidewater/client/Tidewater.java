@@ -7,6 +7,7 @@ import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
@@ -118,7 +119,7 @@ public final class Tidewater implements AutoCloseable {
   /** Like {@link #submit}, for jobs that apply in order. Each has its own receipt. */
   public CompletableFuture<List<Receipt>> submitAll(List<NewJob> jobs) {
     if (enqueueHook == null) {
-      return producer.submitAll(jobs, null);
+      return producer.submitAll(jobs, null, Caller.PATIENT);
     }
     List<CompletableFuture<Receipt>> receipts = jobs.stream().map(this::submit).toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
@@ -134,10 +135,16 @@ public final class Tidewater implements AutoCloseable {
    * For Tidewater's own gateway: {@link #submitAll} of jobs that others may resend, with no hook.
    */
   public CompletableFuture<List<Receipt>> passOn(List<NewJob> jobs, List<Origin> origins) {
+    return passOn(jobs, origins, Caller.PATIENT);
+  }
+
+  /** Likewise. If one may replace a payload, they are sent only while the caller waits. */
+  public CompletableFuture<List<Receipt>> passOn(
+      List<NewJob> jobs, List<Origin> origins, Caller caller) {
     if (origins.size() != jobs.size()) {
       throw new IllegalArgumentException("each job needs one origin");
     }
-    return producer.submitAll(jobs, List.copyOf(origins));
+    return producer.submitAll(jobs, List.copyOf(origins), caller);
   }
 
   /** For Tidewater's own gateway: ends the calls that wait for shards or jobs, as timeouts do. */

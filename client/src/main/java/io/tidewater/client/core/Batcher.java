@@ -260,7 +260,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     }
 
     private boolean hasQueued() {
-      while (!queued.isEmpty() && queued.element().isDone()) {
+      while (!queued.isEmpty() && !queued.element().goesOnIn(Batcher.this.inFlight)) {
         take();
       }
       return !queued.isEmpty();

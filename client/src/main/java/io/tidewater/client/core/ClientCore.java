@@ -116,8 +116,11 @@ public final class ClientCore {
 
   /** Saves jobs in order. Each has a listener at its place, and an origin if it is passed on. */
   public void enqueueAll(
-      List<NewJob> jobs, @Nullable List<Origin> origins, IntFunction<EnqueueListener> listeners) {
-    enqueues.enqueueAll(jobs, origins, listeners);
+      List<NewJob> jobs,
+      @Nullable List<Origin> origins,
+      Caller caller,
+      IntFunction<EnqueueListener> listeners) {
+    enqueues.enqueueAll(jobs, origins, caller, listeners);
   }
 
   /** An ID such as {@link #enqueue} would generate for the job. */
@@ -148,7 +151,11 @@ public final class ClientCore {
 
   /** Reports the outcome of a polled job. The result is {@code OK} or {@code STALE}. */
   public CompletableFuture<Outcome.Status> report(Outcome outcome) {
-    return timedOutcomes.report(outcome);
+    return report(outcome, Caller.PATIENT);
+  }
+
+  public CompletableFuture<Outcome.Status> report(Outcome outcome, Caller caller) {
+    return timedOutcomes.report(outcome, caller);
   }
 
   /**
@@ -166,7 +173,12 @@ public final class ClientCore {
 
   /** Gives the job that was removed, or nothing if no unfinished job has the ID. */
   public CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
-    return shardCalls.cancel(queue, id);
+    return cancel(queue, id, Caller.PATIENT);
+  }
+
+  public CompletableFuture<Optional<JobView>> cancel(
+      @Nullable String queue, String id, Caller caller) {
+    return shardCalls.cancel(queue, id, caller);
   }
 
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */
@@ -193,7 +205,12 @@ public final class ClientCore {
 
   /** Sends any node the request that the function makes from a request ID. */
   public CompletableFuture<ControlReply> control(LongFunction<ControlRequest> request) {
-    return controlCalls.ask(request);
+    return control(request, Caller.PATIENT);
+  }
+
+  public CompletableFuture<ControlReply> control(
+      LongFunction<ControlRequest> request, Caller caller) {
+    return controlCalls.ask(request, caller);
   }
 
   /** The cached map, once there is one. Fails as soon as every seed has. */

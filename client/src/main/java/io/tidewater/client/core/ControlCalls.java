@@ -49,13 +49,14 @@ final class ControlCalls implements Part {
     pause = cluster.scheduler.alarm(() -> {});
   }
 
-  CompletableFuture<ControlReply> ask(LongFunction<ControlRequest> question) {
-    return ask(question, 0);
+  CompletableFuture<ControlReply> ask(LongFunction<ControlRequest> question, Caller caller) {
+    return ask(question, caller, 0);
   }
 
   private CompletableFuture<ControlReply> ask(
-      LongFunction<ControlRequest> question, long mapVersionMin) {
+      LongFunction<ControlRequest> question, Caller caller, long mapVersionMin) {
     Pending pending = new Pending(question, mapVersionMin);
+    pending.sendFor(caller);
     inFlight.add(pending);
     waiting.add(pending);
     return pending.result;
@@ -68,7 +69,7 @@ final class ControlCalls implements Part {
 
   /** A map as late as that of the control group's leader, which alone answers for definitions. */
   CompletableFuture<Topology> presentMap() {
-    return ask(id -> new ControlRequest.GetDefinitions(id, TypeName.ANY))
+    return ask(id -> new ControlRequest.GetDefinitions(id, TypeName.ANY), Caller.PATIENT)
         .thenApply(found -> ((ControlReply.DefinitionsFound) found).mapVersion())
         .thenCompose(version -> refreshMap(Objects.requireNonNullElse(version, 0L)));
   }
@@ -76,6 +77,7 @@ final class ControlCalls implements Part {
   private CompletableFuture<Topology> refreshMap(long versionMin) {
     return ask(
             id -> new ControlRequest.FetchMap(id, cluster.topology().map().version(), 0),
+            Caller.PATIENT,
             versionMin)
         .thenApply(update -> cluster.topology());
   }
@@ -102,7 +104,7 @@ final class ControlCalls implements Part {
   public void flush() {
     while (!waiting.isEmpty() && !pause.isSet()) {
       Pending next = waiting.element();
-      if (!next.isDone()) {
+      if (next.goesOnIn(inFlight)) {
         Peer peer = next.tries == 0 ? cluster.anyPeer() : cluster.anotherPeer();
         if (peer == null) {
           return;

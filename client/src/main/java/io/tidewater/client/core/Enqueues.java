@@ -29,6 +29,8 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
     /** By a gateway, which a shard knows by the origins in its requests. */
     boolean isPassedOn;
 
+    Caller caller = Caller.PATIENT;
+
     /** One has run out of time. Its caller may repeat it, so no later one may go ahead. */
     boolean isLate;
   }
@@ -80,9 +82,14 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   void enqueueAll(
       List<NewJob> jobs,
       @Nullable List<Origin> origins,
+      Caller caller,
       IntFunction<ClientCore.EnqueueListener> listeners) {
     Group group = new Group();
     group.isPassedOn = origins != null;
+    // Other jobs replace nothing, and their producer may not care to wait for the answer.
+    if (jobs.stream().anyMatch(NewJob::runsAgain)) {
+      group.caller = caller;
+    }
     for (int i = 0; i < jobs.size(); i++) {
       Origin origin = origins == null ? Origin.NONE : origins.get(i);
       enqueue(jobs.get(i), origin, group, listeners.apply(i));
@@ -103,6 +110,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
       return;
     }
     Pending pending = new Pending(job, origin, group, listener);
+    pending.sendFor(group.caller);
     inFlight.add(pending);
     carry(pending);
   }

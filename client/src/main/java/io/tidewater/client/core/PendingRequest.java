@@ -4,6 +4,23 @@ package io.tidewater.client.core;
 abstract class PendingRequest extends InFlight.Entry {
   private boolean mayHaveLanded;
   private boolean astray;
+  private Caller caller = Caller.PATIENT;
+
+  final void sendFor(Caller whom) {
+    caller = whom;
+  }
+
+  /** Whether it is to have another try. If its caller has gone, this ends it. */
+  final boolean goesOnIn(InFlight<?> table) {
+    if (!isDone() && !caller.waits()) {
+      table.fail(
+          this,
+          Failure.UNAVAILABLE,
+          "the caller may have given up, as it has closed or half closed its connection, or this"
+              + " node has stood still; send it again, and stay connected until the reply");
+    }
+    return !isDone();
+  }
 
   /** Whether some try has had no definite answer. */
   @Override

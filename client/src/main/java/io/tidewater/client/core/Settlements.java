@@ -55,7 +55,15 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
   /** The result is {@code OK} or {@code STALE}. */
   CompletableFuture<Outcome.Status> report(Outcome outcome) {
+    return report(outcome, Caller.PATIENT);
+  }
+
+  /** The other actions end a lease, so a late one finds nothing to undo, and is worth having. */
+  CompletableFuture<Outcome.Status> report(Outcome outcome, Caller caller) {
     Pending pending = new Pending(outcome);
+    if (outcome.action() == Outcome.Action.EXTEND) {
+      pending.sendFor(caller);
+    }
     inFlight.add(pending);
     // A node would reject the whole batch, and with it other callers' outcomes.
     String problem = Limits.check(outcome);
@@ -149,6 +157,9 @@ final class Settlements extends Batcher<Settlements.Pending> {
   private void sendFresh() {
     Map<Integer, Report> filling = new LinkedHashMap<>();
     for (Pending pending : fresh) {
+      if (!pending.goesOnIn(inFlight)) {
+        continue;
+      }
       Peer dispatcher = cluster.peer(pending.outcome.lease().dispatcher());
       // A dispatcher is told while its connection lasts, even a silent one: only that frees a slot.
       // A subscription that is still connecting may have named the lease as busy.

@@ -46,7 +46,11 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
 
   /** Asks the shard that owns the hash, as often as it takes. */
   CompletableFuture<ShardReply.Page> ask(long hash, Question question) {
-    return start(new Pending(hash, question, true));
+    return ask(hash, Caller.PATIENT, question);
+  }
+
+  CompletableFuture<ShardReply.Page> ask(long hash, Caller caller, Question question) {
+    return start(new Pending(hash, question, true), caller);
   }
 
   CompletableFuture<Boolean> move(LeaseToken lease, String queue, Map<String, String> headers) {
@@ -75,24 +79,25 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
    * A blind repeat could deny that the first try worked, so each try follows a look-up that finds
    * the same job. It names that job, as it may arrive after a later one has taken the ID.
    */
-  CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
+  CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id, Caller caller) {
     return lookUp(queue, id, false)
         .thenCompose(found ->
             found
-                .map(job -> cancelOrItsSuccessor(job.job().queue(), id, job.key()))
+                .map(job -> cancelOrItsSuccessor(job.job().queue(), id, job.key(), caller))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
   }
 
   private CompletableFuture<Optional<JobView>> cancelOrItsSuccessor(
-      String queue, String id, JobKey key) {
-    return cancel(queue, id, key)
-        .thenCompose(
-            gone -> gone.isPresent() ? CompletableFuture.completedFuture(gone) : cancel(queue, id));
+      String queue, String id, JobKey key, Caller caller) {
+    return cancel(queue, id, key, caller)
+        .thenCompose(gone ->
+            gone.isPresent() ? CompletableFuture.completedFuture(gone) : cancel(queue, id, caller));
   }
 
-  private CompletableFuture<Optional<JobView>> cancel(String queue, String id, JobKey key) {
+  private CompletableFuture<Optional<JobView>> cancel(
+      String queue, String id, JobKey key, Caller caller) {
     Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, queue, id, key);
-    return start(new Pending(key.hash(), question, false))
+    return start(new Pending(key.hash(), question, false), caller)
         .thenApply(ShardCalls::firstJob)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
@@ -102,7 +107,7 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
                   .exceptionally(unanswered -> Optional.empty())
                   .thenCompose(found ->
                       found.filter(job -> job.key().equals(key)).isPresent()
-                          ? cancel(queue, id, key)
+                          ? cancel(queue, id, key, caller)
                           : CompletableFuture.failedFuture(failure));
         });
   }
@@ -142,7 +147,8 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
     }
   }
 
-  private CompletableFuture<ShardReply.Page> start(Pending pending) {
+  private CompletableFuture<ShardReply.Page> start(Pending pending, Caller caller) {
+    pending.sendFor(caller);
     inFlight.add(pending);
     carry(pending);
     return pending.result;

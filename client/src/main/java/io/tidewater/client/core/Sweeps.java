@@ -33,21 +33,6 @@ final class Sweeps {
    */
   private record Position(long hash, byte[] cursor) {}
 
-  /** Requests to shards take turns at a name, as a shard keeps a mark for each name. */
-  private static final class CallName {
-    final long call;
-    long tries;
-    long first;
-
-    CallName(long call) {
-      this.call = call;
-    }
-
-    ShardRequest.Attempt nextTry() {
-      return new ShardRequest.Attempt(call, ++tries, first == 1 ? null : first);
-    }
-  }
-
   private final ArrayDeque<CallName> freeNames = new ArrayDeque<>();
   private final Cluster cluster;
   private final ShardCalls shards;
@@ -68,6 +53,10 @@ final class Sweeps {
       return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
     }
     return new Step(sweep, limit).fromHash(left.get(0).hash, left);
+  }
+
+  private CallName freeName() {
+    return freeNames.isEmpty() ? new CallName(cluster.random.nextLong()) : freeNames.pop();
   }
 
   private static String print(List<Position> left) {
@@ -136,12 +125,19 @@ final class Sweeps {
         return page(print(left));
       }
       Position position = left.get(0);
-      CallName name =
-          freeNames.isEmpty() ? new CallName(cluster.random.nextLong()) : freeNames.pop();
-      name.first = name.tries + 1;
+      CallName given = sweep.caller().name();
+      CallName name = given != null ? given : freeName();
+      name.startRequest();
       return shards
-          .ask(position.hash, (requestId, shard) -> request(requestId, shard, position, name))
-          .whenComplete((page, failure) -> freeNames.push(name))
+          .ask(
+              position.hash,
+              sweep.changesJobs() ? sweep.caller() : Caller.PATIENT,
+              (requestId, shard) -> request(requestId, shard, position, name))
+          .whenComplete((page, failure) -> {
+            if (given == null) {
+              freeNames.push(name);
+            }
+          })
           .thenCompose(page -> after(left, page));
     }
 
@@ -169,7 +165,11 @@ final class Sweeps {
           Math.min(limit - count, jobsPerRequestMax),
           position.cursor,
           lastHash,
-          sweep.dryRun() || sweep.operation().lists() ? null : name.nextTry());
+          sweep.changesJobs() ? name.nextTry(deadlineMillis()) : null);
+    }
+
+    private @Nullable Long deadlineMillis() {
+      return cluster.topology().map().hasFormat(4) ? sweep.caller().deadlineMillis() : null;
     }
 
     private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {

@@ -29,6 +29,16 @@ class LateRemovalTest {
     removesOnce(purge(1), purge(2));
   }
 
+  /** As from a gateway that was cut off, whose caller has had another one purge. */
+  @Test
+  void norDoesAPurgeThatIsOverdue() {
+    cluster.enqueue("a");
+    long deadline = cluster.host(1).wallMillis() + 1_000;
+    removesOnce(
+        purge(new ShardRequest.Attempt(9, 1, null, deadline - 2_000)),
+        purge(new ShardRequest.Attempt(10, 1, null, deadline)));
+  }
+
   private void removesOnce(ShardRequest first, ShardRequest resend) {
     ask(1, resend);
     assertThat(cluster.lookUp("a")).isEmpty();
@@ -45,9 +55,13 @@ class LateRemovalTest {
   }
 
   private static ShardRequest purge(int attempt) {
+    return purge(new ShardRequest.Attempt(9, attempt));
+  }
+
+  private static ShardRequest purge(ShardRequest.Attempt attempt) {
     Selection all = new Selection("q", "", 0, Long.MAX_VALUE, List.of());
     return new ShardRequest.Sweep(
-        attempt,
+        attempt.number(),
         1,
         Operation.PURGE,
         all,
@@ -55,6 +69,6 @@ class LateRemovalTest {
         100,
         new byte[0],
         Long.MAX_VALUE,
-        new ShardRequest.Attempt(9, attempt));
+        attempt);
   }
 }

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.api.Call;
 import io.tidewater.gateway.api.Endpoint;
-import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Clusters;
 import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.http.HttpError;
@@ -108,7 +107,7 @@ final class Router implements Route.Picker {
   }
 
   private Route routeTo(Endpoint endpoint, List<String> names, HttpRequest head) {
-    Cluster cluster = clusters.of(authenticate(head));
+    Token token = authenticate(head);
     Map<String, String> parameters = PercentCoding.parametersOf(head.uri());
     for (String name : parameters.keySet()) {
       if (!endpoint.parameters().contains(name)) {
@@ -122,9 +121,11 @@ final class Router implements Route.Picker {
             clusters.refuseIfCutOff();
           }
           if (endpoint.isOperatorsChange()) {
-            request.audit(cluster.token(), endpoint.method() + " " + head.uri());
+            request.audit(token, endpoint.method() + " " + head.uri());
           }
-          return endpoint.handler().answer(new Call(request, cluster, names, parameters));
+          return endpoint
+              .handler()
+              .answer(new Call(request, clusters.of(token, request), names, parameters));
         });
   }
 

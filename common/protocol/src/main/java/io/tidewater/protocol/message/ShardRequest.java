@@ -148,11 +148,24 @@ public sealed interface ShardRequest extends Request {
    * name over, and number on.
    *
    * @param first the number of this call's first try, if that is not 1
+   * @param deadlineMillis a try that arrives after this cluster time is turned away, as its caller
+   *     may have gone to another gateway. From cluster format 4
    */
   record Attempt(
-      long call, long number, @Extension(value = 264, advisory = true) @Nullable Long first) {
+      long call,
+      long number,
+      @Extension(value = 264, advisory = true) @Nullable Long first,
+      @Extension(value = 325, advisory = true) @Nullable Long deadlineMillis) {
+    public Attempt(long call, long number, @Nullable Long first) {
+      this(call, number, first, null);
+    }
+
     public Attempt(long call, long number) {
       this(call, number, null);
+    }
+
+    public boolean isOverdueAt(long nowMillis) {
+      return deadlineMillis != null && nowMillis > deadlineMillis;
     }
   }
 

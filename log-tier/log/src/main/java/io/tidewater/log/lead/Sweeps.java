@@ -56,6 +56,10 @@ final class Sweeps {
   }
 
   void step(Call call, Sweep request) {
+    if (request.attempt() != null && request.attempt().isOverdueAt(leader.clock.wallMillis())) {
+      call.redirect();
+      return;
+    }
     Cursor cursor;
     try {
       cursor =

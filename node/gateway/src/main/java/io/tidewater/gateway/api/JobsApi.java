@@ -42,7 +42,7 @@ final class JobsApi {
     return new JobBatch(
             slices,
             Origins.of(call.request(), slices.size()),
-            call.cluster().client()::passOn,
+            call.cluster()::passOn,
             () -> System.nanoTime() - endNanos > 0)
         .save(heavyWork)
         .thenApply(results -> BatchForms.reply("jobs", results, JobsApi::formOf, Failures::of));

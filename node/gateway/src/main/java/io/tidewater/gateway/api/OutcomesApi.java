@@ -36,7 +36,6 @@ final class OutcomesApi {
                     : null,
             valid ->
                 call.cluster()
-                    .client()
                     .leases()
                     .reportWithPromptExtensions(
                         Batches.map(valid, item -> requireNonNull(item.outcome())))

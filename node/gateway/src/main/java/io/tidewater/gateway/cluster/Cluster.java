@@ -3,12 +3,17 @@ package io.tidewater.gateway.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
+import io.tidewater.client.Leases;
+import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.Demand;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.access.Token;
@@ -28,10 +33,15 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one token sees it. Nodes check rights, as they do for any client.
  *
  * @param token null if none is needed
+ * @param caller of the request, whose changes are sent only while it waits
  * @param moveBytes the memory for messages on their way to dead-letter queues
  */
 public record Cluster(
-    Tidewater client, @Nullable Token token, TypeLists typeLists, Semaphore moveBytes) {
+    Tidewater client,
+    @Nullable Token token,
+    Caller caller,
+    TypeLists typeLists,
+    Semaphore moveBytes) {
   /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
   public static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
@@ -63,14 +73,22 @@ public record Cluster(
   }
 
   public AsyncAdmin admin() {
-    return client.admin().async();
+    return client.admin().async().onBehalfOf(caller);
+  }
+
+  public Leases leases() {
+    return client.leases().onBehalfOf(caller);
+  }
+
+  public CompletableFuture<List<Receipt>> passOn(List<NewJob> jobs, List<Origin> origins) {
+    return client.passOn(jobs, origins, caller);
   }
 
   /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
-  public CompletableFuture<List<Delivery>> poll(Poll poll, Request caller) {
+  public CompletableFuture<List<Delivery>> poll(Poll poll, Request request) {
     List<String> types = typeLists.keep(poll.types);
     var tag =
-        WorkerTag.ofPoller(poll.queue, poll.worker, caller.callerHost(), poll.max)
+        WorkerTag.ofPoller(poll.queue, poll.worker, request.callerHost(), poll.max)
             .withQueues(poll.queues);
     var demand =
         new Demand(poll.queue, types, poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
@@ -87,12 +105,12 @@ public record Cluster(
             jobs.isCancelled()
                 ? completedFuture(List.of())
                 : CompletableFuture.failedFuture(failure));
-    caller.whenAbandoned(() -> Optional.ofNullable(waiting.get()).ifPresent(w -> w.cancel(false)));
+    request.whenAbandoned(() -> Optional.ofNullable(waiting.get()).ifPresent(w -> w.cancel(false)));
     return answer;
   }
 
   public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {
-    return client.leases().report(outcomes);
+    return leases().report(outcomes);
   }
 
   /** Gives jobs back uncharged. If that fails, their leases expire. */

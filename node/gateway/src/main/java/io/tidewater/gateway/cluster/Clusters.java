@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.Request;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.transport.Transport;
@@ -54,9 +55,14 @@ public final class Clusters implements AutoCloseable {
   }
 
   /** The token is one of {@link #tokens}, or null if they are open. */
-  public Cluster of(@Nullable Token token) {
+  public Cluster of(@Nullable Token token, Request request) {
     Key key = new Key(token == null ? "" : token.secret(), nearestLoop());
-    return new Cluster(clients.computeIfAbsent(key, this::connect), token, typeLists, moveBytes);
+    return new Cluster(
+        clients.computeIfAbsent(key, this::connect),
+        token,
+        new HttpCaller(request, clock),
+        typeLists,
+        moveBytes);
   }
 
   /** Cluster time. */

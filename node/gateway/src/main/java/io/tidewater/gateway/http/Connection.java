@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.tidewater.gateway.http.Watchdog.Phase;
 import java.io.IOException;
@@ -32,6 +33,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final Route.Picker routes;
+  private final Stalls stalls;
   private final Channel channel;
   private final boolean secure;
   private final boolean surplus;
@@ -47,13 +49,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether its latest request's body needed the memory that strangers wait for. */
   private volatile boolean stoodInLine;
 
+  /** Reading stops while input is held, so all the heads that are held came at about this time. */
+  private long headReadAtNanos;
+
   private boolean watchingPace;
   private boolean ending;
   private boolean inputEnded;
   private boolean advancing;
   private volatile boolean stranger;
 
-  Connection(HttpServer server, Route.Picker routes, Channel channel, boolean secure) {
+  Connection(
+      HttpServer server, Route.Picker routes, Stalls stalls, Channel channel, boolean secure) {
+    this.stalls = stalls;
     this.server = server;
     this.routes = routes;
     this.channel = channel;
@@ -86,6 +93,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (ending) {
       ReferenceCountUtil.release(message);
     } else {
+      if (message instanceof HttpRequest) {
+        headReadAtNanos = stalls.nowNanos();
+      }
       held.add((HttpObject) message);
       advance();
     }
@@ -103,7 +113,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The peer may still read, so what it has sent is answered, but nothing waits on its behalf. */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
+    if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
       inputEnded = true;
       List.copyOf(running).forEach(exchange -> exchange.request.abandon());
       advance();
@@ -152,10 +162,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (!held.isEmpty()) {
       if (held.element() instanceof HttpRequest head && reading == null) {
         watchdog.enter(Phase.SERVER);
-        Request request =
-            new Request(
-                head, secure, channel.remoteAddress(), this::vouch, server.traffic::replyRoomBytes);
-        reading = new Exchange(server, routes, request, stranger);
+        reading = new Exchange(server, routes, requestOf(head), stranger);
         if (stranger) {
           watchStranger(reading);
         }
@@ -180,6 +187,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
       }
     }
+  }
+
+  private Request requestOf(HttpRequest head) {
+    long readAtNanos = headReadAtNanos;
+    return new Request(
+        head,
+        secure,
+        channel.remoteAddress(),
+        this::vouch,
+        server.traffic::replyRoomBytes,
+        // A reset closes the channel some time before this handler is told.
+        () -> !channel.isActive() || stalls.mayHaveHeldUp(readAtNanos));
   }
 
   /** For any thread. */

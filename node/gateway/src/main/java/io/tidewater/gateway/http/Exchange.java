@@ -115,7 +115,8 @@ final class Exchange {
             false,
             null,
             () -> {},
-            () -> 0);
+            () -> 0,
+            () -> false);
     declaredBytes = 0;
     expectsContinue = false;
     bodies = server.traffic.bodiesOf(Route.Kind.FIXED);

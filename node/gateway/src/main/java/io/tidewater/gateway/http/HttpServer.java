@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -55,6 +56,7 @@ public final class HttpServer implements AutoCloseable {
       @Nullable SslContext tls,
       Route.Picker routes)
       throws IOException {
+    Stalls stalls = new Stalls(System::nanoTime, loops);
     var bound =
         Transport.keepingLittleUnsent(Transport.serverOn(loops, limits.connections()))
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -62,13 +64,15 @@ public final class HttpServer implements AutoCloseable {
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(
-                    512, HttpLimits.READ_BYTES_MIN, limits.readBytes()))
+                new AdaptiveRecvByteBufAllocator(512, HttpLimits.READ_BYTES_MIN, limits.readBytes())
+                    // Epoll reports a hang-up with the request. Otherwise only one more read shows
+                    // it.
+                    .respectMaybeMoreData(Epoll.isAvailable()))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    serve(channel, tls, routes);
+                    serve(channel, tls, routes, stalls);
                   }
                 })
             .bind(address)
@@ -80,6 +84,8 @@ public final class HttpServer implements AutoCloseable {
               + ": "
               + bound.cause().getMessage());
     }
+    stalls.start();
+    bound.channel().closeFuture().addListener(_ -> stalls.close());
     channels.add(bound.channel());
     return (InetSocketAddress) bound.channel().localAddress();
   }
@@ -93,12 +99,13 @@ public final class HttpServer implements AutoCloseable {
     channels.close().awaitUninterruptibly();
   }
 
-  private void serve(Channel channel, @Nullable SslContext tls, Route.Picker routes) {
+  private void serve(
+      Channel channel, @Nullable SslContext tls, Route.Picker routes, Stalls stalls) {
     channels.add(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    Connection connection = new Connection(this, routes, channel, tls != null);
+    Connection connection = new Connection(this, routes, stalls, channel, tls != null);
     HttpDecoderConfig config =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.LINE_BYTES_MAX)

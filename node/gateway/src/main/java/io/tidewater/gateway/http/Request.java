@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Request {
   private final @Nullable SocketAddress from;
   private final Runnable vouch;
   private final LongSupplier replyRoomBytes;
+  private final BooleanSupplier mayBeStale;
   private byte[] body = NO_BODY;
   private int length;
   private long overheadBytes;
@@ -44,7 +46,9 @@ public final class Request {
       boolean secure,
       @Nullable SocketAddress from,
       Runnable vouch,
-      LongSupplier replyRoomBytes) {
+      LongSupplier replyRoomBytes,
+      BooleanSupplier mayBeStale) {
+    this.mayBeStale = mayBeStale;
     this.vouch = vouch;
     this.replyRoomBytes = replyRoomBytes;
     this.from = from;
@@ -123,6 +127,11 @@ public final class Request {
 
   public boolean isAbandoned() {
     return abandoned.isDone();
+  }
+
+  /** False once its caller may have given up, and have had it carried out by another node. */
+  public boolean isAwaited() {
+    return !isAbandoned() && !mayBeStale.getAsBoolean();
   }
 
   void abandon() {

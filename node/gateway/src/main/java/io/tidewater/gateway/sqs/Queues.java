@@ -120,7 +120,6 @@ final class Queues {
             });
   }
 
-  /** Goes on to its end even if the caller hangs up, as an SDK does after a while. */
   static CompletableFuture<Response> purge(SqsCall call) {
     Selection wholeQueue = new Selection(call.queue(), "", 0, Long.MAX_VALUE, List.of());
     return call.cluster()

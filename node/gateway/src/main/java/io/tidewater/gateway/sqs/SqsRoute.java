@@ -78,7 +78,11 @@ public final class SqsRoute implements Route {
       clusters.refuseIfCutOff();
     }
     SqsCall call =
-        new SqsCall(request, clusters.of(token), request.json(SqsInput::read), clusters::nowMillis);
+        new SqsCall(
+            request,
+            clusters.of(token, request),
+            request.json(SqsInput::read),
+            clusters::nowMillis);
     if (OPERATORS_CHANGES.contains(action)) {
       request.audit(token, "the SQS action " + action);
     }

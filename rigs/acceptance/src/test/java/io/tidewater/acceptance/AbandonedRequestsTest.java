@@ -1,0 +1,270 @@
+package io.tidewater.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** A change whose caller may have given up, and made it elsewhere, undoes nothing that followed. */
+@ExtendWith(SharedCluster.class)
+class AbandonedRequestsTest {
+  /** What a stopped node's sockets show of their callers. */
+  enum Sign {
+    HANG_UP,
+    /** As behind a proxy that keeps its connections open. */
+    NONE_BUT_THE_STALL
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void changesThatLayInAStoppedNodesSocketsAreNotMade(Sign sign, @TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(oneNode(directory))) {
+      Api api = new Api(cluster);
+      api.bury("q", "dead", 1);
+      api.enqueue("q", "leased", 1);
+      String lease =
+          api.post("/v1/leases", "{'queue':'q','lease_ms':600000}")
+              .ok()
+              .at("/jobs/0/lease")
+              .asString();
+      api.post(
+              "/v1/jobs",
+              "{'jobs':[{'queue':'q','type':'t','id':'a','payload':'new','delay_ms':3600000}]}")
+          .ok();
+      api.call("PUT", "/v1/policies/q/t", "{'paused':true}").ok();
+      api.call("PUT", "/v1/limits/l", "{'concurrency':1}").ok();
+      List<JsonNode> before = stateOf(api);
+
+      List<String> requests =
+          List.of(
+              http("POST /v1/purge", "{'queue':'q'}"),
+              http("POST /v1/dead/delete", "{'queue':'q'}"),
+              http("POST /v1/dead/redrive", "{'queue':'q'}"),
+              http("POST /v1/retry-now", "{'queue':'q'}"),
+              http("DELETE /v1/jobs/a", ""),
+              http("PUT /v1/policies/q/t", "{'paused':false}"),
+              http("DELETE /v1/limits/l", ""),
+              http("PUT /v1/schedules/s", "{'cron':'0 0 1 1 *','job':{'type':'t'}}"),
+              http(
+                  "POST /v1/jobs",
+                  "{'jobs':[{'queue':'q','type':'t','id':'a','payload':'old','if_running':'run_again'}]}"),
+              http(
+                  "POST /v1/outcomes",
+                  "{'outcomes':[{'lease':'" + lease + "','action':'extend','lease_ms':1}]}"),
+              sqs("PurgeQueue", ""),
+              sqs("DeleteQueue", ""),
+              sqs("SetQueueAttributes", ",'Attributes':{'DelaySeconds':'9'}"),
+              sqs(
+                  "ChangeMessageVisibility",
+                  ",'VisibilityTimeout':1,'ReceiptHandle':'" + lease + "'"));
+      List<Socket> callers = new ArrayList<>();
+      for (int i = 0; i < requests.size(); i++) {
+        callers.add(connect(cluster));
+        // Proves that the node has accepted the connection.
+        send(callers.get(i), http("GET /healthz", ""));
+        assertThat(statusAt(callers.get(i))).isEqualTo(200);
+      }
+      stop(cluster);
+      try {
+        for (int i = 0; i < requests.size(); i++) {
+          send(callers.get(i), requests.get(i));
+          if (sign == Sign.HANG_UP) {
+            callers.get(i).shutdownOutput();
+          }
+        }
+        Thread.sleep(sign == Sign.HANG_UP ? 0 : 2_000);
+      } finally {
+        signal(cluster, "CONT");
+      }
+
+      for (int i = 0; i < requests.size(); i++) {
+        try (Socket caller = callers.get(i)) {
+          assertThat(statusAt(caller)).as(requests.get(i)).isEqualTo(503);
+        }
+      }
+      Api.eventually(() -> assertThat(stateOf(api)).isEqualTo(before));
+      String extension = "{'outcomes':[{'lease':%s,'action':'extend'}]}";
+      Api.eventually(() ->
+          assertThat(api.post("/v1/outcomes", extension, lease).statuses()).containsOnly("ok"));
+    }
+  }
+
+  @Test
+  void theEndOfATlsStreamIsAHangUpToo(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(oneNode(directory).secure(true));
+        Socket plain = connect(cluster);
+        SSLSocket caller = secure(plain, Objects.requireNonNull(cluster.access().authority()))) {
+      String purge =
+          http(
+              "POST /v1/purge",
+              "Authorization: Bearer " + cluster.access().token(),
+              "{'queue':'q'}");
+      send(caller, purge);
+      assertThat(statusAt(caller)).isEqualTo(200);
+      stop(cluster);
+      try {
+        send(caller, purge);
+        caller.shutdownOutput();
+      } finally {
+        signal(cluster, "CONT");
+      }
+      assertThat(plain.isOutputShutdown()).isFalse();
+      assertThat(statusAt(caller)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void anSdksRetryShutsOutItsFirstTry(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(oneNode(directory))) {
+      String queue = "q";
+      Api api = new Api(cluster);
+      IntFunction<Api.Reply> purge =
+          attempt ->
+              api.with(
+                      "x-amz-target", "AmazonSQS.PurgeQueue",
+                      "amz-sdk-invocation-id", "one call",
+                      "amz-sdk-request", "attempt=" + attempt + "; max=3")
+                  .post("/", "{'QueueUrl':%s}", "/0/" + queue);
+      purge.apply(2).ok();
+      api.enqueue(queue, "t", 30);
+      assertThat(purge.apply(1).status()).isEqualTo(503);
+      assertThat(api.post("/v1/purge", "{'queue':%s}", queue).ok().get("purged").asInt())
+          .isEqualTo(30);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "delayed-http-copy-looks-new", withExceptions = AssertionError.class)
+  void aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob(LocalCluster cluster) throws Exception {
+    Api api = new Api(cluster);
+    String queue = UUID.randomUUID().toString();
+    try (Socket firstTry = connect(cluster)) {
+      String heldOnItsWay = http("POST /v1/purge", "{'queue':'" + queue + "'}");
+      api.post("/v1/purge", "{'queue':%s}", queue).ok();
+      api.enqueue(queue, "t", 1);
+      send(firstTry, heldOnItsWay);
+      statusAt(firstTry);
+    }
+    assertThat(api.post("/v1/purge", "{'queue':%s}", queue).ok().get("purged").asInt()).isOne();
+  }
+
+  private static List<JsonNode> stateOf(Api api) {
+    return Stream.of("jobs/a", "dead", "policies", "limits", "schedules")
+        .map(path -> api.get("/v1/" + path).ok())
+        .toList();
+  }
+
+  private static LocalCluster.Settings oneNode(Path directory) {
+    return new LocalCluster.Settings(directory)
+        .nodes(1)
+        .memoryBytes(512 << 20)
+        .quotaBytes(300 << 20);
+  }
+
+  private static String sqs(String action, String moreFields) {
+    return http(
+        "POST /", "X-Amz-Target: AmazonSQS." + action, "{'QueueUrl':'/0/q'" + moreFields + "}");
+  }
+
+  private static String http(String line, String body) {
+    return http(line, "Accept: */*", body);
+  }
+
+  private static String http(String line, String header, String body) {
+    return "%s HTTP/1.1\r\nHost: localhost\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(line, header, body.length(), body.replace('\'', '"'));
+  }
+
+  private static Socket connect(LocalCluster cluster) throws IOException {
+    URI url = URI.create(cluster.nodes().getFirst().http());
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(60_000);
+    return socket;
+  }
+
+  /** Closing it leaves the socket under it open. */
+  private static SSLSocket secure(Socket plain, Path authority)
+      throws IOException, GeneralSecurityException {
+    KeyStore trusted = KeyStore.getInstance("PKCS12");
+    trusted.load(null, null);
+    try (InputStream pem = Files.newInputStream(authority)) {
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(null, trust.getTrustManagers(), null);
+    return (SSLSocket)
+        context.getSocketFactory().createSocket(plain, "localhost", plain.getPort(), false);
+  }
+
+  private static void send(Socket socket, String request) throws IOException {
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+  }
+
+  /** Takes one whole reply. */
+  private static int statusAt(Socket socket) throws IOException {
+    InputStream in = socket.getInputStream();
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      int next = in.read();
+      assertThat(next).as("after %s", head).isNotNegative();
+      head.append((char) next);
+    }
+    in.skipNBytes(
+        Long.parseLong(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1")));
+    return Integer.parseInt(head.substring(9, 12));
+  }
+
+  /** Returns once every thread has stopped. */
+  private static void stop(LocalCluster cluster) throws Exception {
+    signal(cluster, "STOP");
+    Path threads = Path.of("/proc", Long.toString(cluster.processOf(1).pid()), "task");
+    for (boolean stopped = false; !stopped; ) {
+      try (Stream<Path> all = Files.list(threads)) {
+        stopped = all.allMatch(AbandonedRequestsTest::hasStopped);
+      }
+    }
+  }
+
+  private static boolean hasStopped(Path thread) {
+    try {
+      return Files.readString(thread.resolve("status")).contains("State:\tT");
+    } catch (IOException e) {
+      return true; // It has ended.
+    }
+  }
+
+  private static void signal(LocalCluster cluster, String name) throws Exception {
+    String command = "kill -" + name + " " + cluster.processOf(1).pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+}
