@@ -114,7 +114,15 @@ public sealed interface LogMessage extends Message {
       implements LogMessage {}
 
   /** Whose numbers a set-aside replica's jobs have: its shard, and the term of its last entry. */
-  record History(int shard, long term) {}
+  record History(
+      int shard, long term, @Extension(value = 300, advisory = true) @Nullable Copies copies) {}
+
+  /**
+   * The replica's jobs below this number are those that a split copied to it.
+   *
+   * @param parent 0 if the replica never saw that split end, and so knows nothing of its parent
+   */
+  record Copies(long below, int parent, long parentEpoch) {}
 
   /**
    * What a salvage has covered, once all its jobs are saved. From cluster format 4.

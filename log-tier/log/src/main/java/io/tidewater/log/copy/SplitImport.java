@@ -113,13 +113,15 @@ public final class SplitImport {
     child.proposeImport(records, changes, () -> committed(ending != null, opens));
   }
 
-  /** A replica of the parent that missed the split must not bring back what finishes here. */
+  /** An old replica of either shard must not bring back what finishes here. */
   private Changes.Range rangeAfter(Page last) {
     Changes.Range range =
         Objects.requireNonNull(last.range()).part(split.firstHash(), split.lastHash());
     long epoch = Epochs.of(last.place().term());
     return range.isInFormatFour()
-        ? range.with(Survival.ofAll(split.parent(), epoch, last.to(), split.lastHash()))
+        ? range
+            .with(Survival.ofAll(split.parent(), epoch, last.to(), split.lastHash()))
+            .with(Survival.ofImport(split.child(), last.to(), split.lastHash()))
         : range;
   }
 

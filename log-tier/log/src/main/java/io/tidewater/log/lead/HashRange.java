@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
@@ -142,13 +143,18 @@ public final class HashRange {
   }
 
   private void open(ClusterMap.Shard listed, ClusterMap map) {
-    Long seal =
-        map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, /* fromTheStart= */ true) : null;
+    // A child that has lost the end of its split still has copies.
+    boolean empty = proposals.nextSequence() <= 1;
+    Long seal = map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, empty) : null;
     Range range =
         new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null);
     if (!leader.group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;
+    }
+    if (!empty && range.isInFormatFour()) {
+      long below = proposals.nextSequence();
+      range = range.with(Survival.ofImport(listed.id(), below, listed.lastHash()));
     }
     PastTicks past = leader.store.storage().refill().pastTicksOf(leader.shard());
     if (past != null) {

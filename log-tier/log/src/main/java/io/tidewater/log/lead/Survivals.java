@@ -8,6 +8,7 @@ import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.JobKey;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Logs which jobs have been at a shard, so that a salvage can tell finished ones from lost ones.
@@ -81,19 +82,51 @@ public final class Survivals {
   /** Whether the job is here, or has finished. */
   boolean accountFor(LogMessage.History from, JobKey key) {
     Range range = proposals.range();
+    List<Survival> all = range == null ? List.of() : range.survivalsOrNone();
     // A replica with no log cannot say which history it is from.
-    return range != null
-        && from.term() > 0
-        && range.survivalsOrNone().stream().anyMatch(each -> covers(each, from, key));
+    if (from.term() > 0 && covers(all, key, each -> isOf(each, from))) {
+      return true;
+    }
+    LogMessage.Copies copies = from.copies();
+    if (copies == null || key.sequence() >= copies.below()) {
+      return false;
+    }
+    Predicate<Survival> imported = each -> each.isImportOf(from.shard());
+    if (copies.parent() == 0) {
+      return isSplittingInto(from.shard()) || covers(all, key, imported);
+    }
+    // A child that imported anew may have done so from a later history, with other numbers.
+    boolean keptItsCopies = !all.isEmpty() && imported.test(all.getFirst());
+    return (keptItsCopies && covers(all, key, imported))
+        || covers(
+            all,
+            key,
+            each -> each.term() == null && isOf(each, copies.parent(), copies.parentEpoch()));
   }
 
-  private static boolean covers(Survival kept, LogMessage.History from, JobKey key) {
-    return kept.shard() == from.shard()
-        && kept.epoch() == Epochs.of(from.term())
-        && (kept.term() == null || kept.term() == from.term())
-        && key.sequence() >= Sequences.firstOfLife(kept.sequencesBelow())
-        && key.sequence() < kept.sequencesBelow()
-        && key.hash() <= kept.lastHash()
-        && !kept.except().contains(key.sequence());
+  private boolean isSplittingInto(int child) {
+    return leader.topology().map().splits().stream()
+        .anyMatch(split -> split.parent() == leader.shard() && split.child() == child);
+  }
+
+  private static boolean isOf(Survival kept, LogMessage.History from) {
+    return isOf(kept, from.shard(), Epochs.of(from.term()))
+        && (kept.term() == null || kept.term() == from.term());
+  }
+
+  private static boolean isOf(Survival kept, int shard, long epoch) {
+    return kept.shard() == shard && kept.epoch() == epoch;
+  }
+
+  private static boolean covers(List<Survival> all, JobKey key, Predicate<Survival> applies) {
+    return all.stream()
+        .anyMatch(each ->
+            applies.test(each) && key.hash() <= each.lastHash() && spans(each, key.sequence()));
+  }
+
+  private static boolean spans(Survival kept, long sequence) {
+    return sequence >= Sequences.firstOfLife(kept.sequencesBelow())
+        && sequence < kept.sequencesBelow()
+        && !kept.except().contains(sequence);
   }
 }

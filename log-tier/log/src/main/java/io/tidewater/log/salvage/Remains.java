@@ -12,6 +12,7 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
@@ -120,7 +121,24 @@ public final class Remains {
   }
 
   LogMessage.History history() {
-    return new LogMessage.History(shard, log.lastTerm(shard));
+    return new LogMessage.History(shard, log.lastTerm(shard), copies());
+  }
+
+  private LogMessage.@Nullable Copies copies() {
+    Changes.Range range = states.range();
+    if (range == null) {
+      return opening() == Opening.NOT_SEEN ? new LogMessage.Copies(Long.MAX_VALUE, 0, 0) : null;
+    }
+    Survival previous = null;
+    for (Survival each : range.survivalsOrNone()) {
+      if (each.isImportOf(shard)) {
+        return previous == null
+            ? new LogMessage.Copies(each.sequencesBelow(), 0, 0)
+            : new LogMessage.Copies(each.sequencesBelow(), previous.shard(), previous.epoch());
+      }
+      previous = each;
+    }
+    return null;
   }
 
   /** What all the jobs that it has given amount to, as far as that can be proved. */

@@ -185,32 +185,42 @@ class SplitAndLossTest {
     story.cluster.host(3).crash();
     story.save("missed", 60);
     story.advanceTo(phase);
-    story.loseDisks(List.of(1, 2));
+    List<Drive.Snapshot> disks = story.loseDisks(List.of(1, 2));
 
     List<String> later = story.save("later", 90);
     story.endSplits();
 
     assertThat(later).filteredOn(id -> story.cluster.lookUp(id).isEmpty()).isEmpty();
     assertThat(story.drain()).containsAll(before).containsAll(later).doesNotHaveDuplicates();
+    story.putBack(1, disks.getFirst());
+    assertThat(story.drain()).noneMatch(before::contains).noneMatch(later::contains);
   }
 
-  @Test
-  @ExpectedToFail(value = "salvage-reruns-a-childs-copies", withExceptions = AssertionError.class)
-  void theLostDiskOfAChildBringsBackNoFinishedJob() {
-    Story story = new Story(1);
+  static Stream<Arguments> phasesAndSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 1))
+        .boxed()
+        .flatMap(seed -> Stream.of(Phase.values()).map(phase -> Arguments.of(phase, seed)));
+  }
+
+  @ParameterizedTest(name = "{0}, seed {1}")
+  @MethodSource("phasesAndSeeds")
+  void childrenThatGoOnFromAnEarlierStateRunEachJobOnce(Phase phase, long seed) {
+    Story story = new Story(seed);
     List<String> before = story.save("before", 30);
     story.startSplits();
-    story.advanceTo(Phase.FIRST_COPY);
+    story.advanceTo(phase == Phase.STARTED ? phase : Phase.FIRST_COPY);
     story.cluster.host(6).crash();
-    story.save("missed", 60);
-    story.advanceTo(Phase.NEARLY_LEVEL);
+    List<String> missed = story.save("missed", 60);
+    story.advanceTo(phase);
     List<Drive.Snapshot> disks = story.loseDisks(List.of(4, 5));
-    story.endSplits();
-    List<String> runs = story.drain();
 
+    story.endSplits();
+    List<String> later = story.save("later", 60);
+    List<String> runs = story.drain();
+    assertThat(runs).containsAll(before).containsAll(later);
     story.putBack(4, disks.getFirst());
     runs.addAll(story.drain());
 
-    assertThat(runs).containsAll(before).doesNotHaveDuplicates();
+    assertThat(runs).containsAll(missed).doesNotHaveDuplicates();
   }
 }

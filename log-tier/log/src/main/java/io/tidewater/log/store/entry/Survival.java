@@ -24,6 +24,18 @@ public record Survival(
     return new Survival(shard, epoch, null, sequencesBelow, List.of(), lastHash, sequencesBelow);
   }
 
+  /**
+   * Of the copies that a split's child took. It stands under the negative of the child's ID, and
+   * follows the record of the parent's history, if the child knows that.
+   */
+  public static Survival ofImport(int child, long sequencesBelow, long lastHash) {
+    return ofAll(-child, 0, sequencesBelow, lastHash);
+  }
+
+  public boolean isImportOf(int child) {
+    return shard == -child;
+  }
+
   public Survival keptBelow(long next) {
     return new Survival(shard, epoch, term, sequencesBelow, except, lastHash, next);
   }
