@@ -72,6 +72,7 @@ public final class Dispatcher implements Component {
   private final Limiter limiter;
   private long tickedAt;
   private long tidiedAt;
+  private boolean woundUp;
 
   /** The memory should be at least four times the largest job. */
   public Dispatcher(Platform platform, long memoryBytesMax) {
@@ -174,7 +175,9 @@ public final class Dispatcher implements Component {
     }
     intake.sweepLapsed(now);
     expiries.giveBackOverdue(clock, now);
-    scheduler.run(now);
+    if (!woundUp) {
+      scheduler.run(now);
+    }
     outbox.send(poll -> takers.end(poll, now), now);
     intake.limitFresh(now);
     prefetcher.pull(now);
@@ -202,6 +205,18 @@ public final class Dispatcher implements Component {
         || catalog.queues().stream()
             .flatMap(queue -> queue.types().values().stream())
             .anyMatch(type -> type.buffered() + type.leases() > 0 || type.firstSuspect() != null);
+  }
+
+  /**
+   * From now on it starts no job, and has every lease recorded, so that they all outlast it.
+   * Returns whether their shards have answered.
+   */
+  public boolean windUp() {
+    if (!woundUp) {
+      woundUp = true;
+      sessions.recordLeases(now());
+    }
+    return !sessions.awaitAnyRecord();
   }
 
   /** The types that have jobs here or waiting in the log, or had some lately. */

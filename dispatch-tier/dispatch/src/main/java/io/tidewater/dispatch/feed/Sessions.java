@@ -162,6 +162,20 @@ public final class Sessions {
     return table.all().stream().anyMatch(session -> session.inRound());
   }
 
+  /** Has all leases recorded that are not yet. */
+  public void recordLeases(long now) {
+    // This sees to those that have just turned a second old.
+    leases.tick(now);
+    table.all().forEach(session -> leases.recordYoung(session, now));
+  }
+
+  /** Whether a shard has yet to answer about a lease of which it has no record. */
+  public boolean awaitAnyRecord() {
+    return table.all().stream()
+        .flatMap(session -> session.reports().values().stream())
+        .anyMatch(report -> !report.lease().recorded());
+  }
+
   public void trim() {
     for (Session session : table.all()) {
       LongMaps.trim(session.jobs());

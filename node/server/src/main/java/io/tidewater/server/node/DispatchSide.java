@@ -130,6 +130,11 @@ public final class DispatchSide implements Side {
     return retired;
   }
 
+  /** See {@link Dispatcher#windUp}. */
+  synchronized boolean windUp() {
+    return dispatcher.windUp();
+  }
+
   synchronized NodeStats.LeaseTimes leaseTimes() {
     return dispatcher.leaseTimes();
   }

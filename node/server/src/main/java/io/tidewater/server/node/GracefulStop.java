@@ -7,6 +7,10 @@ import java.util.function.BooleanSupplier;
 /** A node's last moments: it hands over its work, and then its replicas say farewell. */
 final class GracefulStop {
   private static final long HANDOVER_MILLIS_MAX = 2_600;
+
+  /** The last part of the hand-over, in which a dispatcher gives up on being relieved. */
+  private static final long WIND_UP_MILLIS = 300;
+
   private static final long FAREWELL_MILLIS_MAX = 300;
 
   private enum Phase {
@@ -18,14 +22,20 @@ final class GracefulStop {
 
   private final Clock clock;
   private final Consensus consensus;
-  private final BooleanSupplier hasJobsToHandOver;
+  private final DispatchSide dispatcher;
+  private final BooleanSupplier hasOtherDispatcher;
   private Phase phase = Phase.RUNNING;
   private long phaseEndsAtMillis;
 
-  GracefulStop(Clock clock, Consensus consensus, BooleanSupplier hasJobsToHandOver) {
+  GracefulStop(
+      Clock clock,
+      Consensus consensus,
+      DispatchSide dispatcher,
+      BooleanSupplier hasOtherDispatcher) {
     this.clock = clock;
     this.consensus = consensus;
-    this.hasJobsToHandOver = hasJobsToHandOver;
+    this.dispatcher = dispatcher;
+    this.hasOtherDispatcher = hasOtherDispatcher;
   }
 
   void begin() {
@@ -45,14 +55,23 @@ final class GracefulStop {
 
   void tick() {
     // The farewell comes last, since handing over may need this node's votes and acknowledgements.
-    if (phase == Phase.HANDING_OVER
-        && (isOverdue() || !(consensus.leadsAny() || hasJobsToHandOver.getAsBoolean()))) {
+    if (phase == Phase.HANDING_OVER && (isOverdue() || handOver())) {
       consensus.sayFarewell();
       enter(Phase.SAYING_FAREWELL, FAREWELL_MILLIS_MAX);
     }
     if (phase == Phase.SAYING_FAREWELL && (isOverdue() || !consensus.hasPendingFarewell())) {
       phase = Phase.DONE;
     }
+  }
+
+  /** Returns whether nothing is left to hand over. */
+  private boolean handOver() {
+    boolean mayBeRelieved =
+        hasOtherDispatcher.getAsBoolean()
+            && clock.monotonicMillis() < phaseEndsAtMillis - WIND_UP_MILLIS;
+    return mayBeRelieved
+        ? !consensus.leadsAny() && dispatcher.retireIfIdle()
+        : dispatcher.windUp() && !consensus.leadsAny();
   }
 
   private void enter(Phase next, long millisMax) {

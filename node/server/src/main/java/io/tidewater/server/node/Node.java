@@ -114,9 +114,7 @@ public final class Node implements Side {
     router = new Router(platform, control::topology, witness);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     shortage = new CpuShortage(platform, control::topology, dispatcher::lagNanosBorne);
-    stop =
-        new GracefulStop(
-            platform.clock(), consensus, () -> hasOtherDispatcher() && !dispatcher.retireIfIdle());
+    stop = new GracefulStop(platform.clock(), consensus, dispatcher, this::hasOtherDispatcher);
     // Opens the replicas that the cached map lists, before any message for them arrives.
     control.flush();
   }
