@@ -31,6 +31,10 @@ public final class SlotController<D extends Demand> {
   private long places;
   private int adopted;
   private boolean leftWaiting;
+
+  /** The most jobs that the shared tiers have run since the last review. */
+  private int sharedPeak;
+
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
 
@@ -78,6 +82,8 @@ public final class SlotController<D extends Demand> {
     }
     reviewedAt = now;
     running.visitStartedBefore(now - LONG_RUN, run -> tellPeers(run.flow(), now));
+    waiting.divide(sharedPeak, running.in(Tier.CATCHING_UP));
+    sharedPeak = running.shared();
     boolean sluggishWait = false;
     int lateOnTrial = 0;
     for (Flow<D> flow : waiting.all()) {
@@ -104,6 +110,7 @@ public final class SlotController<D extends Demand> {
   /** Follows a round of starts that has left some flow without a slot. */
   public void leftWaiting() {
     leftWaiting = true;
+    sharedPeak = Math.max(sharedPeak, running.shared());
   }
 
   /** Whether the flow may have a free slot, where no other waits for one. */

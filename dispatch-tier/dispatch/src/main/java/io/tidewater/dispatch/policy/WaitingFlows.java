@@ -6,6 +6,7 @@ import static io.tidewater.dispatch.policy.Times.LASTING;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The types that wait for a pool's slots, in order within each tier. */
 final class WaitingFlows<D extends Demand> {
+  /** The part of its share that a type keeps, however many others are starved. */
+  private static final double FIRM_PART = 0.75;
+
+  // Where weights differ, these ranks go before all that count slots.
+  private static final double FAR_BELOW_SHARE = -2;
+  private static final double STARVED = -1;
+
   /** A flow's place. Its ranks must not change while it is there. */
   static final class Place {
     private @Nullable Tier tier;
@@ -38,6 +46,11 @@ final class WaitingFlows<D extends Demand> {
   private int count;
   private int countShared;
   private double virtualTime;
+
+  /** Zero while the weights are equal, as the fewest slots first is then enough. */
+  private double slotsPerWeight;
+
+  private double firmSlotsPerWeight;
 
   WaitingFlows(Shares shares, Slowdown slowdown) {
     this.shares = shares;
@@ -79,14 +92,14 @@ final class WaitingFlows<D extends Demand> {
     }
     return tier == Tier.UNTRIED
         ? place.rank == -flow.demand().jobs()
-        : !tier.isShared() || place.starved == isStarved(flow, now);
+        : !tier.isShared()
+            || (place.starved == isStarved(flow, now) && place.rank == sharedRankOf(flow));
   }
 
   void add(Flow<D> flow, Tier tier, long now) {
     Conduct conduct = flow.conduct();
     Place place = flow.place();
     double weight = flow.demand().weight();
-    boolean modest = conduct.running() < shares.assured();
     place.cost = (conduct.running() + 1) * conduct.habit() / weight;
     place.rank = place.cost;
     place.tieRank = (double) (now - flow.demand().waitedFor(now));
@@ -100,22 +113,55 @@ final class WaitingFlows<D extends Demand> {
       double since = old ? conduct.startedAt() + LASTING : place.tieRank;
       place.rank = since + conduct.suspicion(slowdown.lineLength(now), now) * BEHIND;
     } else if (tier.isShared()) {
-      // Fewest slots first. With more types than slots most hold none, and past use decides.
-      // It owes one job at most, since what it used while there was plenty cost nobody anything.
-      place.virtualTime =
-          Math.clamp(place.virtualTime, virtualTime, virtualTime + conduct.recentRun() / weight);
+      // It owes one turn at most, since what it used while there was plenty cost nobody anything.
+      double debtMax = Math.max(1, weight * slotsPerWeight) * conduct.recentRun() / weight;
+      place.virtualTime = Math.clamp(place.virtualTime, virtualTime, virtualTime + debtMax);
       place.starved = isStarved(flow, now);
-      place.rank = modest && place.starved ? 0 : conduct.running() / weight;
+      place.rank = sharedRankOf(flow);
       place.tieRank = place.virtualTime;
       countShared++;
     }
     place.tier = tier;
     flowsIn(tier).add(flow);
     // Among a few, its fair share is enough.
-    if (tier == Tier.BACKLOG && (modest || Shares.assuredOf(count) > 0)) {
+    if (tier == Tier.BACKLOG && (isModest(flow) || Shares.assuredOf(count) > 0)) {
       flowsIn(Tier.CATCHING_UP).add(flow);
     }
     count++;
+  }
+
+  /** Divides the slots that the shared tiers get by the weights of the types that wait there. */
+  void divide(int slots, int catchingUp) {
+    var weights = new DoubleSummaryStatistics();
+    tiers.forEach((tier, flows) -> {
+      if (tier.isShared()) {
+        flows.forEach(flow -> weights.accept(flow.demand().weight()));
+      }
+    });
+    double perWeight = weights.getMin() < weights.getMax() ? 1 / weights.getSum() : 0;
+    slotsPerWeight = slots * perWeight;
+    // Those that catch up are served first, and the starved need a part of what they leave.
+    firmSlotsPerWeight = FIRM_PART * (slots - catchingUp) * perWeight;
+  }
+
+  /**
+   * Fewest slots first. With more types than slots most hold none, and past use decides. A heavy
+   * type would then never get a second slot, so all that hold less than their share rank as those.
+   */
+  private double sharedRankOf(Flow<D> flow) {
+    int running = flow.conduct().running();
+    double weight = flow.demand().weight();
+    double share = weight * slotsPerWeight;
+    if (running + 1 <= weight * firmSlotsPerWeight) {
+      return FAR_BELOW_SHARE;
+    } else if (flow.place().starved && (running == 0 || isModest(flow))) {
+      return share > 0 ? STARVED : 0;
+    }
+    return running < share ? 0 : running / weight;
+  }
+
+  private boolean isModest(Flow<D> flow) {
+    return flow.conduct().running() < shares.assured();
   }
 
   void remove(Flow<D> flow) {
