@@ -10,6 +10,6 @@
 
 **Not chosen.** Dating the job itself back would change what a selection by time finds.
 
-**Cost.** After an outage such ticks become dead letters. A job whose expiry comes from a policy gets a status. A policy that is set only after a job was made still counts from then.
+**Cost.** After an outage such ticks become dead letters. A job whose expiry comes from a policy gets a status. A policy that was set only after a job was made counted from then, [which is since fixed](bug-late-expiry-spares-stale-ticks.md).
 
 **Test.** `LateTicksTest.anExpiryCountsFromTheTickHoweverLateItsJobIsMade`.

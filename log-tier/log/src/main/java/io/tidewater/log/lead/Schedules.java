@@ -10,7 +10,6 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Schedule;
-import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -112,18 +111,14 @@ final class Schedules {
         NewJob job = tick.scheduled().schedule().job().withId(id.id());
         long sequence = proposals.nextSequence();
         admission.admitScheduled(job, tick.atMillis(), id, withId);
-        if (proposals.nextSequence() > sequence && canExpire(job)) {
+        if (proposals.nextSequence() > sequence) {
+          // Also for a job that has no expiry, as a policy may yet give it one.
           proposals.countExpiryFrom(id, tick.atMillis() + job.delayMillis());
         }
         last.put(tick.name(), tick.atMillis());
         proposals.setRange(range().with(new Ticked(map.version(), last)));
       }
     }
-  }
-
-  private boolean canExpire(NewJob job) {
-    return job.expiresInMillis() > 0
-        || leader.policies().expiresInMillis(new TypeName(job.queue(), job.type())) > 0;
   }
 
   private void follow(ClusterMap latest) {

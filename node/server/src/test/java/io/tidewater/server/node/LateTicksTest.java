@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Ticks whose jobs are made after their time. */
 class LateTicksTest {
@@ -21,15 +21,21 @@ class LateTicksTest {
 
   private final SmallCluster cluster = new SmallCluster(1);
 
-  @ParameterizedTest(name = "by a policy: {0}")
-  @ValueSource(booleans = {false, true})
-  void anExpiryCountsFromTheTickHoweverLateItsJobIsMade(boolean byPolicy) {
+  enum SetBy {
+    JOB,
+    POLICY,
+    LATER_POLICY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anExpiryCountsFromTheTickHoweverLateItsJobIsMade(SetBy setBy) {
     var job = new NewJob("", SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[1]);
-    if (byPolicy) {
+    if (setBy == SetBy.POLICY) {
       new Rules(cluster).setPolicy("a", Policy.EMPTY.withExpiry(EXPIRY_MILLIS));
     }
     runUntil(nextTick() + 1_000);
-    NewJob each = job.withOptions(byPolicy ? 0 : EXPIRY_MILLIS, false);
+    NewJob each = job.withOptions(setBy == SetBy.JOB ? EXPIRY_MILLIS : 0, false);
     var schedule = new Schedule("", Schedule.DEFAULT_ZONE, EVERY_MILLIS, each);
     cluster.hosts.forEach(
         host -> cluster.ask(host.id(), new ControlRequest.PutSchedule(1, "s", schedule)));
@@ -42,6 +48,11 @@ class LateTicksTest {
     cluster.hosts.forEach(Host::start);
     cluster.awaitReady();
     cluster.world.runFor(2_000);
+    if (setBy == SetBy.LATER_POLICY) {
+      assertThat(jobOf(stale).state()).isNotEqualTo(JobView.State.DEAD);
+      new Rules(cluster).setPolicy("a", Policy.EMPTY.withExpiry(EXPIRY_MILLIS));
+      cluster.world.runFor(2_000);
+    }
     assertExpired(stale);
 
     runUntil(fresh + EXPIRY_MILLIS - 1_000);
