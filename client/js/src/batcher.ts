@@ -35,7 +35,7 @@ interface Item {
 export class Batcher {
   readonly #waiting: Item[] = [];
   readonly #senders = new Set<Promise<void>>();
-  readonly #stragglers = new Set<Promise<void>>();
+  readonly #open = new Set<Promise<Result>>();
   readonly #fence: Fence | undefined;
   #taken = 0;
   #lastSerial = 0;
@@ -50,16 +50,21 @@ export class Batcher {
 
   /** With `written`, an outcome waits for no other batch, and that is called once a socket has it. */
   send(value: object, written?: () => void): Promise<Result> {
-    return new Promise((resolve, reject) => {
+    const result = new Promise<Result>((resolve, reject) => {
       const json = JSON.stringify(value);
       const deadline = performance.now() + this.timeoutMs;
       this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, written, resolve, reject });
       if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) this.#startSender();
     });
+    this.#open.add(result);
+    const forget = () => this.#open.delete(result);
+    result.then(forget, forget);
+    return result;
   }
 
+  /** Waits only for the items sent so far, since other workers may never stop sending. */
   async flush(): Promise<void> {
-    while (this.#senders.size + this.#stragglers.size > 0) await Promise.all([...this.#senders, ...this.#stragglers]);
+    await Promise.allSettled(this.#open);
   }
 
   #startSender(): void {
@@ -76,12 +81,10 @@ export class Batcher {
   #settleOrLeave(batch: Item[]): Promise<void> {
     return new Promise((goOn) => {
       const timer = setTimeout(goOn, STRAGGLER_MS);
-      const settling: Promise<void> = this.#settle(batch).then(() => {
-        this.#stragglers.delete(settling);
+      void this.#settle(batch).then(() => {
         clearTimeout(timer);
         goOn();
       });
-      this.#stragglers.add(settling);
     });
   }
 

@@ -66,6 +66,7 @@ class Batcher:
         self._settled = threading.Condition(lock)
         self._waiting: deque[_Item] = deque()
         self._last_serial = 0
+        self._open_serials: set[int] = set()
         self._open_bytes = 0
         self._closed = False
         self._hurried = threading.Semaphore(HURRIED_SENDERS)
@@ -89,6 +90,7 @@ class Batcher:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
             self._last_serial += 1
+            self._open_serials.add(self._last_serial)
             self._waiting.append(_Item(text, self._last_serial, time.monotonic() + self._timeout, done, written))
             self._added.notify()
         if written and self._hurried.acquire(blocking=False):
@@ -98,8 +100,11 @@ class Batcher:
                 self._hurried.release()
 
     def flush(self) -> None:
+        """Waits only for the items sent so far, since other workers may never stop sending."""
         with self._settled:
-            self._settled.wait_for(lambda: self._open_bytes == 0)
+            for serial in list(self._open_serials):
+                while serial in self._open_serials:
+                    self._settled.wait()
 
     def close(self) -> None:
         with self._added:
@@ -193,6 +198,7 @@ class Batcher:
             item.done(word)
         with self._settled:
             self._open_bytes -= sum(len(item.text) for item, _ in ended)
+            self._open_serials.difference_update(item.serial for item, _ in ended)
             self._settled.notify_all()
 
     def _post(self, batch: list[_Item]) -> list[Verdict]:
