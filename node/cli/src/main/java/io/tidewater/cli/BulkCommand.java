@@ -39,7 +39,7 @@ abstract class BulkCommand extends ClientCommand {
   @Override
   boolean run(Tidewater client) {
     if (selection.spansEveryQueue() && !all) {
-      throw new UserError("say which jobs, with --queue or --key, or --all for every queue");
+      throw UserError.misuse("say which jobs, with --queue or --key, or --all for every queue");
     }
     BulkOperation bulk =
         client.admin().async().bulk(operation, selection.toSelection()).dryRun(dryRun);

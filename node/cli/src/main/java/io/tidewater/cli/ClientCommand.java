@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 
@@ -15,6 +16,10 @@ abstract class ClientCommand implements Callable<Integer> {
     try (Tidewater client = cluster.client().connect()) {
       return run(client) ? 0 : 1;
     }
+  }
+
+  Duration timeout() {
+    return cluster.timeout();
   }
 
   /** Returns whether it succeeded. */

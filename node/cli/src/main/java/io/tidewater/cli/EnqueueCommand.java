@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.json.BadJsonException;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JobReader;
@@ -97,10 +98,10 @@ final class EnqueueCommand extends ClientCommand {
   @Override
   boolean run(Tidewater client) throws IOException, InterruptedException {
     if (Stream.of(file, payload, payloadFile).filter(Objects::nonNull).count() > 1) {
-      throw new UserError("give only one of FILE, --payload and --payload-file");
+      throw UserError.misuse("give only one of FILE, --payload and --payload-file");
     }
     if (expiresIn != null && expiresIn.toMillis() < 1) {
-      throw new UserError("--expires-in must be at least 1ms");
+      throw UserError.misuse("--expires-in must be at least 1ms");
     }
     if (payload != null) {
       return enqueueOne(client, payload.getBytes(StandardCharsets.UTF_8));
@@ -120,7 +121,7 @@ final class EnqueueCommand extends ClientCommand {
       }
     }
     if (id != null) {
-      throw new UserError(
+      throw UserError.misuse(
           "--id needs --payload or --payload-file; in JSON Lines each job has its own");
     }
     try (InputStream in = open(file)) {
@@ -134,7 +135,7 @@ final class EnqueueCommand extends ClientCommand {
 
   private boolean enqueueOne(Tidewater client, byte[] bytes) {
     if (type == null) {
-      throw new UserError("a job needs a --type");
+      throw UserError.misuse("a job needs a --type");
     }
     JobRequest job = JobRequest.of(type, bytes).queue(queue).delay(delay);
     for (var header : headers.entrySet()) {
@@ -142,7 +143,13 @@ final class EnqueueCommand extends ClientCommand {
     }
     job = expiresIn == null ? job : job.expiresIn(expiresIn);
     job = runsAgain ? job.runAgainIfRunning() : job;
-    Receipt receipt = client.enqueue(id == null ? job : job.id(id));
+    Receipt receipt;
+    try {
+      receipt = client.enqueue(id == null ? job : job.id(id));
+    } catch (TidewaterException.Unknown e) {
+      reportUnknown(Objects.requireNonNull(e.jobId()), String.valueOf(e.getMessage()));
+      return false;
+    }
     output.print(JobForms.of(receipt.id(), receipt.result()), Text.printable(receipt.id()));
     if (receipt.status() == Receipt.Status.DUPLICATE) {
       output.note(
@@ -150,6 +157,15 @@ final class EnqueueCommand extends ClientCommand {
               + (runsAgain ? "and has taken this payload." : "so no second one was made."));
     }
     return true;
+  }
+
+  /** A script would take a bare ID on standard output for a receipt. */
+  private void reportUnknown(String jobId, String message) {
+    var result = EnqueueResult.failed(EnqueueResult.Status.UNKNOWN, message);
+    output.note("tidewater: the job " + Text.printable(Upload.describeUnknown(jobId, result)));
+    if (output.isJson()) {
+      output.print(JobForms.of(jobId, result), "");
+    }
   }
 
   private boolean enqueueAll(Tidewater client, JsonLines lines)

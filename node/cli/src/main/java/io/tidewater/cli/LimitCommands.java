@@ -61,7 +61,8 @@ final class LimitCommands {
     @Override
     CompletableFuture<Defined> put(AsyncAdmin admin, String name) {
       if ((rate != null && rate <= 0) || (concurrency != null && concurrency <= 0)) {
-        throw new UserError("--rate and --concurrency must be above 0; leave one out for no limit");
+        throw UserError.misuse(
+            "--rate and --concurrency must be above 0; leave one out for no limit");
       }
       var limit = new Limit(rate == null ? 0 : rate, concurrency == null ? 0 : concurrency);
       return admin.putLimit(name, limit);

@@ -33,7 +33,7 @@ abstract class ListCommand extends ClientCommand {
   boolean run(Tidewater client) {
     long left = limit != null ? limit : output.isJson() ? Long.MAX_VALUE : TABLE_JOBS;
     if (left < 1) {
-      throw new UserError("--limit must be at least 1, got " + limit);
+      throw UserError.misuse("--limit must be at least 1, got " + limit);
     }
     Table table = new Table("KEY", "ID", "QUEUE", "TYPE", "ATTEMPTS", timeHeading, "ERROR");
     String cursor = null;

@@ -38,14 +38,14 @@ final class LocalLayout {
   LocalLayout(LocalCluster.Settings settings) throws IOException {
     this.settings = settings;
     if (settings.nodes < 1 || settings.nodes > 1_000) {
-      throw new UserError("--nodes must be from 1 to 1000, got " + settings.nodes);
+      throw UserError.misuse("--nodes must be from 1 to 1000, got " + settings.nodes);
     }
     if (settings.dispatchNodes < 0 || settings.dispatchNodes >= settings.nodes) {
-      throw new UserError("--dispatch-nodes must leave at least one of the --nodes for the log");
+      throw UserError.misuse("--dispatch-nodes must leave at least one of the --nodes for the log");
     }
     int ports = 2 * settings.nodes;
     if (settings.firstPort < 0 || settings.firstPort + ports > 65_536) {
-      throw new UserError("--port must be from 1 to " + (65_536 - ports) + ", or 0 for any");
+      throw UserError.misuse("--port must be from 1 to " + (65_536 - ports) + ", or 0 for any");
     }
     memory = MemoryPlan.of(settings.memoryBytes, settings.dispatchBytes, settings.nodes);
     firstPort = settings.firstPort == 0 ? findFreePorts(ports) : settings.firstPort;

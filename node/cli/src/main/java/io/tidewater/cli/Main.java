@@ -119,7 +119,11 @@ public final class Main {
       throw failure;
     }
     command.getErr().println("tidewater: " + message);
-    return CommandLine.ExitCode.SOFTWARE;
+    return switch (failure) {
+      case UserError error -> error.exitCode();
+      case CommandLine.TypeConversionException _ -> CommandLine.ExitCode.USAGE;
+      default -> CommandLine.ExitCode.SOFTWARE;
+    };
   }
 
   /** Null for a bug, which deserves its stack trace. */

@@ -225,7 +225,7 @@ final class PolicyCommands {
               limit,
               millis(expiresIn));
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
-        throw new UserError("say what to change, such as --retry 1s,1m or --rate 100");
+        throw UserError.misuse("say what to change, such as --retry 1s,1m or --rate 100");
       }
       return admin.changePolicy(
           queue, type, new PolicyChange(set, clear.stream().map(Change::fieldNamed).toList()));
@@ -247,7 +247,7 @@ final class PolicyCommands {
     private static PolicyChange.Field fieldNamed(String name) {
       PolicyChange.Field field = FIELDS.get(name);
       if (field == null) {
-        throw new UserError("--clear takes " + new TreeSet<>(FIELDS.keySet()) + ", not " + name);
+        throw UserError.misuse("--clear takes " + new TreeSet<>(FIELDS.keySet()) + ", not " + name);
       }
       return field;
     }

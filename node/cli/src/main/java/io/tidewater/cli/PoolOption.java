@@ -15,7 +15,7 @@ final class PoolOption {
 
   Endpoint applyTo(Endpoint endpoint) {
     if (nodesEach < 0 || (nodesEach > 0 && endpoint.servers().size() % nodesEach != 0)) {
-      throw new UserError(
+      throw UserError.misuse(
           "--pooled must divide the number of --servers, %d, got %d"
               .formatted(endpoint.servers().size(), nodesEach));
     }

@@ -50,7 +50,7 @@ final class SelectionOptions {
 
   Selection toSelection() {
     if (since.isAfter(until)) {
-      throw new UserError(
+      throw UserError.misuse(
           "--since must be before --until, but they are " + since + " and " + until);
     }
     return new Selection(
@@ -65,7 +65,7 @@ final class SelectionOptions {
   private static String nameOrAll(String flag, @Nullable String name) {
     String problem = name == null ? null : Limits.checkName(flag, name);
     if (problem != null) {
-      throw new UserError(problem);
+      throw UserError.misuse(problem);
     }
     return name == null ? "" : name;
   }

@@ -53,7 +53,7 @@ final class TokenCommand {
       @Mixin Output output)
       throws IOException {
     if (produce == null && work == null && admin == null && read == null) {
-      throw new UserError("give the token a right: --produce, --work, --admin or --read");
+      throw UserError.misuse("give the token a right: --produce, --work, --admin or --read");
     }
     TokenFile old =
         Files.exists(file) ? TokenFile.read(file) : new TokenFile(TokenFile.newSecret(), List.of());

@@ -73,11 +73,15 @@ final class Upload implements AutoCloseable {
         switch (result.status()) {
           case SAVED, DUPLICATE -> null;
           case INVALID, FORBIDDEN, QUOTA_EXHAUSTED -> result.message();
-          case UNKNOWN -> "may or may not be saved as " + id + ": " + result.message();
+          case UNKNOWN -> describeUnknown(id, result);
         };
     if (problem != null) {
       output.note("line " + line + ": " + Text.printable(problem));
     }
+  }
+
+  static String describeUnknown(String id, EnqueueResult result) {
+    return "may or may not be saved as " + id + ": " + result.message();
   }
 
   long count(EnqueueResult.Status status) {

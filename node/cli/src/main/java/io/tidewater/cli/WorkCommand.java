@@ -96,16 +96,19 @@ final class WorkCommand extends ClientCommand {
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final CountDownLatch signalled = new CountDownLatch(1);
   private final ExecutorService drains = Executors.newVirtualThreadPerTaskExecutor();
-  private volatile long busyAtNanos;
+  private volatile @Nullable IdleWatch idle;
 
   @Override
   boolean run(Tidewater client) throws InterruptedException {
     if (count < 1) {
-      throw new UserError("--count must be at least 1, got " + count);
+      throw UserError.misuse("--count must be at least 1, got " + count);
+    }
+    if (slots < 1) {
+      throw UserError.misuse("--slots must be at least 1, got " + slots);
     }
     for (int code : snoozeCodes.keySet()) {
       if (code == 0 || permanentCodes.contains(code)) {
-        throw new UserError("--snooze-exit: exit code " + code + " has a meaning already");
+        throw UserError.misuse("--snooze-exit: exit code " + code + " has a meaning already");
       }
     }
     Worker.Builder builder = client.worker(queue);
@@ -129,16 +132,31 @@ final class WorkCommand extends ClientCommand {
           var _ = worker.stop();
         });
     worker.ready().join();
-    busyAtNanos = System.nanoTime();
-    while (idleMax != null && !done.isDone()) {
-      Thread.sleep(20);
-      if (running.get() == 0 && System.nanoTime() - busyAtNanos > idleMax.toNanos()) {
-        done.complete(null);
-      }
+    if (idleMax != null) {
+      stopWhenIdle(client, idleMax);
     }
     worker.join();
     done.join();
     return true;
+  }
+
+  private void stopWhenIdle(Tidewater client, Duration limit) throws InterruptedException {
+    var watch =
+        new IdleWatch(
+            limit.toMillis(),
+            timeout().toMillis(),
+            () -> System.nanoTime() / 1_000_000,
+            () -> client.admin().stats(false).shardsMissing());
+    watch.restart();
+    idle = watch;
+    while (!done.isDone()) {
+      Thread.sleep(20);
+      // A job may start while the cluster is being asked.
+      long before = started.get();
+      if (running.get() == 0 && watch.isOver() && started.get() == before) {
+        done.complete(null);
+      }
+    }
   }
 
   private void handle(LeasedJob job) throws InterruptedException {
@@ -166,7 +184,10 @@ final class WorkCommand extends ClientCommand {
       done.obtrudeException(new UserError(String.valueOf(e.getMessage())));
       throw JobFailure.release();
     } finally {
-      busyAtNanos = System.nanoTime();
+      IdleWatch watch = idle;
+      if (watch != null) {
+        watch.restart();
+      }
       running.decrementAndGet();
     }
   }

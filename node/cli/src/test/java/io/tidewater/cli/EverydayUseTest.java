@@ -292,6 +292,20 @@ class EverydayUseTest {
         .contains("urgent has its own setting, and is not paused");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "work --slots 0 -- true",
+        "work --count 0 -- true",
+        "enqueue --payload x",
+        "dead list --limit 0",
+        "policy set q t --retry soon"
+      })
+  void aWrongCommandLineExitsWithTwo(String line) throws Exception {
+    Run wrong = run(line.split(" ", -1));
+    assertThat(wrong.exitCode()).as(wrong.err()).isEqualTo(2);
+  }
+
   @Test
   void mistakesAtStartAreNamed() throws Exception {
     LocalCluster.Node node = cluster.nodes().getFirst();
