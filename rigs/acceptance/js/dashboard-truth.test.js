@@ -300,6 +300,25 @@ test('Limits names a shared limit, and gives the focus back', async () => {
   assert.deepEqual([await page.evaluate(() => document.activeElement.textContent), /truthful: 7 at once/.test(text)], ['Limits', true]);
 });
 
+test('Limits saves only the fields that were changed', async () => {
+  const path = `policies/${queue}/contested`;
+  await call('PUT', path, { rate_per_s: 3 });
+  await enqueue('contested', 'contested');
+  await openAt('contested');
+  const save = async (meanwhile, rate) => {
+    await rowOf('contested').getByRole('button', { name: 'Limits' }).press('Enter');
+    await page.locator('#limits[open]').waitFor();
+    await call('PUT', path, meanwhile);
+    await page.locator('#limits [name=rate_per_s]').fill(rate);
+    await page.keyboard.press('Enter');
+    await page.locator('#limits').waitFor({ state: 'hidden' });
+    return (await call('GET', path)).own;
+  };
+  assert.deepEqual(await save({ concurrency: 5 }, '100'), { rate_per_s: 100, concurrency: 5 });
+  assert.deepEqual(await save({ concurrency: 6 }, ''), { concurrency: 6 });
+  assert.deepEqual(await save({ concurrency: 7 }, ''), { concurrency: 7 });
+});
+
 test('names that are dots, or have a line break, can be reached', async () => {
   await Promise.all(['.', '..', 'two\nlines'].map((id) => enqueue(id, '.')));
   await openAt('.');

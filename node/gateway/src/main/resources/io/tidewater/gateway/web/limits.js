@@ -38,8 +38,12 @@ export async function editLimits(name) {
   }
   form.onsubmit = (event) => {
     event.preventDefault();
-    const change = Object.fromEntries(FIELDS.map((field) => [field, form[field].value ? form[field].valueAsNumber : null]));
-    call('PUT', pathOf(name), change).then(
+    // Someone else may have set the other fields since they were loaded.
+    const changes = FIELDS.map((field) => [field, form[field].value ? form[field].valueAsNumber : null]).filter(
+      ([field, value]) => value !== (policy.own[field] ?? null),
+    );
+    if (changes.length === 0) return dialog.close();
+    call('PUT', pathOf(name), Object.fromEntries(changes)).then(
       () => dialog.close(),
       ({ message }) => say(message),
     );
