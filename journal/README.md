@@ -157,6 +157,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
 
+- [A purge that was hung up on ran later, and deleted newer jobs](bug-abandoned-purge-deletes-later-jobs.md)
 - [A job that was redriven during a backup was restored with a false dead letter](bug-backup-doubles-redriven-job.md)
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
@@ -212,6 +213,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [The dashboard's actions hit what the page had not shown](bug-dashboard-hits-other-jobs.md)
 - [The dashboard's forecasts were wrong, and parts of it could not be used](bug-dashboard-misleads.md)
 - [After a restore, a move to a dead-letter queue dropped the message](bug-dead-letter-move-drops-message.md)
+- [An HTTP request that is delayed on its way looks like a new one](bug-delayed-http-copy-looks-new.md)
 - [Healthy delayed jobs waited seconds while a mass of others fell due](bug-delayed-jobs-wait-among-pulls.md)
 - [After `node remove`, `dev` could not open its directory again](bug-dev-cannot-reopen-after-remove.md)
 - [One stopped shard ended a worker's leases on the others](bug-down-shard-ends-other-leases.md)
@@ -309,6 +311,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
 - [After `accept-risk`, a parent can keep the range that its child has taken over](bug-parent-forgets-handover.md)
 - [A pause applied late if a link was cut](bug-pause-late-in-link-cut.md)
+- [Open: a pause does not reach nodes that are cut off with a shard's majority](bug-pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](bug-paused-client-resends-too-late.md)
 - [Policies within their limit ran small nodes out of heap](bug-policies-fill-the-heap.md)
 - [A poller's job was charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)

@@ -16,10 +16,12 @@ import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link between two nodes is cut, so every shard keeps its leader and a majority. */
 class CutLinkTest {
@@ -95,16 +97,9 @@ class CutLinkTest {
     SmallCluster cluster = settledCluster();
     int leader = controlLeader(cluster);
     Topology topology = cluster.node(leader).topology();
-    String queue =
-        IntStream.range(0, 100)
-            .mapToObj(i -> "q" + i)
-            .filter(name -> topology.dispatchersOf(name, 1).getFirst() != leader)
-            .findFirst()
-            .orElseThrow();
+    String queue = queueDispatchedBy(topology, node -> node != leader);
     int dispatcher = topology.dispatchersOf(queue, 1).getFirst();
-    IntStream.range(0, 100)
-        .forEach(
-            i -> cluster.enqueue(new NewJob("job" + i, queue, "t", 0, 0, Map.of(), new byte[1])));
+    enqueueHundred(cluster, queue);
     var poll = new WorkerRequest.Poll(1, queue, List.of(), 1, 500, 30_000);
     cluster.ask(dispatcher, poll);
 
@@ -115,6 +110,47 @@ class CutLinkTest {
     cluster.world.runFor(1_001);
 
     assertThat(((WorkerReply.Deliveries) cluster.ask(dispatcher, poll)).jobs()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "pause-misses-cut-off-pair", withExceptions = AssertionError.class)
+  void aPauseAppliesAtNodesThatAreCutOffWithAShardsMajority() {
+    SmallCluster cluster = eightNodes();
+    int leader = controlLeader(cluster);
+    Topology topology = cluster.node(leader).topology();
+    List<Integer> pair =
+        topology.map().shards().stream()
+            .map(shard -> shard.replicas().subList(0, 2))
+            .filter(two -> !two.contains(leader) && !topology.map().controlNodes().containsAll(two))
+            .findFirst()
+            .orElseThrow();
+    String queue = queueDispatchedBy(topology, pair::contains);
+    enqueueHundred(cluster, queue);
+    var others = IntStream.rangeClosed(1, 8).boxed().filter(id -> !pair.contains(id)).toList();
+    cluster.world.network().partition(pair, others);
+    cluster.world.runFor(8_000);
+
+    var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
+    cluster.ask(leader, new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), pause));
+    cluster.world.runFor(3_000);
+
+    var poll = new WorkerRequest.Poll(1, queue, List.of(), 1, 500, 30_000);
+    var reply = cluster.ask(topology.dispatchersOf(queue, 1).getFirst(), poll);
+    assertThat(reply instanceof WorkerReply.Deliveries given ? given.jobs() : List.of()).isEmpty();
+  }
+
+  private static String queueDispatchedBy(Topology topology, IntPredicate node) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "q" + i)
+        .filter(name -> node.test(topology.dispatchersOf(name, 1).getFirst()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void enqueueHundred(SmallCluster cluster, String queue) {
+    for (int i = 0; i < 100; i++) {
+      cluster.enqueue(new NewJob("job" + i, queue, "t", 0, 0, Map.of(), new byte[1]));
+    }
   }
 
   @Test
