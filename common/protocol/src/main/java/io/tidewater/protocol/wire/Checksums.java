@@ -36,12 +36,17 @@ public final class Checksums {
    * wider damage does pass for one bit, with a chance of {@code 8 * bytes} in 2^32.
    */
   public static int flippedBit(int difference, int bytes) {
-    int change = POLYNOMIAL;
+    return flippedBitBy(POLYNOMIAL, difference, bytes);
+  }
+
+  /** The same for another CRC, whose polynomial is given with its bits reversed. */
+  public static int flippedBitBy(int polynomial, int difference, int bytes) {
+    int change = polynomial;
     for (int bit = Byte.SIZE * bytes - 1; bit >= 0; bit--) {
       if (change == difference) {
         return bit;
       }
-      change = (change >>> 1) ^ (POLYNOMIAL & -(change & 1));
+      change = (change >>> 1) ^ (polynomial & -(change & 1));
     }
     return -1;
   }

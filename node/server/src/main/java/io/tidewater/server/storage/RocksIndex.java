@@ -384,6 +384,11 @@ public final class RocksIndex implements Index, Closeable {
 
   @Override
   public void close() throws IOException {
+    try {
+      sumTables();
+    } catch (IOException _) {
+      // It never opened, or is closed. A table without its sum is only harder to mend.
+    }
     lock.writeLock().lock();
     try (mark;
         blobs) {

@@ -63,8 +63,36 @@ final class RocksMender {
     }
   }
 
-  /** Returns whether RocksDB's message named a block of a table that had one flipped bit. */
+  /** Returns whether a table had one flipped bit. */
   static boolean mendTable(Path folder, String message) throws IOException {
+    return mendNamedBlock(folder, message) || mendBySecondSum(folder);
+  }
+
+  /** RocksDB names no block for a bit of a footer, a checksum or the table's properties. */
+  private static boolean mendBySecondSum(Path folder) throws IOException {
+    SecondSums sums = tableSums(folder);
+    boolean mended = false;
+    for (String name : sums.names()) {
+      Path table = folder.resolve(name);
+      try {
+        int bit = sums.flippedBit(name);
+        if (bit >= 0) {
+          flip(table, 0, bit);
+          if (RocksStore.isSound(table)) {
+            mended = true;
+          } else {
+            // Wide damage passed for one bit.
+            flip(table, 0, bit);
+          }
+        }
+      } catch (IOException _) {
+        // A table that is gone, or cannot be read, is beyond mending.
+      }
+    }
+    return mended;
+  }
+
+  private static boolean mendNamedBlock(Path folder, String message) throws IOException {
     Matcher block = BAD_TABLE_BLOCK.matcher(message);
     if (!block.find() || !Files.exists(folder.resolve(block.group(3)))) {
       return false;

@@ -1,5 +1,6 @@
 package io.tidewater.server.storage;
 
+import io.tidewater.protocol.wire.Checksums;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,8 @@ import java.util.zip.CRC32;
  * empty file, so it takes no room.
  */
 final class SecondSums {
+  private static final int POLYNOMIAL = 0xedb88320;
+
   private final Path files;
   private final Path folder;
 
@@ -47,6 +50,18 @@ final class SecondSums {
     List<File> sums = sumsOf(name);
     return !sums.isEmpty()
         && !sums.getFirst().getName().equals(name + "." + sumOf(name, position, mended));
+  }
+
+  /** The one bit whose flip would make the file's sum right again; else -1. */
+  int flippedBit(String name) throws IOException {
+    long bytes = Files.size(files.resolve(name));
+    List<File> sums = sumsOf(name);
+    if (sums.isEmpty() || bytes > Integer.MAX_VALUE / Byte.SIZE) {
+      return -1;
+    }
+    long recorded = Long.parseLong(sums.getFirst().getName().substring(name.length() + 1));
+    int difference = (int) (recorded ^ sumOf(name, -1, ByteBuffer.allocate(0)));
+    return difference == 0 ? -1 : Checksums.flippedBitBy(POLYNOMIAL, difference, (int) bytes);
   }
 
   Set<String> names() {

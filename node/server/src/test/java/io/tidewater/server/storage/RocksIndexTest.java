@@ -438,6 +438,38 @@ class RocksIndexTest {
   }
 
   @Test
+  void aBitAnywhereInATableIsMended() throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 3));
+      while (largest(".log").toFile().length() > 0) {
+        flush(index);
+      }
+    }
+    Path table = largest(".sst");
+    byte[] sound = Files.readAllBytes(table);
+    int mended = 0;
+    for (int at = 0; at < sound.length; at += 3) {
+      byte[] damaged = sound.clone();
+      damaged[at] ^= (byte) (1 << at % 8);
+      Files.write(table, damaged);
+      Throwable damage =
+          catchThrowable(() -> {
+            try (RocksIndex index = open()) {
+              assertThat(index.get(key(0, 0))).isNotNull();
+            }
+          });
+      if (damage != null) {
+        assertThat(RocksMender.mendTable(folder, String.valueOf(damage.getMessage())))
+            .as("byte %d of %d", at, sound.length)
+            .isTrue();
+        assertThat(table).hasBinaryContent(sound);
+        mended++;
+      }
+    }
+    assertThat(mended).isGreaterThan(sound.length / 6);
+  }
+
+  @Test
   void anIndexThatWasSetAsideStillGivesItsBlobs() throws IOException {
     try (RocksIndex index = open()) {
       index.write(
