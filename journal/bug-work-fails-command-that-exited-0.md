@@ -8,4 +8,6 @@
 
 **Fix.** That wait goes on beside the next job, and `work` ends only after it. A failure still waits, since the output is its error's text.
 
-**Test.** `EverydayUseTest.aChildThatHoldsTheCommandsPipesIsNoPartOfItsRun`.
+**Wrong guess.** At first no wait at all was left in the run. An independent, model-run test then lost 70% of the output behind a slow reader, as nothing held the next command back. A run now lasts while its output is being copied, and ends once its pipes are quiet.
+
+**Tests.** `EverydayUseTest.aChildThatHoldsTheCommandsPipesIsNoPartOfItsRun` and `theNextCommandWaitsUntilASlowReaderHasTheLastOnesOutput`.

@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.protocol.Limits;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One run of a worker's command: the job goes in by standard input and the environment. */
 final class Subprocess {
@@ -22,7 +24,15 @@ final class Subprocess {
    */
   private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(1);
 
+  /** A pipe that gives nothing for this long after the exit is held open by such a child. */
+  private static final Duration QUIET = Duration.ofMillis(100);
+
+  /** These empty two full pipes. Any more are a child's. */
+  private static final int WRITES_AFTER_EXIT_MAX = 20;
+
   private final Process process;
+  private final AtomicLong writesBegun = new AtomicLong();
+  private final AtomicLong writesEnded = new AtomicLong();
   private final List<Thread> pumps = new ArrayList<>();
   private volatile byte[] errorEnds = {};
 
@@ -54,9 +64,9 @@ final class Subprocess {
         in.write(job.payload());
       }
     });
-    pump(this::copyErrors);
+    pump(() -> copy(process.getErrorStream(), true));
     if (!keepsOutput) {
-      pump(() -> process.getInputStream().transferTo(System.err));
+      pump(() -> copy(process.getInputStream(), false));
     }
   }
 
@@ -77,10 +87,15 @@ final class Subprocess {
             }));
   }
 
-  private void copyErrors() throws IOException {
+  private void copy(InputStream pipe, boolean isErrors) throws IOException {
     byte[] buffer = new byte[8 << 10];
-    for (int read; (read = process.getErrorStream().read(buffer)) > 0; ) {
+    for (int read; (read = pipe.read(buffer)) > 0; ) {
+      writesBegun.incrementAndGet();
       System.err.write(buffer, 0, read);
+      writesEnded.incrementAndGet();
+      if (!isErrors) {
+        continue;
+      }
       byte[] all =
           ByteBuffer.allocate(errorEnds.length + read).put(errorEnds).put(buffer, 0, read).array();
       if (all.length > 2 * ERROR_END_BYTES) {
@@ -93,13 +108,28 @@ final class Subprocess {
   /** Returns the exit code. An interrupt kills the command and whatever it has started. */
   int await() throws InterruptedException {
     try {
-      return process.waitFor();
+      int code = process.waitFor();
+      awaitOutput();
+      return code;
     } catch (InterruptedException e) {
       List<ProcessHandle> descendants = process.descendants().toList();
       // Process.destroyForcibly would wait to close an input that a child holds and does not read.
       process.toHandle().destroyForcibly();
       descendants.forEach(ProcessHandle::destroyForcibly);
       throw e;
+    }
+  }
+
+  /**
+   * Holds the slot while output is being copied, or a slow reader would fall ever further behind.
+   */
+  private void awaitOutput() throws InterruptedException {
+    long lastWrite = writesEnded.get() + WRITES_AFTER_EXIT_MAX;
+    for (Thread pump : pumps) {
+      long ended = writesEnded.get();
+      while (!pump.join(QUIET) && writesBegun.get() > ended && ended < lastWrite) {
+        ended = writesEnded.get();
+      }
     }
   }
 

@@ -204,6 +204,22 @@ class EverydayUseTest {
     run("job", "show", "h1").failedWith("no unfinished or dead job");
   }
 
+  @Test
+  void theNextCommandWaitsUntilASlowReaderHasTheLastOnesOutput() throws Exception {
+    Run.on(cluster, "{\"type\":\"t\"}\n".repeat(30), "enqueue", "-q", "loud").ok();
+    String script =
+        """
+        "$@" work -q loud --count 30 -- sh -c 'seq -f "~%014g" 2000 >&2' 2>&1 | python3 -c '
+        import os, time
+        while part := os.read(0, 8192):
+            os.write(1, part)
+            time.sleep(0.02)' | tr -cd '~' | wc -c
+        """;
+    ProcessBuilder shell = Run.command(cluster);
+    shell.command("sh", "-c", script, "sh", Run.launcher(folder).toString());
+    assertThat(Run.of(shell, "").ok()).isEqualTo("60000\n");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"LC_ALL=C", "LANG=kl_XX.UTF-8"})
   void argumentsAndIdsKeepTheirBytesUnderAnyLocale(String locale) throws Exception {
