@@ -264,6 +264,9 @@ public final class LogTier implements Component {
     if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);
       departures.receive(answer);
+      if (answer instanceof LogMessage.Restored restored) {
+        replicas.keySet().forEach(id -> rangeLed(id).ifPresent(range -> range.receive(restored)));
+      }
     } else if (replica != null && !wouldSplitTooSoon(message)) {
       replica.receive(from, message);
     }

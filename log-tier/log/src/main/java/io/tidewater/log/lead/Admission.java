@@ -160,7 +160,7 @@ final class Admission {
 
   private void decide(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
     for (ScopedId id : next.ids()) {
-      if (!proposals.owns(id.hash())) {
+      if (!leader.owns(id.hash())) {
         next.call().redirect();
         return;
       }

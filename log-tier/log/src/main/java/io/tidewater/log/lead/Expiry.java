@@ -138,7 +138,7 @@ public final class Expiry {
           long revisitAt = leader.clock.wallMillis() + REVISIT_MILLIS;
           for (JobRef applied : found.values()) {
             JobRef job = proposals.current(applied);
-            if (job != null && proposals.owns(job.hash()) && !(isOverdue(job) && tryExpire(job))) {
+            if (job != null && leader.owns(job.hash()) && !(isOverdue(job) && tryExpire(job))) {
               deadlines.note(job.sequence(), Math.max(deadlines.of(job), revisitAt));
             }
           }

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.Changes;
@@ -12,6 +13,7 @@ import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,8 @@ public final class HashRange {
   private final ShardLeader leader;
   private final Proposals proposals;
   private @Nullable Janitor strays;
+  private @Nullable Leftovers leftovers;
+  private long servedThrough = Long.MAX_VALUE;
   private long withdrawnFrom = -1;
   private long withdrawnAtMillis;
   private long askedAtMillis;
@@ -35,6 +39,7 @@ public final class HashRange {
   HashRange(ShardLeader leader) {
     this.leader = leader;
     proposals = leader.proposals;
+    followMap();
   }
 
   /**
@@ -42,15 +47,67 @@ public final class HashRange {
    */
   public void giveAway(long firstHash) {
     askedAtMillis = leader.clock.monotonicMillis();
-    if (withdrawnFrom < 0 && proposals.owns(firstHash)) {
+    if (withdrawnFrom < 0 && serves(firstHash) && mayGiveAway(firstHash)) {
       withdrawnFrom = firstHash;
       withdrawnAtMillis = askedAtMillis;
       leader.relay().recallBuffered();
     }
   }
 
+  /** After a loss the range may reach past the split's, and those jobs would have no heir. */
+  private boolean mayGiveAway(long firstHash) {
+    long lastHash = Objects.requireNonNull(proposals.range()).lastHash();
+    return !leader.group.acceptedLossSince(0)
+        || leader.topology().map().splits().stream()
+            .anyMatch(split -> split.firstHash() == firstHash && split.lastHash() == lastHash);
+  }
+
+  /** An accepted loss can undo a handover, though its child goes on serving. */
+  private void followMap() {
+    Range range = proposals.range();
+    ClusterMap.Shard listed = leader.topology().shard(leader.shard());
+    long last =
+        range != null && listed != null && listed.lastHash() < range.lastHash()
+            ? listed.lastHash()
+            : Long.MAX_VALUE;
+    if (last != servedThrough) {
+      servedThrough = last;
+      leftovers = null;
+      withdrawnFrom = -1;
+      if (leader.isOpen()) {
+        if (last < Long.MAX_VALUE) {
+          leader.relay().revokeFrom(last + 1);
+        }
+        leader.relay().rescan();
+      }
+    }
+  }
+
+  /** The logged range stays wide until the end, which tells the next leader what is left to do. */
+  private void passOnLeftovers(Range range) {
+    if (leftovers == null) {
+      LOG.warn("shard {} passes on the part of its range that another now has", leader.shard());
+      leftovers = new Leftovers(leader, hash -> range.contains(hash) && hash > servedThrough);
+    }
+    if (leftovers.tick()) {
+      proposals.setRange(range.endingAt(servedThrough, true));
+      strays = null;
+    }
+  }
+
+  public void receive(LogMessage.Restored answer) {
+    if (leftovers != null) {
+      leftovers.receive(answer);
+    }
+  }
+
+  /** The logged range is not enough, as the map may have given its upper part to another shard. */
+  boolean serves(long hash) {
+    return hash <= servedThrough && proposals.owns(hash);
+  }
+
   boolean mayRelay(long hash) {
-    return proposals.owns(hash) && (withdrawnFrom < 0 || hash < withdrawnFrom);
+    return serves(hash) && (withdrawnFrom < 0 || hash < withdrawnFrom);
   }
 
   void tick() {
@@ -60,8 +117,11 @@ public final class HashRange {
       openIfListed(topology);
       return;
     }
+    followMap();
     ClusterMap.Split stuck = stuckSplit(range, topology);
-    if (stuck != null) {
+    if (servedThrough < range.lastHash()) {
+      passOnLeftovers(range);
+    } else if (stuck != null) {
       callOff(range, stuck.child());
     } else if (withdrawnFrom >= 0) {
       sealIfQuiet(range);

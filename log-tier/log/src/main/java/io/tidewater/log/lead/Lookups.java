@@ -113,7 +113,7 @@ final class Lookups {
             jobs.addAll(matches.of(scoped));
             damaged.addAll(matches.damagedWith(scoped));
           }
-          if (!leader.proposals.owns(hash) || !(damaged.isEmpty() || leader.isOnlyCopy())) {
+          if (!leader.owns(hash) || !(damaged.isEmpty() || leader.isOnlyCopy())) {
             call.redirect();
           } else {
             jobs.addAll(damaged);

@@ -96,7 +96,7 @@ final class Moves {
       JobKey key = next.request.lease().key();
       CurrentJob current = leasedBy(next, found);
       Job job = loaded.get(key.sequence());
-      if (!proposals.owns(key.hash()) || (current != null && job == null)) {
+      if (!leader.owns(key.hash()) || (current != null && job == null)) {
         next.call.redirect();
       } else if (current == null || job == null) {
         reply(next.call, 0);
@@ -146,7 +146,7 @@ final class Moves {
     String id;
     do {
       id = prefix + hex.toHexDigits(leader.random.nextLong());
-    } while (!proposals.owns(JobKey.hashOf(id)));
+    } while (!leader.owns(JobKey.hashOf(id)));
     return id;
   }
 

@@ -50,7 +50,7 @@ final class QueueQuotas {
   private boolean lacksMark(JobRef job) {
     return job.isStandIn()
         && !StandInMark.isOn(job.status())
-        && leader.proposals.owns(job.hash())
+        && leader.owns(job.hash())
         && !leader.proposals.isChanging(job.sequence());
   }
 

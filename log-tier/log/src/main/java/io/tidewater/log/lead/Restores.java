@@ -188,7 +188,7 @@ final class Restores {
   /** False if the job must be sent again later, or to another shard. */
   private boolean take(Restore request, int i, ScopedId id, IdMatches matches, boolean hasRoom) {
     long serial = request.serials()[i];
-    if (!proposals.owns(id.hash())) {
+    if (!leader.owns(id.hash())) {
       return false;
     }
     if (hasRunOrIsHere(request, i)

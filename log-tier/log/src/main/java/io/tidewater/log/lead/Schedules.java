@@ -75,7 +75,7 @@ final class Schedules {
         left--) {
       Next due = upcoming.remove();
       upcoming.add(due.following());
-      if (proposals.owns(due.jobId().hash())) {
+      if (leader.owns(due.jobId().hash())) {
         own.add(due);
         bytes += due.scheduled().schedule().job().payload().length;
       }
@@ -107,7 +107,7 @@ final class Schedules {
     last.keySet().retainAll(map.defined().schedules().keySet());
     for (Next tick : ticks) {
       ScopedId id = tick.jobId();
-      if (proposals.owns(id.hash())) {
+      if (leader.owns(id.hash())) {
         NewJob job = tick.scheduled().schedule().job().withId(id.id());
         long sequence = proposals.nextSequence();
         admission.admitScheduled(job, tick.atMillis(), id, withId);

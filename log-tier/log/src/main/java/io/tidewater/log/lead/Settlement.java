@@ -117,7 +117,7 @@ public final class Settlement {
   }
 
   private boolean completeUnlessRemembered(JobRef job) {
-    if (!proposals.owns(job.hash()) || leader.policies().rememberMillis(job.name()) > 0) {
+    if (!leader.owns(job.hash()) || leader.policies().rememberMillis(job.name()) > 0) {
       return false;
     }
     leader.counters.of(job.name()).countCompleted();
@@ -225,7 +225,7 @@ public final class Settlement {
     if (ending != null) {
       boolean resent = next.source().mayRepeat() && ending == next.outcome().action();
       result = resent ? Outcome.Status.OK : Outcome.Status.STALE;
-    } else if (!proposals.owns(key.hash())) {
+    } else if (!leader.owns(key.hash())) {
       result = Outcome.Status.ELSEWHERE;
     } else if (job == null) {
       if (next.outcome().action() != Outcome.Action.EXTEND) {
@@ -344,7 +344,7 @@ public final class Settlement {
   }
 
   private void completeAndRemember(Waiting next, JobRef job, @Nullable Job loaded) {
-    if (loaded == null || !proposals.owns(job.hash())) {
+    if (loaded == null || !leader.owns(job.hash())) {
       proposals.afterCommit(() -> next.done().accept(Outcome.Status.ELSEWHERE));
       return;
     }
@@ -353,7 +353,7 @@ public final class Settlement {
         new long[] {job.sequence()},
         found -> {
           JobRef current = proposals.current(found.get(job.sequence()));
-          if (!proposals.owns(job.hash())
+          if (!leader.owns(job.hash())
               || (current != null && Versions.isOutdated(next.outcome().lease(), current))) {
             waiting.add(next);
             return;

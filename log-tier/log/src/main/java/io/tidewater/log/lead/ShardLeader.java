@@ -297,7 +297,7 @@ public final class ShardLeader implements Issuer.Host {
 
   @Override
   public boolean owns(long hash) {
-    return proposals.owns(hash);
+    return hashRange.serves(hash);
   }
 
   @Override

@@ -7,7 +7,10 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.JobKey;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -77,6 +80,20 @@ public final class Survivals {
             .noneMatch(each -> each.keptBelow(0).equals(kept.keptBelow(0)))) {
       proposals.setRange(range.with(kept));
     }
+  }
+
+  /** The history in which this shard gave a number to its job, or else the present one. */
+  LogMessage.History historyOf(long sequence) {
+    Set<Long> epochs = new HashSet<>();
+    long term =
+        Objects.requireNonNull(proposals.range()).survivalsOrNone().stream()
+            // The first for an epoch is the survivor's. Salvaged jobs have other numbers here.
+            .filter(each -> each.shard() == leader.shard() && epochs.add(each.epoch()))
+            .filter(each -> each.keptBelow() == each.sequencesBelow() && spans(each, sequence))
+            .map(each -> Math.max(1, Epochs.firstTermOf(each.epoch())))
+            .findFirst()
+            .orElse(leader.term());
+    return new LogMessage.History(leader.shard(), term, null);
   }
 
   /** Whether the job is here, or has finished. */

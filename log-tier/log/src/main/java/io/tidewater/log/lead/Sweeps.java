@@ -200,7 +200,7 @@ final class Sweeps {
     Selection selection = request.selection();
     JobRef job = current.job();
     long time = job.isUnfinished() ? current.enqueuedAtMillis() : job.atMillis();
-    return proposals.owns(job.hash())
+    return leader.owns(job.hash())
         && applies(request.operation(), job)
         && isNamed(selection, job.name())
         && time >= selection.fromMillis()
@@ -434,7 +434,7 @@ final class Sweeps {
   }
 
   private boolean canRedrive(JobRef dead, List<JobRef> sameId) {
-    return proposals.owns(dead.hash())
+    return leader.owns(dead.hash())
         && sameId.stream().noneMatch(JobRef::isUnfinished)
         && sameId.stream().anyMatch(job -> job.sequence() == dead.sequence());
   }

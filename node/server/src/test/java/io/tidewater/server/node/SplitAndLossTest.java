@@ -8,18 +8,24 @@ import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -28,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards on nodes 1 to 3 split onto nodes 4 to 6, and one side then loses most of its disks. */
 class SplitAndLossTest {
@@ -60,6 +65,22 @@ class SplitAndLossTest {
       List<String> ids = OnlyCopy.ids(prefix, count);
       ids.forEach(id -> assertThat(cluster.enqueue(id)).isEqualTo(EnqueueResult.Status.SAVED));
       return ids;
+    }
+
+    /** Offers a job to each replica of the shard that the map gives it to. */
+    boolean isSavedBy(Topology topology, String id) {
+      long hash = JobKey.hashOf(id);
+      ClusterMap.Shard owner = Objects.requireNonNull(topology.shardOf(hash));
+      var job = new NewJob(id, SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[100]);
+      var request = new ShardRequest.Enqueue(1, owner.id(), hash, 1, new long[] {1}, List.of(job));
+      return owner.replicas().stream()
+          .anyMatch(node ->
+              cluster.ask(node, request) instanceof ShardReply.Enqueued reply
+                  && reply.results().getFirst().status() == EnqueueResult.Status.SAVED);
+    }
+
+    void holdSalvagedJobs() {
+      held = held.or(message -> message instanceof LogMessage.Salvaged);
     }
 
     void startSplits() {
@@ -153,32 +174,15 @@ class SplitAndLossTest {
     }
   }
 
-  static Stream<Arguments> phasesBeforeTheTakeOver() {
-    Set<Phase> phases = EnumSet.range(Phase.STARTED, Phase.HANDED_OVER);
+  static Stream<Arguments> phasesAndSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 1))
         .boxed()
-        .flatMap(seed -> phases.stream().map(phase -> Arguments.of(phase, seed)));
+        .flatMap(seed -> Stream.of(Phase.values()).map(phase -> Arguments.of(phase, seed)));
   }
 
   @ParameterizedTest(name = "{0}, seed {1}")
-  @MethodSource("phasesBeforeTheTakeOver")
+  @MethodSource("phasesAndSeeds")
   void parentsThatGoOnFromAnEarlierStateRunEachLaterJobOnce(Phase phase, long seed) {
-    checkLossOfParents(phase, seed);
-  }
-
-  @Test
-  @ExpectedToFail(value = "parent-forgets-handover", withExceptions = AssertionError.class)
-  void aParentThatHasForgottenItsHandoverPassesOnItsLaterJobs() {
-    checkLossOfParents(Phase.TAKEN_OVER, 1);
-  }
-
-  @Test
-  @ExpectedToFail(value = "parent-forgets-handover", withExceptions = AssertionError.class)
-  void aParentThatHasForgottenItsHandoverRunsNoneOfItsChildsJobs() {
-    checkLossOfParents(Phase.LISTED, 1);
-  }
-
-  private static void checkLossOfParents(Phase phase, long seed) {
     Story story = new Story(seed);
     List<String> before = story.save("before", 30);
     story.startSplits();
@@ -196,10 +200,23 @@ class SplitAndLossTest {
     assertThat(story.drain()).noneMatch(before::contains).noneMatch(later::contains);
   }
 
-  static Stream<Arguments> phasesAndSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("seeds", 1))
-        .boxed()
-        .flatMap(seed -> Stream.of(Phase.values()).map(phase -> Arguments.of(phase, seed)));
+  @Test
+  void aParentThatPassesOnItsLeftoversLosesNoJobOfAClientWithAnOldMap() {
+    Story story = new Story(1);
+    story.save("before", 30);
+    story.startSplits();
+    Topology old = story.cluster.node(6).topology();
+    story.cluster.host(3).crash();
+    story.advanceTo(Phase.LISTED);
+    story.holdSalvagedJobs();
+    story.loseDisks(List.of(1, 2));
+
+    List<String> saved =
+        OnlyCopy.ids("later", 60).stream().filter(id -> story.isSavedBy(old, id)).toList();
+    story.endSplits();
+
+    assertThat(saved).isNotEmpty();
+    assertThat(story.drain()).containsAll(saved).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest(name = "{0}, seed {1}")

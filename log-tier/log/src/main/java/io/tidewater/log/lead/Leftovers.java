@@ -1,0 +1,119 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.salvage.Delivery;
+import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.entry.ExpiryClock;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Job;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/**
+ * Passes on the jobs in a range that a shard gave away in a history which it has lost. It may have
+ * saved some since, so each goes only once its owner has it, as in a salvage.
+ */
+final class Leftovers {
+  private static final int JOBS_PER_STEP = 1_024;
+  private static final long STEP_BYTES = 256 << 10;
+
+  private final ShardLeader leader;
+  private final LongPredicate hashes;
+  private final Delivery delivery;
+  private final List<JobRef> sent = new ArrayList<>();
+  private long from;
+  private boolean busy = true;
+
+  /** The shard must have stopped serving these hashes. */
+  Leftovers(ShardLeader leader, LongPredicate hashes) {
+    this.leader = leader;
+    this.hashes = hashes;
+    delivery = new Delivery(leader.store.storage().platform());
+    leader.afterCommit(() -> busy = false);
+  }
+
+  /** Takes the next step, and returns whether none is left. */
+  boolean tick() {
+    delivery.sendIfDue(leader.topology());
+    if (busy || !delivery.isDone()) {
+      return false;
+    }
+    sent.forEach(leader.proposals::finish);
+    sent.clear();
+    if (from == Long.MAX_VALUE) {
+      return true;
+    }
+    busy = true;
+    long[] listed =
+        new Sequences(leader.store).list(Sequences.Kind.ALL, from, Long.MAX_VALUE, JOBS_PER_STEP);
+    leader.reads.find(listed, found -> choose(listed, found));
+    return false;
+  }
+
+  void receive(LogMessage.Restored answer) {
+    delivery.receive(answer);
+  }
+
+  private void choose(long[] listed, Map<Long, JobRef> found) {
+    List<JobRef> chosen =
+        Arrays.stream(listed)
+            .mapToObj(found::get)
+            .filter(
+                job -> job != null && hashes.test(job.hash()) && !job.statusOrInitial().isPayload())
+            .toList();
+    long[] withPayloads =
+        chosen.stream()
+            .flatMapToLong(job -> LongStream.of(job.sequence(), newestOf(job)))
+            .sorted()
+            .distinct()
+            .toArray();
+    long next = listed.length < JOBS_PER_STEP ? Long.MAX_VALUE : listed[listed.length - 1] + 1;
+    leader.reads.find(withPayloads, records -> load(chosen, records, next));
+  }
+
+  private static long newestOf(JobRef job) {
+    return Objects.requireNonNullElse(job.version(), job.sequence());
+  }
+
+  private void load(List<JobRef> chosen, Map<Long, JobRef> records, long next) {
+    List<CurrentJob> jobs = new ArrayList<>();
+    long bytes = 0;
+    from = next;
+    for (JobRef listed : chosen) {
+      JobRef job = records.get(listed.sequence());
+      if (bytes >= STEP_BYTES) {
+        from = listed.sequence();
+        break;
+      } else if (job != null) {
+        jobs.add(CurrentJob.of(leader.proposals, job, records::get));
+        bytes += jobs.getLast().length() + job.encodedBytes();
+      }
+    }
+    CurrentJob.load(leader, jobs, loaded -> send(jobs, loaded));
+  }
+
+  private void send(List<CurrentJob> jobs, Map<Long, Job> loaded) {
+    busy = false;
+    for (CurrentJob current : jobs) {
+      JobRef job = current.job();
+      Job record = loaded.get(job.sequence());
+      if (record != null) {
+        Status status = job.statusOrInitial();
+        delivery.add(
+            leader.survivals().historyOf(newestOf(job)),
+            List.of(status.viewOf(job.key(), record).expiringFrom(ExpiryClock.of(status))));
+        sent.add(job);
+      } else if (current.newest() != null && !leader.isOnlyCopy()) {
+        // A peer will mend it.
+        from = job.sequence();
+        return;
+      }
+    }
+  }
+}
