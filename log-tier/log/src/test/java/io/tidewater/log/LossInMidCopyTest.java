@@ -7,9 +7,11 @@ import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard gives out again, after a loss, the numbers of jobs that were being copied from it. */
 class LossInMidCopyTest {
@@ -57,6 +59,26 @@ class LossInMidCopyTest {
   @ParameterizedTest(name = "format {0}, restarted: {1}")
   @CsvSource({"3, false", "3, true", "4, false", "4, true"})
   void aReplicaThatWasAheadOfItsOwnLogHasEveryLaterJob(int format, boolean restarts) {
+    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(format, restarts);
+    checkThatNodeTwoGetsEveryJobAfterTheLoss();
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-forgets-fetch", withExceptions = AssertionError.class)
+  void aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob() {
+    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(4, true);
+    holdsCopies = false;
+    acceptLoss();
+    cluster.world.runFor(10_000);
+    cluster.host(2).crash();
+    List<String> later = save("a-later-job-of-two-kilobytes-", 1_500);
+    cluster.world.runFor(10_000);
+    cluster.host(2).start();
+
+    checkThatNodeTwoHas(later);
+  }
+
+  private void loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(int format, boolean restarts) {
     cluster = Disasters.cluster(1, 1, 2, 3, 4, 5);
     cluster.setFormat(format);
     for (int node : List.of(2, 3)) {
@@ -74,8 +96,6 @@ class LossInMidCopyTest {
       cluster.host(node).crash();
       cluster.host(node).drive().wipe();
     }
-
-    checkThatNodeTwoGetsEveryJobAfterTheLoss();
   }
 
   private void letNodeTwoFetchNearlyAll() {
@@ -92,7 +112,10 @@ class LossInMidCopyTest {
   private void checkThatNodeTwoGetsEveryJobAfterTheLoss() {
     holdsCopies = false;
     acceptLoss();
-    List<String> later = save("later", 50);
+    checkThatNodeTwoHas(save("later", 50));
+  }
+
+  private void checkThatNodeTwoHas(List<String> later) {
     cluster.world.runFor(10_000);
     cluster.lead(2);
 
