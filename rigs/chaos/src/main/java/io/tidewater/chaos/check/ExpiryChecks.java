@@ -3,9 +3,12 @@ package io.tidewater.chaos.check;
 import static io.tidewater.chaos.check.Faults.SECOND;
 import static io.tidewater.chaos.history.Promise.EXPIRY;
 
+import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.DeadLetter;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Send;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
 
 /** Checks that a job either starts in time or becomes a dead letter, and not too soon. */
@@ -64,7 +67,16 @@ record ExpiryChecks(History history, Verdict verdict, Faults faults) {
             "a job started after it had expired",
             id);
       }
+      if (mayHaveBeenRenewed(run)) {
+        return; // It has begun, and no longer expires.
+      }
     }
+  }
+
+  /** A Java worker renews such a lease unseen, just before it calls the handler. */
+  private static boolean mayHaveBeenRenewed(Job.Run run) {
+    return run.delivery().via() == Via.WORKER
+        || run.said(Action.EXTEND).anyMatch(report -> report.status() != Status.STALE);
   }
 
   private static long lifeOf(Send send) {

@@ -402,6 +402,26 @@ final class FeatureCases {
               s.finish(job, 1, s.pick(1_990, 2_010));
             }),
         new Case(
+            EXPIRY,
+            "a lost lease that nobody renewed lifts the deadline",
+            s -> {
+              Copy job = expiring(s);
+              s.via = s.pick(Via.WORKER, Via.HTTP);
+              s.lease(job, 1, 1_000);
+              s.fault(1_100, 10_000);
+              s.finish(job, 1, 12_000);
+            }),
+        new Case(
+            EXPIRY,
+            "an extension that was refused lifts the deadline",
+            s -> {
+              Copy job = expiring(s);
+              s.report(
+                  s.lease(job, 1, 1_000), Action.EXTEND, 1_200, s.pick(Status.OK, Status.STALE));
+              s.fault(1_100, 10_000);
+              s.finish(job, 1, 12_000);
+            }),
+        new Case(
             EXPIRY, "an expired job starts", s -> s.finish(expiring(s), 1, s.pick(1_990, 2_010))),
         new Case(
             EXPIRY, "a job expires too soon", s -> expire(s, expiring(s), s.pick(2_000, 1_990))),
