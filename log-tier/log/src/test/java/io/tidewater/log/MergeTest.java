@@ -105,6 +105,8 @@ class MergeTest {
     if (replaced) {
       source.report(lease, Action.EXTEND, 60_000);
       source.cluster.enqueue(expiring.withOptions(20_000, true));
+    } else {
+      source.record(lease, 60_000);
     }
     List.of(source, target).forEach(user -> user.cluster.world.runFor(12_000));
     source.report(lease, replaced ? Action.COMPLETE : Action.RELEASE, 0);

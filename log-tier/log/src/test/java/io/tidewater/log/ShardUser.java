@@ -70,16 +70,22 @@ final class ShardUser {
 
   /** As the dispatcher that holds the job. */
   void report(LeaseToken lease, Outcome.Action action, long millis) {
+    report(new Outcome(lease, action, "it failed", millis));
+  }
+
+  /** Has the lease recorded, though its job has yet to start. */
+  void record(LeaseToken lease, long millis) {
+    report(new Outcome(lease, Outcome.Action.EXTEND, "", millis, true));
+  }
+
+  private void report(Outcome outcome) {
     List<Outcome.Status> verdicts = new ArrayList<>();
     cluster
         .host(1)
         .execute(node ->
             Objects.requireNonNull(node.leader)
                 .settlement()
-                .settle(
-                    new Outcome(lease, action, "it failed", millis),
-                    Settlement.Source.dispatcher(_ -> true),
-                    verdicts::add));
+                .settle(outcome, Settlement.Source.dispatcher(_ -> true), verdicts::add));
     cluster.world.await("an ok", () -> verdicts.contains(Outcome.Status.OK), 5_000);
     cluster.world.runFor(5);
   }
