@@ -77,11 +77,12 @@ final class RandomFaults {
     }
   }
 
+  /** Links keep all but the mark, the last segment and one whose first batch was torn. */
   private boolean hasRoomToCopyLog(int node) {
     Drive drive = cluster.host(node).drive();
-    long logBytes =
-        drive.fileSizes().subMap("wal", "wam").values().stream().mapToLong(s -> s).sum();
-    return drive.usableBytes() >= logBytes;
+    var sizes = drive.fileSizes();
+    int segmentBytes = Collections.max(sizes.subMap("wal/", "wal0").values());
+    return drive.usableBytes() >= sizes.getOrDefault("wal.synced", 0) + 2L * segmentBytes;
   }
 
   private void strike(int node) {
