@@ -227,7 +227,7 @@ class HttpProducersTest {
     Program producer;
     Socket silent;
     try (ServerSocket listener = listen()) {
-      producer = start(client, "127.0.0.1:" + listener.getLocalPort(), 500, "plain");
+      producer = start(client, "127.0.0.1:" + listener.getLocalPort(), 5_000, "plain");
       send(producer, "a x");
       silent = listener.accept();
     }
@@ -263,7 +263,7 @@ class HttpProducersTest {
   void aClientWithTlsSettingsSendsNothingInClear(Client client) throws Exception {
     try (ServerSocket listener = listen()) {
       String address = "127.0.0.1:" + listener.getLocalPort();
-      send(start(client, address, 500, "tls"), "a x");
+      send(start(client, address, 60_000, "tls"), "a x");
       try (Socket socket = listener.accept()) {
         assertThat(socket.getInputStream().read()).as("the type of a TLS handshake").isEqualTo(22);
       }
