@@ -5,6 +5,6 @@ In the simulator, with a quota of 16 MB and 20,000 jobs, the leader stops, as it
 
 **Cause.** A queue's kept slots are one list, which each change copies and each entry logs whole.
 
-**Not built.** Logging only the slots that are kept or freed.
+**Tried.** Logging only the slots that are kept or freed. The tests below passed, and in one run the purge took 5.1 s and the other enqueue 0.28 s. It was left out, as the simulator had not been run to its end on it.
 
 **Tests.** `MassPurgeTest.norForEachReport` and `moreSlotsThanFitInAnEntryOutlastSplitsAndARestart`, which are expected to fail.

@@ -9,8 +9,8 @@
 **Considered, not built.** Starting no limited job while leases take half of the memory. That frees the unlimited queues, but stops the other limited ones sooner.
 The whole fix is to hand these leases back too, and have the issuer count them, as it does after a dispatcher's loss.
 
-**Tried.** Just that. The issuer then asks each shard for its count twenty times a second, and the shard reads every such lease each time.
-A simulated test with 20,000 leases that takes about 15 s had not ended after 160 s, and one stack sample was in that count. It would first have to follow changes.
+**Tried.** Handing back alone made nearly every new lease begin a new count. Each lease that left was watched as a dropped one, in the same memory, so all of them left.
+With that mended, the newest limited leases kept, and a shard looking at only 1,024 for each answer, the tests below passed, and so did the real node. It was left out, as the simulator had not been run to its end on it.
 
 **Until then,** give a dispatcher 1 KB of `--dispatch-memory` for each job that the limits let run at once.
 
