@@ -12,7 +12,8 @@ With the same stop, the two larger groups of healthy types were under a second a
 
 **Wrong guesses.** Releasing a type at its next quick job did nothing, as its debt of slot time got it no start. Releasing it by the clock was undone by its first job, since its average still held the stall's runs.
 
-**Left.** A type that is caught in a slowdown's first two seconds has had no time to keep up, and is not released.
+**Left.** A type that is caught in a slowdown's first two seconds has had no time to keep up, and is not released. No fix was tried.
+`IsolationTest.healthyTypesRecoverFromAStallAsASlowdownBegins` is expected to fail. On the second of its seeds, healthy jobs wait 54 s at the 99th percentile, long after a stall of 4 s. The first seed recovers, and so do all three if the stall comes 25 s later.
 
 **Cost.** On ten seeds of the 54 small scenarios, one more run misses: `rare-and-long`, 8 of 10 against 9.
 

@@ -29,3 +29,5 @@ These are one seed of the dispatcher's model, with jobs of 100 ms unless it says
 **Cost.** Light types wait longer beside a heavy one: up to 2.1 s between starts in the second row, where it was 0.3 s, and with jobs of 5 s up to 74 s, where it was 28. A review looks at the waiting types once more.
 
 **Test.** `WeightTest`. Its shares failed before, but for the one with equal weights.
+
+**Open: long-jobs-miss-their-weight.** `WeightTest.aTypeGetsItsShareOfASmallPoolWithLongJobs` is expected to fail. It is the fourth row with jobs of 5 s.

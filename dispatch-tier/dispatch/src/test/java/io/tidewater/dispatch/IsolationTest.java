@@ -59,6 +59,15 @@ class IsolationTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(value = "stall-limits-healthy-types", withExceptions = AssertionError.class)
+  void healthyTypesRecoverFromAStallAsASlowdownBegins() {
+    Scenario scenario = Scenario.isolation("collapse-and-early-hiccup");
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(new Model(scenario, seed).run().conditions()).allMatch(Verdict.Measured::ok);
+    }
+  }
+
   private static boolean isKnownMiss(Scenario scenario, Verdict.Measured measured) {
     return scenario.name().equals(CROWDED) && measured.condition().eachType();
   }

@@ -125,7 +125,7 @@ record Scenario(
     return of(name, name + ".json");
   }
 
-  private static Scenario isolation(String name) {
+  static Scenario isolation(String name) {
     return of(name, "isolation/" + name + ".json");
   }
 

@@ -11,14 +11,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a weight is worth where about as many types are backlogged as there are slots. */
 class WeightTest {
   private static final String HEAVY = "heavy";
-  private static final int JOB_MILLIS = 100;
 
   private final Rig rig = new Rig(1, 64_000_000, 1, 3);
   private final List<String> started = new ArrayList<>();
+  private int jobMillis = 100;
   private boolean heavyHangs;
 
   @ParameterizedTest(name = "{0} slots, {1} other types, weight {2}, polling: {3}")
@@ -36,8 +37,7 @@ class WeightTest {
     workOnBacklogs(slots, others, weight, polls);
     rig.runMillis(20_000);
 
-    double share = (double) Collections.frequency(started, HEAVY) / started.size();
-    assertThat(share).isCloseTo((double) weight / (weight + others), withinPercentage(15));
+    assertHeavyHasItsShare(others, weight);
     started.clear();
     rig.runMillis(2_500);
     assertThat(started.stream().distinct()).hasSize(others + 1);
@@ -50,6 +50,21 @@ class WeightTest {
     rig.runMillis(20_000);
 
     assertThat(Collections.frequency(started, HEAVY)).isBetween(1, 4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "long-jobs-miss-their-weight", withExceptions = AssertionError.class)
+  void aTypeGetsItsShareOfASmallPoolWithLongJobs() {
+    jobMillis = 5_000;
+    workOnBacklogs(4, 3, 20, false);
+    rig.runMillis(300_000);
+
+    assertHeavyHasItsShare(3, 20);
+  }
+
+  private void assertHeavyHasItsShare(int others, int weight) {
+    double share = (double) Collections.frequency(started, HEAVY) / started.size();
+    assertThat(share).isCloseTo((double) weight / (weight + others), withinPercentage(15));
   }
 
   private void workOnBacklogs(int slots, int others, int weight, boolean polls) {
@@ -75,7 +90,7 @@ class WeightTest {
         (job, done) -> {
           started.add(job.type);
           if (!heavyHangs || !job.type.equals(HEAVY)) {
-            rig.after(JOB_MILLIS * Nanos.MILLI, () -> done.accept(Outcome.Action.COMPLETE));
+            rig.after(jobMillis * Nanos.MILLI, () -> done.accept(Outcome.Action.COMPLETE));
           }
         });
   }
