@@ -110,7 +110,6 @@ export class Worker {
           // The word leaves first, as the handler may block or end the process.
           const told = run.tellOfStart();
           if (inReach) inReach = await told;
-          turnAt = performance.now();
         }
         void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[type] as Handler));
       }

@@ -340,6 +340,28 @@ class ConformanceTest {
   }
 
   @Test
+  void soDoShortOnesWhoseJobsCanExpire() throws Exception {
+    String queue = UUID.randomUUID().toString();
+    api.call("PUT", "/v1/policies/" + queue + "/t", "{'expires_in_ms':3600000}").ok();
+    var quick = Map.of("queue", queue, "type", "t", "payload", "block 0");
+    var slow = Map.of("queue", queue, "type", "t", "payload", "block 90");
+    try (Program worker = start(Client.NODE, "work", queue, 100, 5_000, 0)) {
+      // These leave idle connections, and a write to one does not yield.
+      api.post("/v1/jobs", "{'jobs':%s}", Collections.nCopies(3_000, quick)).ok();
+      Api.eventually(() -> assertThat(unfinishedIn(queue)).isZero());
+      int before = worker.said("start").size();
+      api.post("/v1/jobs", "{'jobs':%s}", Collections.nCopies(100, slow)).ok();
+      Api.eventually(() -> assertThat(worker.said("start").size()).isGreaterThan(before + 62));
+      String poll = "{'queue':%s,'max':100,'wait_ms':0}";
+      var taken = api.post("/v1/leases", poll, queue).ok().get("jobs");
+      taken.forEach(job -> api.report(job, "complete", ""));
+      Api.eventually(() -> assertThat(unfinishedIn(queue)).isZero());
+      Api.eventually(
+          () -> assertThat(worker.said("start").size() - before + taken.size()).isEqualTo(100));
+    }
+  }
+
+  @Test
   void theChildrenOfAPythonHandlerCanBeTerminated() throws Exception {
     String queue =
         queueOf(
