@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored or salvaged job meets others with its ID, and none is dropped. */
 class MergeTest {
@@ -186,6 +187,22 @@ class MergeTest {
     source.enqueue("doc", "once");
     waitASecond(target);
     bring(false, backUp());
+    target.run("doc", Action.COMPLETE);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-returns-redriven-job", withExceptions = AssertionError.class)
+  void aSecondMergeLeavesOutARedrivenJobThatIsRememberedAsCompleted() {
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    target.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("doc", "once");
+    waitASecond(target);
+    bring(false, backUp());
+    killAndRedrive(target);
     target.run("doc", Action.COMPLETE);
 
     bring(false, backUp());
