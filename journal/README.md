@@ -180,6 +180,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [`certs` used only the first authority in `ca.pem`](bug-certs-drops-second-authority.md)
 - [`chaos` expected a long lease to spare a job again and again](bug-chaos-expects-every-loss-spared.md)
 - [`chaos` could refuse sound histories of lost leases](bug-chaos-miscounts-losses.md)
+- [`chaos` refused the late rerun of a job that had begun](bug-chaos-refuses-rerun-of-begun-job.md)
 - [After a failed sync and a power cut, a whole log passed for damaged](bug-cleared-segment-returns.md)
 - [The Node.js and Python clients hid why an enqueue timed out](bug-client-timeout-hides-cause.md)
 - [Two collapsing downstreams share one limit](bug-collapses-share-a-limit.md)
@@ -211,6 +212,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A damaged log on a full disk was cut with no copy](bug-damaged-log-on-full-disk.md)
 - [The dashboard's Cancel deleted a payload that it had not shown](bug-dashboard-cancels-newer-payload.md)
 - [The dashboard's actions hit what the page had not shown](bug-dashboard-hits-other-jobs.md)
+- [Saving a rate in the dashboard undid another operator's concurrency](bug-dashboard-limits-undo-other-change.md)
 - [The dashboard's forecasts were wrong, and parts of it could not be used](bug-dashboard-misleads.md)
 - [After a restore, a move to a dead-letter queue dropped the message](bug-dead-letter-move-drops-message.md)
 - [An HTTP request that is delayed on its way looks like a new one](bug-delayed-http-copy-looks-new.md)
@@ -224,6 +226,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A job that was edited often never started](bug-edited-job-starves.md)
 - [An embedded node outlived `close()` on an interrupted thread](bug-embedded-node-outlives-close.md)
 - [With `remember_ms`, an empty queue stayed at its quota](bug-empty-queue-at-quota.md)
+- [`enqueue` of one job did not say that it might be saved, nor under which ID](bug-enqueue-hides-unknown-id.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](bug-enqueue-misreads-lines.md)
 - [An extension cut a long lease short once its dispatcher had died](bug-extend-shortens-after-failover.md)
 - [One failed read destroyed intact jobs](bug-failed-read-erases-jobs.md)
@@ -258,6 +261,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A late cancel removed a newer job](bug-late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](bug-late-complete-doubles-id.md)
 - [A concurrency that was set later counted running jobs twice](bug-late-concurrency-counts-jobs-twice.md)
+- [An expiry that was set after an outage did not count from the missed ticks](bug-late-expiry-spares-stale-ticks.md)
 - [Jobs that were only late drained one to a poll](bug-late-jobs-drain-singly.md)
 - [A concurrency that was set later missed running jobs](bug-late-limit-misses-leases.md)
 - [A late edit undid a pause, and brought back a schedule](bug-late-policy-undoes-newer.md)
@@ -270,6 +274,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Listings that ran at the same time ran the node out of heap](bug-listings-kill-node.md)
 - [Listings each waited 15 s, one after another](bug-listings-wait-in-turn.md)
 - [Damage in the only log undid every later completion](bug-log-damage-undoes-completions.md)
+- [A graceful restart of a lone node started its running jobs again](bug-lone-node-restart-reruns-jobs.md)
 - [A long job was charged for the crashes of another dispatcher's job](bug-long-job-beside-other-dispatchers-culprit.md)
 - [One shard's long lease made limited jobs wait for another shard](bug-long-lease-holds-up-silent-shard.md)
 - [An open receive moved messages by a `RedrivePolicy` that had been removed](bug-long-poll-keeps-old-redrive-policy.md)
@@ -286,6 +291,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A merge deleted a waiting job for a remembered ID](bug-merge-remembered-id-drops-job.md)
 - [Finishing a restore that was cut short ran finished jobs again](bug-merge-reruns-finished-jobs.md)
 - [A merge ran a finished job again if its payload had been replaced](bug-merge-reruns-replaced-job.md)
+- [A merge brings back a redriven job that has finished](bug-merge-returns-redriven-job.md)
 - [A merge skipped jobs that were purged before the format was raised](bug-merge-skips-jobs-purged-before-format-4.md)
 - [A merge left out purged jobs that had been redriven or moved](bug-merge-skips-moved-then-purged.md)
 - [A merge skipped jobs that had been purged after a partial restore](bug-merge-skips-purged-jobs.md)
@@ -309,7 +315,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One slow signed SQS sender got a burst of fast ones refused](bug-one-slow-sqs-sender-refuses-others.md)
 - [In a lasting overload, workers dialled their witnesses again and again](bug-overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
-- [After `accept-risk`, a parent can keep the range that its child has taken over](bug-parent-forgets-handover.md)
+- [After `accept-risk`, a parent kept the range that its child had taken over](bug-parent-forgets-handover.md)
 - [A pause applied late if a link was cut](bug-pause-late-in-link-cut.md)
 - [Open: a pause does not reach nodes that are cut off with a shard's majority](bug-pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](bug-paused-client-resends-too-late.md)
@@ -354,6 +360,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [An expiry that was sent again took effect again](bug-resent-expiry.md)
 - [A resent replacement was answered `saved`](bug-resent-run-again.md)
 - [On an ext4 with blocks kept for root, a full disk stopped all completions](bug-reserved-blocks-stop-draining.md)
+- [A restarted replica can lack jobs that were saved after `accept-risk`](bug-restart-forgets-fetch.md)
 - [After a restart, a hung type took the reserved slots](bug-restart-gives-reserve-to-hung-type.md)
 - [A node could not start on a full disk that also held its temporary folder](bug-restart-on-full-disk.md)
 - [A restart ran out of heap as it replayed many failures](bug-restart-replays-errors.md)
@@ -384,7 +391,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A moment of failed reads made a salvage give up an intact index](bug-salvage-gives-up-on-index.md)
 - [Salvage could make a job out of a payload's bytes](bug-salvage-invents-jobs.md)
 - [A salvage runs a finished job again if every record of its finish is lost](bug-salvage-lacks-every-finish.md)
-- [After a loss in a split's child, its old disk brings back finished jobs](bug-salvage-reruns-a-childs-copies.md)
+- [After a loss in a split's child, its old disk brought back finished jobs](bug-salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](bug-salvage-reruns-below-format-4.md)
 - [Salvage ran jobs again whose completion had been confirmed](bug-salvage-reruns-completed-jobs.md)
 - [One failed read in a salvage destroyed intact jobs](bug-salvage-skips-failed-read.md)
@@ -444,6 +451,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A schedule with `SUN-THU` crashed every node of the last release](bug-sunday-cron-kills-old-nodes.md)
 - [A crash suspect stopped its worker's other queues](bug-suspect-stops-other-queues.md)
 - [A dispatcher that held only crash suspects called for no worker](bug-suspects-call-no-worker.md)
+- [Some flipped bits of the index's tables were not mended](bug-table-bit-not-mended.md)
 - [A follower's shrunken log can be too small for what a new leader must commit](bug-tail-outgrows-shrunken-log.md)
 - [After a salvage, every past tick made its job again](bug-ticks-after-salvage.md)
 - [Thousands of ticks a second fell ever further behind](bug-ticks-fall-behind.md)
@@ -460,15 +468,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A job that no worker saw was charged after a link cut](bug-unseen-job-dies-after-link-cut.md)
 - [A caller with no token stopped every enqueue, poll and outcome at a secure node](bug-unsigned-request-stops-http.md)
 - [A job that is given back unstarted, once its lease is on record, uses its slow rate's start](bug-unstarted-job-uses-slow-start.md)
+- [`work --until-idle` took an outage for an empty queue](bug-until-idle-hides-outage.md)
 - [Valid items were refused for what came with them](bug-valid-items-refused.md)
+- [A weight did almost nothing among as many backlogged types as slots](bug-weight-ignored-among-many-types.md)
 - [Wide damage to the index could be "mended" as one flipped bit](bug-wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](bug-work-cannot-kill-large-payload.md)
 - [`work` failed a job whose command had exited 0](bug-work-fails-command-that-exited-0.md)
 - [`work --json` failed good jobs once it could not write its report](bug-work-json-fails-good-jobs.md)
 - [`work` exited on `wrong_cluster` and left its commands running](bug-work-leaves-commands-running.md)
+- [Closing one Python or Node.js worker waited for the client's other workers](bug-worker-close-waits-for-other-worker.md)
 - [A worker that fails only one of its types keeps getting that type](bug-worker-fails-one-type.md)
 - [Workers that do not fit in dispatch memory take turns of seconds](bug-workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](bug-workers-stay-at-cut-off-node.md)
 - [An interrupted Java handler completed its job behind a plain `Executor`](bug-wrapped-executor-completes-interrupted-job.md)
+- [Some wrong command lines exited 1](bug-wrong-command-line-exits-1.md)
 - [A full node with young shards stopped on a damaged log, though it had peers](bug-young-shard-seems-alone.md)
 - [Losing a zone stopped a shard that was moving within it](bug-zone-lost-in-a-move.md)

@@ -12,7 +12,7 @@ A test then showed the same in all three clients, for a handler that ends its pr
 **What no fix can tell.** If the worker and its renewal are both lost, the cluster has seen just what it sees of a job that never arrived. That now takes a second fault, or the loss of the worker's machine at that instant.
 A crash between the write and the call errs the other way: the job runs, though its deadline may have passed.
 
-**Cost.** A job that can expire starts one write later, and over HTTP its renewal may be a request of its own, on one of up to 64 connections. If the node has just gone silent, the start waits for up to a second. No speed was measured.
+**Cost.** A job that can expire starts one write later, and over HTTP its renewal may be a request of its own, on one of up to 64 connections. If the node has just gone silent, the start waits for up to a second. 120 Node.js clients with such jobs held 4,126 descriptors at a node, against 685 with no expiry.
 
 **What it broke.** The wait for that write was taken for a turn of the event loop, but a write to an idle socket does not yield. An independent, model-run test had 128 short, blocking jobs run 183 times, as no renewal left.
 It no longer counts as a turn (`ConformanceTest.soDoShortOnesWhoseJobsCanExpire`). These renewals are also hardly batched: with empty handlers and jobs that can expire, Python workers were 3 to 7 times slower, and Node.js workers 2 to 3 times.
