@@ -158,6 +158,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
 
 - [A purge that was hung up on ran later, and deleted newer jobs](bug-abandoned-purge-deletes-later-jobs.md)
+- [Open: the guards against abandoned requests refuse too much](bug-abandoned-request-guards-refuse-too-much.md)
 - [A job that was redriven during a backup was restored with a false dead letter](bug-backup-doubles-redriven-job.md)
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
@@ -199,6 +200,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One cut link in a split's last pass stopped the child's range](bug-cut-link-in-split-stops-range.md)
 - [One cut link kept jobs from the pollers at both its ends](bug-cut-link-starves-pollers.md)
 - [One cut link stopped limited jobs, and failed the statistics](bug-cut-link-stops-limited-jobs.md)
+- [Open: a cut link uses up the start of a slow rate](bug-cut-link-uses-up-slow-start.md)
 - [A cut-off dispatcher handed out cancelled jobs](bug-cut-off-dispatcher-runs-finished-job.md)
 - [Renewals waited 15 s at a cut-off node](bug-cut-off-node-ends-leases.md)
 - [A cut-off node gave old policies, and took 15 s to refuse new ones](bug-cut-off-node-serves-policies.md)
@@ -243,6 +245,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A drain of grown payloads killed every node](bug-grown-payloads-drain.md)
 - [Grown payloads ran a listing or a backup out of memory](bug-grown-payloads.md)
 - [With tokens, a dispatcher did not hear that a worker has other sources](bug-guard-drops-other-sources.md)
+- [Open: a caller that closes its sending side gets a large reply cut short](bug-half-close-cuts-reply.md)
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](bug-hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](bug-hang-up-fails-jobs.md)
 - [A long lease that had ended still held up limited jobs](bug-horizon-outlasts-its-lease.md)
@@ -419,6 +422,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](bug-split-defeats-survival.md)
 - [A split put two of three copies in one zone](bug-split-ignores-zones.md)
 - [Jobs saved after `accept-risk` were lost if their shard was splitting](bug-split-misses-jobs-after-loss.md)
+- [Open: under a control leader of 5226a23d, a split can leave its range unserved](bug-split-stuck-under-old-controller.md)
 - [A split never ended while a few delayed jobs failed](bug-split-with-retries.md)
 - [A split that ended without a control majority stopped its range](bug-split-without-control.md)
 - [A burst of signed SQS sends was refused on a healthy cluster](bug-sqs-burst-refused-for-memory.md)
@@ -449,6 +453,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A backup that was read steadily at 80 KB/s was cut off](bug-steady-reader-is-cut-off.md)
 - [Enqueues that were not awaited swapped order](bug-submit-swaps-order.md)
 - [A schedule with `SUN-THU` crashed every node of the last release](bug-sunday-cron-kills-old-nodes.md)
+- [Open: a survivor that was catching up loses jobs that are saved after `accept-risk`](bug-survivor-ahead-of-its-log.md)
 - [A crash suspect stopped its worker's other queues](bug-suspect-stops-other-queues.md)
 - [A dispatcher that held only crash suspects called for no worker](bug-suspects-call-no-worker.md)
 - [Some flipped bits of the index's tables were not mended](bug-table-bit-not-mended.md)

@@ -8,3 +8,5 @@ In the simulator, with a quota of 16 MB and 20,000 jobs, the leader stops, as it
 **Tried.** Logging only the slots that are kept or freed. The tests below passed, and in one run the purge took 5.1 s and the other enqueue 0.28 s. It was left out, as the simulator had not been run to its end on it.
 
 **Tests.** `MassPurgeTest.norForEachReport` and `moreSlotsThanFitInAnEntryOutlastSplitsAndARestart`, which are expected to fail.
+
+**Since aa5273c6 it needs no limit.** Slots are now kept for unlimited jobs too, and the work is quadratic in the number of types. In an independent, model-run test, a purge of 3,000 leased jobs of 3,000 types took 6 to 18 s, and held another queue's enqueues for 2 to 15 s. Before, it took half a second at most. That form has no test yet.
