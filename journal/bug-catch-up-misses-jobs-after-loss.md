@@ -9,7 +9,7 @@ After a restart, jobs beside an empty log show the same.
 
 A restart forgot a lead over a log that was not empty, which lost jobs where the survivor's log reached that one. The store now stops its node when an entry from a later epoch has a number that it had at its start.
 
-**What it leaves.** [A replica that does not apply that entry](bug-restart-forgets-fetch.md).
+**What it leaves.** [A replica that does not apply that entry](bug-restart-forgets-fetch.md), and [the survivor that leads](bug-survivor-ahead-of-its-log.md). Both were mended later.
 
 **Cost.** Such a node fetches all its replicas again, even if the loss took nothing.
 

@@ -1,10 +1,14 @@
-# A restarted replica can lack jobs that were saved after `accept-risk`
+# A restarted replica could lack jobs that were saved after `accept-risk`
 
-**Open.** **Found by** reading [the fix for replicas that catch up](bug-catch-up-misses-jobs-after-loss.md), and shown on simulated nodes with five copies.
+**Found by** reading [the fix for replicas that catch up](bug-catch-up-misses-jobs-after-loss.md), and shown on simulated nodes with five copies.
 
-**Cause.** The replica was restarted in the middle of a catch-up, and another survivor's log reached its own. It has jobs under numbers that the shard gives out again.
-It notices when it applies the first such job. If it is down by then and later fetches state, or has been restarted after another checkpoint, it does not, and the jobs are gone once it leads.
+**Cause.** The replica was restarted in the middle of a catch-up, and another survivor's log reached its own. It had jobs under numbers that the shard gave out again.
+It noticed only by applying the first such job. If it was down by then and later fetched state, or was itself [the survivor](bug-survivor-ahead-of-its-log.md), it did not, and jobs were gone once it led.
 
-**Tried.** A draft in which the checkpoint records that the store is ahead of its log passed the test. It needs cluster format 4, and is not yet merged. Setting aside every restarted replica after a loss would empty most survivors.
+**Fix.** From cluster format 4 the checkpoint that holds fetched state also says that the store is ahead of its log, and from which epoch. Another checkpoint follows as soon as the log has caught up.
 
-**Test.** `LossInMidCopyTest.aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob`, which is expected to fail.
+**Cost.** A node that was killed in a catch-up is set aside and salvaged after an `accept-risk`, even if the loss took nothing.
+
+**Open below cluster format 4,** where nothing new may be stored. Setting aside every restarted replica after a loss would empty most survivors.
+
+**Tests.** `LossInMidCopyTest.aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob`. It now restarts that node with a larger quota, since the salvaged jobs filled it and a full node is not handed the lead. `soDoesOneBelowClusterFormatFour` runs the same steps, and is expected to fail.

@@ -102,7 +102,7 @@ public interface Group {
 
   /**
    * The group has gone on at an operator's risk without this replica, which may hold committed
-   * entries that the others lack. It keeps them, and follows no leader until it is emptied.
+   * entries that the others lack. It keeps them, and neither follows nor leads until it is emptied.
    */
   boolean hasDiverged();
 
@@ -120,6 +120,9 @@ public interface Group {
    * leads, such a replica {@linkplain #hasDiverged diverges}, even if its log fits.
    */
   void lacksStateFromBefore(long epoch);
+
+  /** Whether it has settled, has no leader, and knows of a longer log than its own. */
+  boolean awaitsLongerLog();
 
   /** Empty when the replica is caught up and has a leader; else for whom it waits and why. */
   String trouble();

@@ -314,7 +314,6 @@ public final class LogTier implements Component {
   public void tick() {
     kept.tick();
     quota.tick();
-    provenances.values().forEach(Provenance::tick);
     salvage.tick(groups, quota.room() == Room.EXHAUSTED);
     departures.tick(policies.topology());
     if (quota.isFull()) {
@@ -337,6 +336,7 @@ public final class LogTier implements Component {
 
   @Override
   public void flush() {
+    provenances.values().forEach(Provenance::check);
     salvage.flush();
     for (Replica replica : replicas.values()) {
       replica.flush();

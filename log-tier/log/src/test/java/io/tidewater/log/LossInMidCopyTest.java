@@ -2,9 +2,11 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,13 @@ class LossInMidCopyTest {
   private List<String> save(String prefix, int count) {
     cluster.enqueueBacklog(prefix, count);
     return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+  }
+
+  /** A batch goes to one shard. */
+  private List<String> saveSingly(String prefix, int count) {
+    List<String> ids = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+    ids.forEach(cluster::enqueue);
+    return ids;
   }
 
   private Drive.Snapshot diskOf(int node) {
@@ -64,15 +73,101 @@ class LossInMidCopyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "restart-forgets-fetch", withExceptions = AssertionError.class)
   void aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob() {
-    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(4, true);
+    checkThatARestartedReplicaCatchesUp(4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-forgets-fetch", withExceptions = AssertionError.class)
+  void soDoesOneBelowClusterFormatFour() {
+    checkThatARestartedReplicaCatchesUp(3);
+  }
+
+  @ParameterizedTest(name = "format {0}, restarted: {1}")
+  @CsvSource({"3, false", "4, false", "4, true"})
+  void aSurvivorThatWasAheadOfItsLogLeavesEveryReplicaWithEveryJob(int format, boolean restarts) {
+    cluster.setFormat(format);
+    List<String> saved = new ArrayList<>(save("a", 20));
+    cluster.world.runFor(1_000);
+    cluster.host(2).crash();
+    save("a-job-of-two-kilobytes-", 1_500);
+    cluster.world.runFor(10_000);
+    letNodeTwoFetchNearlyAll();
+    long fetched = cluster.unfinishedOn(2);
+    if (restarts) {
+      cluster.host(2).crash();
+    }
+    for (int node : List.of(1, 3)) {
+      cluster.host(node).crash();
+      cluster.host(node).drive().wipe();
+    }
+    holdsCopies = false;
+    acceptLoss();
+    acceptLoss();
+    saved.addAll(save("later", 50));
+    cluster.world.runFor(20_000);
+
+    for (int node : List.of(1, 2, 3)) {
+      cluster.lead(node);
+      assertThat(saved).filteredOn(id -> cluster.lookUp(id).isEmpty()).isEmpty();
+      assertThat(cluster.unfinishedOn(node)).isEqualTo(cluster.unfinishedOn(2));
+      assertThat(cluster.unfinishedOn(node)).isGreaterThan(fetched / 2);
+    }
+  }
+
+  @Test
+  void twoSurvivorsThatWereEachAheadInOneShardDoNotWaitForEachOther() {
+    cluster = Disasters.cluster(1, 1, 2, 3, 4, 5);
+    cluster.setFormat(4);
+    cluster.startSplit();
+    cluster.world.runFor(5_000);
+    List<String> saved = saveSingly("a", 20);
+    // Node 2 gets on in shard 1 alone, and node 3 in shard 2.
+    cluster
+        .world
+        .network()
+        .tap((_, to, message) ->
+            !holdsCopies
+                || switch (message) {
+                  case ConsensusMessage.Replication batch ->
+                      batch.messages().stream().anyMatch(each -> to != 4 - each.group());
+                  case LogMessage.Page page -> to == page.shard() + 1 && page.ending() == null;
+                  default -> true;
+                });
+    saveSingly("b", 20);
+    cluster.world.runFor(1_000);
+    List.of(2, 3).forEach(node -> cluster.host(node).crash());
+    saveSingly("a-job-of-two-kilobytes-", 1_500);
+    cluster.world.runFor(10_000);
+    List.of(2, 3).forEach(node -> cluster.host(node).start());
+    cluster.world.runFor(10_000);
+    assertThat(List.of(2, 3)).allMatch(node -> cluster.unfinishedOn(node) > 100);
+    for (int node : List.of(1, 4, 5)) {
+      cluster.host(node).crash();
+      cluster.host(node).drive().wipe();
+    }
+    holdsCopies = false;
+    for (int round = 0; round < 2; round++) {
+      acceptLoss();
+      cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(2)));
+      cluster.world.runFor(5_000);
+    }
+
+    cluster.world.runFor(20_000);
+    assertThat(saved).filteredOn(id -> cluster.lookUp(id).isEmpty()).isEmpty();
+    assertThat(cluster.unfinishedOn(1)).isGreaterThan(1_000);
+  }
+
+  private void checkThatARestartedReplicaCatchesUp(int format) {
+    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(format, true);
     holdsCopies = false;
     acceptLoss();
     cluster.world.runFor(10_000);
     cluster.host(2).crash();
     List<String> later = save("a-later-job-of-two-kilobytes-", 1_500);
     cluster.world.runFor(10_000);
+    // With the salvaged jobs it would be full, and a full node is not handed the lead.
+    cluster.quotaBytes *= 2;
     cluster.host(2).start();
 
     checkThatNodeTwoHas(later);

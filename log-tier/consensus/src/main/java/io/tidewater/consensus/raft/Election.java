@@ -202,6 +202,7 @@ final class Election {
 
   private boolean mayStand() {
     return replica.recovery().isSettled()
+        && !replica.hasDiverged()
         && store.log().membership().isVoter(host.self())
         && !store.log().end().isBefore(store.hardState().floor());
   }

@@ -570,6 +570,14 @@ public final class Replica implements Group {
   @Override
   public void diverge() {
     follower.diverge();
+    if (isLeader()) {
+      stepDown();
+    }
+  }
+
+  @Override
+  public boolean awaitsLongerLog() {
+    return recovery.awaitsLongerLog();
   }
 
   @Override

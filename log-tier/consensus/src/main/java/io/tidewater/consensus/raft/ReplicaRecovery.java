@@ -162,8 +162,12 @@ final class ReplicaRecovery {
     }
   }
 
+  boolean awaitsLongerLog() {
+    return isSettled() && replica.leader() == 0 && isBelowFloor();
+  }
+
   private boolean isAtEase() {
-    return isSettled() && (replica.leader() != 0 || !isBelowFloor());
+    return isSettled() && !awaitsLongerLog();
   }
 
   private boolean isLeaderlessLearner() {
@@ -204,7 +208,7 @@ final class ReplicaRecovery {
       return loss;
     }
     if (isSettled()) {
-      return replica.leader() == 0 && isBelowFloor()
+      return awaitsLongerLog()
           ? "no leader; it votes only for a node whose log reaches entry %d of term %d, which it may once have acknowledged"
               .formatted(store.hardState().floor().index(), store.hardState().floor().term())
           : null;

@@ -7,6 +7,7 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.index.Rows.Lead;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
@@ -33,9 +34,6 @@ public final class Provenance {
     }
   }
 
-  /** The store has state from this epoch that the log lacks until it has applied the index. */
-  private record Lead(long epoch, long index) {}
-
   private final ShardStore store;
   private final Group group;
   private final int self;
@@ -51,7 +49,8 @@ public final class Provenance {
     this.store = store;
     this.group = group;
     self = store.storage().platform().self();
-    if (group.lastIndex() == 0 && store.nextSequence() > 1) {
+    lead = store.lead();
+    if (lead == null && group.lastIndex() == 0 && store.nextSequence() > 1) {
       lead = new Lead(group.epoch(), 1);
     }
     recovered =
@@ -87,7 +86,10 @@ public final class Provenance {
         before == null
             ? new Lead(group.epoch(), page.newestIndex())
             : new Lead(before.epoch(), Math.max(before.index(), page.newestIndex()));
-    tick();
+    if (topology.map().hasFormat(4)) {
+      store.setLead(lead);
+    }
+    check();
     return !group.hasDiverged();
   }
 
@@ -124,18 +126,20 @@ public final class Provenance {
     return spoiled && importTerm == group.term() && group.leader() == self && store.range() == null;
   }
 
-  /** A replica that is ahead of a history which has been lost is set aside, unless it leads. */
-  public void tick() {
+  /**
+   * A replica that is ahead of a history which has been lost is set aside. It may not even lead, as
+   * a follower that is filled from its log would lack what it has fetched.
+   */
+  public void check() {
     Lead ahead = lead;
     if (ahead == null) {
       return;
     }
-    if (ahead.epoch() == group.epoch()) {
-      lead = group.applied().index() >= ahead.index() ? null : ahead;
-    } else if (group.leader() == self && store.range() != null) {
-      lead = null;
-    } else if (group.leader() != 0 || group.lastIndex() == 0) {
+    if (ahead.epoch() != group.epoch()) {
       group.diverge();
+    } else if (group.applied().index() >= ahead.index()) {
+      lead = null;
+      store.setLead(null);
     }
   }
 }

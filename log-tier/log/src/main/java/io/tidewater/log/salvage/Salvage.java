@@ -278,7 +278,10 @@ public final class Salvage implements Refill {
     return listed != null && listed.replicas().size() > 1;
   }
 
-  /** The replicas share an index, so all go at once. That waits until no other is needed. */
+  /**
+   * The replicas share an index, so all go at once. That waits until no other is needed. One that
+   * awaits a longer log is not, and that log's node may be waiting for this one in the same way.
+   */
   private void setAsideIfDiverged(Map<Integer, Group> groups) {
     Set<Integer> diverged = new TreeSet<>();
     groups.forEach((shard, group) -> {
@@ -288,7 +291,8 @@ public final class Salvage implements Refill {
     });
     if (!diverged.isEmpty()
         && groups.values().stream()
-            .allMatch(group -> group.hasDiverged() || group.trouble().isEmpty())) {
+            .allMatch(group ->
+                group.hasDiverged() || group.awaitsLongerLog() || group.trouble().isEmpty())) {
       throw new UncheckedIOException(
           new DamagedIndexException(
               "shards " + diverged + " have gone on without this node's jobs", diverged));

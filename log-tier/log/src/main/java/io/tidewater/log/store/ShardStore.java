@@ -79,7 +79,18 @@ public final class ShardStore {
   /** As of the last checkpoint. */
   private Rows.Shard durable =
       new Rows.Shard(
-          Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null, null, null);
+          Rows.FORMAT_MIN,
+          Checkpoint.NONE,
+          1,
+          1,
+          1,
+          null,
+          List.of(),
+          List.of(),
+          null,
+          null,
+          null,
+          null);
 
   private volatile @Nullable StoreListener listener;
 
@@ -92,6 +103,7 @@ public final class ShardStore {
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
   private final FenceTable fences;
   private Changes.@Nullable Range range;
+  private Rows.@Nullable Lead lead;
   private long nextSequence = 1;
   private Committed committed = new Committed(0, 0);
   private long lastPlaceholder;
@@ -187,6 +199,7 @@ public final class ShardStore {
             durable.fences()),
         0);
     committed = new Committed(Epochs.of(durable.checkpoint().term()), durable.coldBelow());
+    lead = durable.lead();
     cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
 
@@ -443,6 +456,15 @@ public final class ShardStore {
 
   public void noteCommittedIn(long epoch) {
     committed = new Committed(epoch, nextSequence);
+  }
+
+  /** What the next checkpoint records, so that a restart knows of it. */
+  public Rows.@Nullable Lead lead() {
+    return lead;
+  }
+
+  public void setLead(Rows.@Nullable Lead ahead) {
+    lead = ahead;
   }
 
   public long nextSequence() {

@@ -169,6 +169,7 @@ public final class Checkpointer {
             || statusesWanted
             || store.fillsAWrite()
             || toInstall != null
+            || (store.lead() == null && store.durable().lead() != null)
             || chooser.throughIndex() > releasedIndex;
     if (!wanted && !routine) {
       return;
@@ -237,7 +238,8 @@ public final class Checkpointer {
                 resends.marks(),
                 null,
                 resends.outcomes(),
-                resends.fences())
+                resends.fences(),
+                store.lead())
             .withFileSum(store.cold().fileSum());
     rewrite.forEach(store.cold()::markDirty);
     List<CheckpointPlan.Touched> touched =

@@ -24,6 +24,7 @@ public final class Rows {
    * Jobs numbered below {@code coldBelow} are cold or finished; the log has the rest.
    *
    * @param fileSum of the numbers of its spills, which shows whether any row of one is missing
+   * @param lead from cluster format 4
    */
   public record Shard(
       int format,
@@ -36,7 +37,8 @@ public final class Rows {
       List<Changes.Mark> marks,
       @Extension(32) @Nullable Long fileSum,
       @Extension(61) @Nullable List<Changes.OutcomeBlock> outcomes,
-      @Extension(107) @Nullable List<Fence> fences) {
+      @Extension(107) @Nullable List<Fence> fences,
+      @Extension(340) @Nullable Lead lead) {
     /** With these numbers yet to be used. */
     public Shard next(long file, int lane) {
       return new Shard(
@@ -50,7 +52,8 @@ public final class Rows {
           marks,
           fileSum,
           outcomes,
-          fences);
+          fences,
+          lead);
     }
 
     public Shard withFileSum(long sum) {
@@ -65,9 +68,13 @@ public final class Rows {
           marks,
           format < FORMAT ? null : sum,
           outcomes,
-          fences);
+          fences,
+          lead);
     }
   }
+
+  /** The store has state from this epoch that the log lacks until it has applied the index. */
+  public record Lead(long epoch, long index) {}
 
   /** A type that has cold jobs. Its number stands for it in keys, and is never used again. */
   public record Lane(int number, TypeName name, Tally tally) {}

@@ -34,7 +34,18 @@ class ColdLanesTest {
   private ColdLanes lanes = new ColdLanes(rows, new NameBudget(3_000));
   private Rows.Shard shard =
       new Rows.Shard(
-          Rows.FORMAT, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null, null, null);
+          Rows.FORMAT,
+          Checkpoint.NONE,
+          1,
+          1,
+          1,
+          null,
+          List.of(),
+          List.of(),
+          null,
+          null,
+          null,
+          null);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
