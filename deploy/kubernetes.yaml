@@ -57,7 +57,7 @@ spec:
                 matchLabels: {app: tidewater}
       containers:
         - name: tidewater
-          image: tidewater:0.2.0
+          image: tidewater:0.3.0
           args:
             - server
             - --id=$(NODE_ID)
