@@ -138,7 +138,7 @@ final class FakeCluster implements Dialer, Clock {
         new ClusterMap(
             9,
             map.version() + 1,
-            3,
+            ClusterMap.FORMAT_MAX,
             3,
             members,
             List.of(1),

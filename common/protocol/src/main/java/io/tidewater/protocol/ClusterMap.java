@@ -37,6 +37,9 @@ public record ClusterMap(
     @Extension(81) @Nullable Definitions definitions) {
   public static final int CONTROL_GROUP = 0;
 
+  /** The newest cluster format that this program reads, at which it founds a cluster. */
+  public static final int FORMAT_MAX = 5;
+
   /** What a node knows before it has joined a cluster. */
   public static final ClusterMap NONE =
       new ClusterMap(

@@ -159,7 +159,7 @@ final class Rig implements Clock {
             new ClusterMap(
                 1,
                 eventsMade,
-                3,
+                ClusterMap.FORMAT_MAX,
                 3,
                 members,
                 List.of(),

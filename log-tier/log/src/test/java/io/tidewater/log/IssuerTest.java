@@ -94,8 +94,21 @@ class IssuerTest {
     public Topology topology() {
       return new Topology(
           new ClusterMap(
-              1, 1, 3, 1, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
-              List.of(), 0, List.of(), null));
+              1,
+              1,
+              ClusterMap.FORMAT_MAX,
+              1,
+              List.of(),
+              List.of(),
+              List.of(),
+              Map.of(),
+              Map.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              0,
+              List.of(),
+              null));
     }
 
     @Override

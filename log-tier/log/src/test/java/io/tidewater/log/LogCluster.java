@@ -51,7 +51,7 @@ final class LogCluster {
   private Map<TypeName, Policy> policies = Map.of();
   private List<ClusterMap.Member> members = List.of();
   private int preferredLeader = 1;
-  private int format = 3;
+  private int format = ClusterMap.FORMAT_MAX;
   private long serials;
 
   /** For nodes that start from now on. */

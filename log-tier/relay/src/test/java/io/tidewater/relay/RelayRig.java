@@ -43,7 +43,7 @@ final class RelayRig {
             new ClusterMap(
                 1,
                 1,
-                3,
+                ClusterMap.FORMAT_MAX,
                 1,
                 List.of(dispatcher(2), dispatcher(3)),
                 copies,

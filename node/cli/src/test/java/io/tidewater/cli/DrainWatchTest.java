@@ -51,7 +51,7 @@ class DrainWatchTest {
     return new ClusterMap(
         1,
         1,
-        4,
+        ClusterMap.FORMAT_MAX,
         3,
         members,
         List.of(1, 2, 3),

@@ -3,6 +3,7 @@ package io.tidewater.control;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoredFile<T> {
   /** The newest cluster-wide format that this program reads. */
-  static final int FORMAT_VERSION_MAX = 4;
+  static final int FORMAT_VERSION_MAX = ClusterMap.FORMAT_MAX;
 
   private static final Logger LOG = LoggerFactory.getLogger(StoredFile.class);
   private static final String FOLDER = "control";

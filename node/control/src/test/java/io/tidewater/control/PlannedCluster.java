@@ -42,7 +42,7 @@ final class PlannedCluster {
         new ClusterMap(
             7,
             1,
-            3,
+            ClusterMap.FORMAT_MAX,
             copies,
             List.of(running.get(1)),
             List.of(1),
