@@ -8,10 +8,10 @@ import io.tidewater.protocol.ClusterMap.Shard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves replicas. A move lists the new node, last, and marks the old one as leaving; the old one is
@@ -25,11 +25,13 @@ final class MovePlan {
   private final Draft draft;
   private final Survey survey;
   private final Placement placement;
+  private final Zones zones;
 
   MovePlan(Draft draft, Survey survey, Placement placement) {
     this.draft = draft;
     this.survey = survey;
     this.placement = placement;
+    zones = new Zones(draft, survey, placement);
   }
 
   static void finishMoves(Draft draft, Survey survey) {
@@ -66,7 +68,9 @@ final class MovePlan {
     while (target.size() > wanted) {
       target.remove(
           /* element */ Collections.min(
-              target.reversed(), Comparator.comparing(placement::isAvailable)));
+              target.reversed(),
+              Comparator.comparing(placement::isAvailable)
+                  .thenComparingInt(node -> -placement.crowding(node, target))));
     }
     if (!target.equals(control.target())) {
       retarget(control, target);
@@ -76,9 +80,8 @@ final class MovePlan {
   /** Replaces replicas on nodes that are down or draining. Groups with the fewest left go first. */
   void replaceLostReplicas() {
     List<Shard> needy = new ArrayList<>();
-    boolean massOutage = isMassOutage();
     for (Shard group : draft.groups()) {
-      if (group.target().stream().anyMatch(node -> mustGo(node, group, massOutage))
+      if (group.target().stream().anyMatch(node -> mustGo(node, group))
           && canCommit(group)
           && !isFounding(group)) {
         needy.add(group);
@@ -90,7 +93,7 @@ final class MovePlan {
     for (Shard group : needy) {
       int lost =
           group.target().stream()
-              .filter(node -> mustGo(node, group, massOutage))
+              .filter(node -> mustGo(node, group))
               .min(Comparator.comparing(survey::isResponsive))
               .orElseThrow();
       // A move that is under way is disturbed only for a node that will never finish it.
@@ -156,10 +159,8 @@ final class MovePlan {
     if (group.id() == CONTROL_GROUP) {
       successor = placement.pickForControl(others);
     } else if (placement.copiesAt(leaderAmong(others, group)) < REPAIRS_PER_NODE_MAX) {
-      long bytes = placement.bytesOf(group);
       successor =
-          placement.pickIdle(
-              others, node -> placement.fullness(node, bytes) < 1, REPAIRS_PER_NODE_MAX);
+          placement.pickIdle(others, node -> placement.fits(node, group), REPAIRS_PER_NODE_MAX);
     }
     if (successor != 0) {
       move(group, lost, successor);
@@ -170,14 +171,18 @@ final class MovePlan {
     List<Integer> target = new ArrayList<>(without(group.target(), from));
     target.add(to);
     Shard moved = retarget(group, target);
-    if (group.id() != CONTROL_GROUP) {
+    if (moved != null && group.id() != CONTROL_GROUP) {
       placement.addLoad(from, -Placement.shareOf(group));
       placement.addLoad(to, Placement.shareOf(group));
       placement.countCopy(moved.preferredLeader(), List.of(to));
     }
   }
 
-  private Shard retarget(Shard group, List<Integer> target) {
+  /** Null if the group must stay where it is for now. */
+  private @Nullable Shard retarget(Shard group, List<Integer> target) {
+    if (!zones.allowMove(group, target)) {
+      return null;
+    }
     List<Integer> leaving =
         group.replicas().stream().filter(node -> !target.contains(node)).toList();
     List<Integer> replicas = Stream.concat(leaving.stream(), target.stream()).toList();
@@ -194,26 +199,14 @@ final class MovePlan {
         : nodes.stream().filter(placement::isAvailable).findFirst().orElse(nodes.getFirst());
   }
 
-  private boolean mustGo(int node, Shard group, boolean massOutage) {
+  private boolean mustGo(int node, Shard group) {
     Member member = draft.member(node);
     if (member.duty() != Duty.ACTIVE || (!member.log() && group.id() != CONTROL_GROUP)) {
       // Nodes tend to be removed in batches, and a replica should not move to the next to go.
       return survey.isCalm() || survey.isLost(node);
     }
     // The control group is so small that replacing its members is no stampede.
-    return member.down()
-        && survey.isLost(node)
-        && (!massOutage
-            || group.id() == CONTROL_GROUP
-            || survey.silenceOf(node) >= survey.pacing().massOutageMillis());
-  }
-
-  /** More than two nodes with replicas are silent, and over a tenth of all that have any. */
-  private boolean isMassOutage() {
-    Set<Integer> holders = new HashSet<>();
-    draft.shards().forEach(shard -> holders.addAll(shard.target()));
-    long silent = holders.stream().filter(node -> !survey.isResponsive(node)).count();
-    return silent > Math.max(2, holders.size() / 10);
+    return group.id() == CONTROL_GROUP ? placement.isLost(member) : placement.isGivenUp(member);
   }
 
   /** A group with no majority cannot change its members, and would only hold up other moves. */

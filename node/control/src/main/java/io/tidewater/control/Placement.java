@@ -7,6 +7,7 @@ import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class Placement {
   private final Draft draft;
   private final Survey survey;
   private final double bytesPerCopy;
+  private final boolean massOutage;
   private final Map<Integer, Double> loads = new HashMap<>();
   private final Map<Integer, Integer> copiesUnderWay = new HashMap<>();
   private final Comparator<Integer> byLoad =
@@ -56,6 +58,7 @@ final class Placement {
       }
     }
     bytesPerCopy = bytesPerCopy(loads, survey);
+    massOutage = isMassOutage();
     for (Member member : draft.members()) {
       if (member.log() && isAvailable(member.id())) {
         candidatesByZone
@@ -72,6 +75,24 @@ final class Placement {
   /** Whether the node can be given more work. */
   boolean isAvailable(int node) {
     return draft.member(node).takesWork() && survey.isResponsive(node);
+  }
+
+  boolean isLost(Member member) {
+    return member.down() && survey.isLost(member.id());
+  }
+
+  /** Whether its shards are to be copied anew. Nodes that vanish together are awaited longer. */
+  boolean isGivenUp(Member member) {
+    return isLost(member)
+        && (!massOutage || survey.silenceOf(member.id()) >= survey.pacing().massOutageMillis());
+  }
+
+  /** More than two nodes with replicas are silent, and over a tenth of all that have any. */
+  private boolean isMassOutage() {
+    Set<Integer> holders = new HashSet<>();
+    draft.shards().forEach(shard -> holders.addAll(shard.target()));
+    long silent = holders.stream().filter(node -> !survey.isResponsive(node)).count();
+    return silent > Math.max(2, holders.size() / 10);
   }
 
   /** The available log nodes, in order of ID. */
@@ -107,10 +128,6 @@ final class Placement {
     return crowding(draft.member(node).zone(), others);
   }
 
-  int mostInOneZone(List<Integer> nodes) {
-    return nodes.stream().mapToInt(node -> crowding(node, nodes)).max().orElse(0);
-  }
-
   /**
    * Estimated from the disk use of all the nodes that hold shards. One node's would not do: part of
    * it is no shard's, so a shard that has a node to itself would seem no smaller after a split.
@@ -135,6 +152,11 @@ final class Placement {
   double fullness(int node, long moreBytes) {
     Survey.Node report = survey.node(node);
     return (double) (report.diskBytes() + moreBytes) / Math.max(1, report.diskQuotaBytes());
+  }
+
+  /** Whether a responsive node's quota could take the shard at all. */
+  boolean fits(int node, Shard shard) {
+    return fullness(node, bytesOf(shard)) < 1;
   }
 
   /** Whether a responsive node would be far from full with that many bytes more. */

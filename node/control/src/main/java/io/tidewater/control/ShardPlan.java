@@ -37,11 +37,13 @@ final class ShardPlan {
   private final Draft draft;
   private final Survey survey;
   private final Placement placement;
+  private final Zones zones;
 
   ShardPlan(Draft draft, Survey survey, Placement placement) {
     this.draft = draft;
     this.survey = survey;
     this.placement = placement;
+    zones = new Zones(draft, survey, placement);
   }
 
   /** The shard that owns the range which a forming group is to take, unless it is a first shard. */
@@ -86,9 +88,13 @@ final class ShardPlan {
       leaders.add(placement.pick(leaders.subList(round, leaders.size()), _ -> true));
       placement.addLoad(leaders.getLast(), share);
     }
-    for (int i = 0; i < count; i++) {
-      long lastHash = i == count - 1 ? Long.MAX_VALUE : (i + 1) * width - 1;
-      form(i * width, lastHash, fill(List.of(leaders.get(i)), share));
+    List<List<Integer>> groups = new ArrayList<>();
+    leaders.forEach(leader -> groups.add(fill(List.of(leader), share)));
+    if (groups.stream().allMatch(replicas -> zones.allowNewShard(null, replicas))) {
+      for (int i = 0; i < count; i++) {
+        long lastHash = i == count - 1 ? Long.MAX_VALUE : (i + 1) * width - 1;
+        form(i * width, lastHash, groups.get(i));
+      }
     }
   }
 
@@ -216,9 +222,8 @@ final class ShardPlan {
           placement.pickIdle(
               replicas, each -> placement.isRoomy(each, bytes), MovePlan.REPAIRS_PER_NODE_MAX);
       replicas.add(node);
-      // A zone that has no room is waited for, or saved jobs would come to depend on another.
       if (node == 0
-          || placement.mostInOneZone(replicas) > placement.mostInOneZone(parent.target())) {
+          || (replicas.size() == draft.base().copies() && !zones.allowNewShard(parent, replicas))) {
         parent.target().forEach(holder -> placement.addLoad(holder, share));
         return false;
       }
@@ -250,8 +255,14 @@ final class ShardPlan {
           shard.replicas().stream()
               .filter(node -> placement.isAvailable(node) && draft.member(node).log())
               .toList();
-      draft.abandon(shard.id());
-      form(shard.firstHash(), shard.lastHash(), fill(kept, Placement.shareOf(shard)));
+      // Those that are left may crowd a zone by now, if another zone has joined or returned.
+      for (List<Integer> chosen : List.of(kept, List.<Integer>of())) {
+        if (zones.allowNewShard(parentOf(shard, draft), fill(chosen, /* share= */ 0))) {
+          draft.abandon(shard.id());
+          form(shard.firstHash(), shard.lastHash(), fill(chosen, Placement.shareOf(shard)));
+          return;
+        }
+      }
     }
   }
 
