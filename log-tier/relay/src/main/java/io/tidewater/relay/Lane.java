@@ -292,7 +292,8 @@ final class Lane {
     changed();
     Runnable next = reads.peek();
     if (next != null) {
-      next.run();
+      // A read may end within its call, so one that started the next would deepen the stack.
+      store.storage().platform().background().later(next);
     }
   }
 

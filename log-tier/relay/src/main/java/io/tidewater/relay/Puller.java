@@ -128,7 +128,13 @@ final class Puller {
   }
 
   private void startReading() {
-    if (!relay.isStopped()) {
+    if (relay.isStopped()) {
+      return;
+    }
+    if (session != null && !session.isInRound(round)) {
+      // Its successor in the next round is waiting, and does the reading.
+      finish();
+    } else {
       read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX));
     }
   }

@@ -3,6 +3,7 @@ package io.tidewater.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Feed;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,5 +94,24 @@ class OverflowTest {
   private void enqueueAll() {
     TYPES.forEach(name -> rig.enqueue(name, 0));
     rig.world.runFor(2_000);
+  }
+
+  /** A new round repeats the pulls that still wait from the last. */
+  @Test
+  void pullsThatWaitBehindEachOtherInEveryLaneAreAllAnswered() {
+    List<TypeName> types =
+        IntStream.range(0, 20_000).mapToObj(i -> new TypeName(RelayRig.QUEUE, "t" + i)).toList();
+    rig.node.execute(node -> node.drainMeter().limit(0));
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(types));
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(types));
+
+    rig.node.execute(node -> node.drainMeter().limit(DrainMeter.UNLIMITED));
+    rig.world.runFor(2_000);
+
+    assertThat(
+            first.messages.stream()
+                .mapToInt(message -> message instanceof Feed feed ? feed.pulled().size() : 0)
+                .sum())
+        .isEqualTo(2 * 2 * types.size());
   }
 }

@@ -57,6 +57,10 @@ final class RelayNode implements Program {
     return attached.getLast();
   }
 
+  DrainMeter drainMeter() {
+    return relays.drainMeter();
+  }
+
   boolean leadsAll() {
     return groups.stream().allMatch(Group::canPropose);
   }
