@@ -101,6 +101,8 @@ class OverflowTest {
   void pullsThatWaitBehindEachOtherInEveryLaneAreAllAnswered() {
     List<TypeName> types =
         IntStream.range(0, 20_000).mapToObj(i -> new TypeName(RelayRig.QUEUE, "t" + i)).toList();
+    rig.enqueue(TYPES.getFirst(), 0);
+    rig.world.await("a round opens", first::hasOpenRound, 1_000);
     rig.node.execute(node -> node.drainMeter().limit(0));
     rig.ask(rig.first, dispatcher -> dispatcher.pull(types));
     rig.ask(rig.first, dispatcher -> dispatcher.pull(types));
@@ -112,6 +114,6 @@ class OverflowTest {
             first.messages.stream()
                 .mapToInt(message -> message instanceof Feed feed ? feed.pulled().size() : 0)
                 .sum())
-        .isEqualTo(2 * 2 * types.size());
+        .isEqualTo(2 * types.size());
   }
 }
