@@ -64,16 +64,16 @@ final class BackupFile {
       @Extension(123) @Nullable Long heldUntilMillis,
       @Extension(204) @Nullable Long expiresFromMillis,
       @Extension(263) @Nullable Boolean snoozed) {
-    static Kept of(JobView view, boolean inFormat2) {
+    static Kept of(JobView view) {
       return new Kept(
           view.job(),
           view.state().name(),
           view.attempts(),
           view.atMillis(),
           view.lastError(),
-          inFormat2 ? view.heldUntilMillis() : null,
-          inFormat2 ? view.expiresFromMillis() : null,
-          inFormat2 ? view.snoozed() : null);
+          view.heldUntilMillis(),
+          view.expiresFromMillis(),
+          view.snoozed());
     }
 
     JobView toView() {
@@ -95,8 +95,8 @@ final class BackupFile {
 
   private BackupFile() {}
 
-  static void writeStart(OutputStream out, Start start, boolean inFormat2) throws IOException {
-    out.write(inFormat2 ? MAGIC_2 : MAGIC_1);
+  static void writeStart(OutputStream out, Start start) throws IOException {
+    out.write(MAGIC_2);
     write(out, start);
   }
 

@@ -11,7 +11,6 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,11 +28,9 @@ import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -90,77 +87,36 @@ public final class Backups {
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
     ClusterMap map = presentMap();
-    boolean inFormat2 = map.hasFormat(4);
+
     BackupFile.writeStart(
         out,
         new BackupFile.Start(
-            map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()),
-        inFormat2);
+            map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()));
 
-    Export export = new Export(out, inFormat2, progress);
-    if (inFormat2) {
-      export.add(Selections.all(), Set.of());
-    } else {
-      addMoveTargetsLast(export, map);
+    Sweep sweep = new Sweep(Operation.EXPORT, Selections.all(), false);
+    long written = 0;
+    long damaged = 0;
+    for (String next = ""; next != null; ) {
+      String cursor = next;
+      JobPage page =
+          engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
+      List<BackupFile.Kept> jobs =
+          page.jobs().stream()
+              .filter(view -> !view.job().id().isEmpty())
+              .map(BackupFile.Kept::of)
+              .toList();
+      BackupFile.write(out, new BackupFile.Jobs(jobs));
+      written += jobs.size();
+      damaged += page.jobs().size() - jobs.size();
+      progress.accept(written);
+      next = page.cursor();
     }
-    if (!inFormat2 && presentMap().hasFormat(4)) {
-      // Jobs may since have got waits that this file cannot hold.
-      throw new IOException("the cluster's format was raised during the backup; take it again");
-    }
-    BackupFile.write(out, new BackupFile.End(export.written));
-    return new Summary(export.written, export.damaged);
+    BackupFile.write(out, new BackupFile.End(written));
+    return new Summary(written, damaged);
   }
 
   private ClusterMap presentMap() {
     return engine.await(() -> engine.call(ClientCore::presentTopology)).map();
-  }
-
-  private void addMoveTargetsLast(Export export, ClusterMap map) throws IOException {
-    Set<String> readLast = Set.copyOf(MoveTargets.inOrder(map.policies()));
-    export.add(Selections.all(), readLast);
-    // A queue that has become a target since is read twice, which a restore allows for.
-    Set<String> targets = new LinkedHashSet<>(MoveTargets.inOrder(presentMap().policies()));
-    readLast.stream().sorted().forEach(targets::add);
-    for (String queue : targets) {
-      export.add(Selections.queue(queue), Set.of());
-    }
-  }
-
-  private final class Export {
-    private final OutputStream out;
-    private final boolean inFormat2;
-    private final LongConsumer progress;
-    private long written;
-    private long damaged;
-
-    Export(OutputStream out, boolean inFormat2, LongConsumer progress) {
-      this.out = out;
-      this.inFormat2 = inFormat2;
-      this.progress = progress;
-    }
-
-    void add(Selection selection, Set<String> exceptQueues) throws IOException {
-      Sweep sweep = new Sweep(Operation.EXPORT, selection, false);
-      for (String next = ""; next != null; ) {
-        String cursor = next;
-        JobPage page =
-            engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
-        List<JobView> views =
-            page.jobs().stream()
-                .filter(view -> !exceptQueues.contains(view.job().queue()))
-                .toList();
-        List<BackupFile.Kept> jobs =
-            views.stream()
-                .filter(view -> !view.job().id().isEmpty())
-                .map(view -> BackupFile.Kept.of(view, inFormat2))
-                .toList();
-        BackupFile.write(out, new BackupFile.Jobs(jobs));
-        written += jobs.size();
-        damaged += views.size() - jobs.size();
-        progress.accept(written);
-        next = page.cursor();
-      }
-    }
   }
 
   /**
@@ -184,7 +140,7 @@ public final class Backups {
   /** Throws as a restore of this backup would, but changes nothing. Returns its number of jobs. */
   public long check(InputStream in, boolean merge) throws IOException {
     checkTarget(BackupFile.readStart(in), merge);
-    return forEachPart(in, this::checkJobs);
+    return forEachPart(in, jobs -> {});
   }
 
   /**
@@ -328,24 +284,6 @@ public final class Backups {
           }
         });
     checkRoomFor(start.policies(), map);
-    if (!start.limits().isEmpty()
-        || !start.schedules().isEmpty()
-        || start.policies().values().stream().anyMatch(set -> set.expiresInMillis() != null)) {
-      requireFormat3();
-    }
-  }
-
-  private void checkJobs(List<JobView> jobs) {
-    if (jobs.stream().anyMatch(view -> view.job().expiresInMillis() != null)) {
-      requireFormat3();
-    }
-  }
-
-  private void requireFormat3() {
-    if (!admin.topology().map().hasFormat(3)) {
-      throw refusal(
-          ClusterMap.needsFormat("a backup with expiries, shared limits or schedules", 3));
-    }
   }
 
   private static TidewaterException refusal(String reason) {

@@ -29,7 +29,7 @@ final class RestoreProgress {
   private final String source;
   private final Map<String, String> earlier;
   private final long startedAtMillis;
-  private final boolean isKept;
+
   private long partsToSkip;
   private long parts;
   private String firstDigest = "";
@@ -43,8 +43,7 @@ final class RestoreProgress {
     if (!merge) {
       clear();
     }
-    // Shards of an earlier format note no purge, so a job that is gone need not have run.
-    isKept = admin.topology().map().hasFormat(4);
+
     earlier = Objects.requireNonNullElse(admin.policy(QUEUE, source).own().labels(), Map.of());
     startedAtMillis = admin.stats(false).timeMillis();
   }
@@ -80,7 +79,7 @@ final class RestoreProgress {
   }
 
   void save() {
-    if (isKept && parts > partsToSkip) {
+    if (parts > partsToSkip) {
       Map<String, String> labels =
           Map.of(
               "first",

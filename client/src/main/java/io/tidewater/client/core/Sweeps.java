@@ -165,11 +165,7 @@ final class Sweeps {
           Math.min(limit - count, jobsPerRequestMax),
           position.cursor,
           lastHash,
-          sweep.changesJobs() ? name.nextTry(deadlineMillis()) : null);
-    }
-
-    private @Nullable Long deadlineMillis() {
-      return cluster.topology().map().hasFormat(4) ? sweep.caller().deadlineMillis() : null;
+          sweep.changesJobs() ? name.nextTry(sweep.caller().deadlineMillis()) : null);
     }
 
     private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {

@@ -12,7 +12,6 @@ import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -89,10 +88,6 @@ final class CronTicks implements Ticks {
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("zone must be a name such as Europe/Paris", e);
     }
-  }
-
-  static boolean hasRangeFromSunday(String expression) {
-    return expression.toUpperCase(Locale.ROOT).contains("SUN-");
   }
 
   @Override

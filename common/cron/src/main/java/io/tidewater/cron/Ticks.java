@@ -10,11 +10,6 @@ public interface Ticks {
   /** The first tick that is later than this. */
   long after(long millis);
 
-  /** Whether a node that reads only cluster format 3 would stop at this schedule. */
-  static boolean needsFormatFour(Schedule schedule) {
-    return CronTicks.hasRangeFromSunday(schedule.cron());
-  }
-
   /** Throws an {@link IllegalArgumentException} that names the field, if one cannot be read. */
   static Ticks of(Schedule schedule) {
     long every = schedule.everyMillis();

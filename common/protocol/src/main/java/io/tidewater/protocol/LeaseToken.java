@@ -56,17 +56,12 @@ public record LeaseToken(
     return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal, epoch, version, cluster);
   }
 
-  /** Null below format 4, as an older node cannot parse a token that has it. */
-  public static @Nullable Integer clusterOf(ClusterMap map) {
-    return map.hasFormat(4) ? markOf(map) : null;
-  }
-
   public boolean isForeignTo(ClusterMap map) {
-    return cluster != null && cluster != markOf(map);
+    return cluster != null && cluster != clusterOf(map);
   }
 
   /** Four bytes on the wire. */
-  private static int markOf(ClusterMap map) {
+  public static int clusterOf(ClusterMap map) {
     return Long.hashCode(map.clusterId()) >>> 5;
   }
 

@@ -21,8 +21,8 @@ public record SlowStart(long limit, long atMillis, long untilMillis, long claim)
   public static final int BATCH_MAX = 512;
 
   /** Whether a rate's starts are logged. Its interval is too long to wait out after a failover. */
-  public static boolean isNeededFor(Limit limit, ClusterMap map) {
-    return limit.ratePerSecond() > 0 && limit.ratePerSecond() < 1 && map.hasFormat(4);
+  public static boolean isNeededFor(Limit limit) {
+    return limit.ratePerSecond() > 0 && limit.ratePerSecond() < 1;
   }
 
   /** Tells a limit from the others of its queue. */

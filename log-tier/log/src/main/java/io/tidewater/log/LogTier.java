@@ -5,7 +5,6 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.copy.PageDetours;
 import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
@@ -62,7 +61,7 @@ public final class LogTier implements Component {
   private final Storage storage;
   private final Salvage salvage;
   private final Departures departures;
-  private final PageDetours detours;
+
   private final Replica.Context context;
   private final Map<Integer, ShardStore> unopened;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -101,7 +100,7 @@ public final class LogTier implements Component {
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
-    detours = new PageDetours(platform);
+
     departures = new Departures(platform);
     quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
     kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
@@ -116,7 +115,6 @@ public final class LogTier implements Component {
             new PacedWriter(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             kept,
             new CheckpointPace(platform.clock()),
-            () -> policies.topology().map().hasFormat(3),
             salvage);
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover(salvage.neededCheckpoints());
@@ -253,13 +251,10 @@ public final class LogTier implements Component {
             .isPresent()) {
       return;
     }
-    if (message instanceof LogMessage.Page page && (detours.passOn(page) || !admits(page))) {
+    if (message instanceof LogMessage.Page page && !admits(page)) {
       return;
     }
-    Group group = groups.get(message.shard());
-    if (group != null && message instanceof LogMessage.PageRequest request) {
-      detours.heard(from, request, group.leader());
-    }
+
     Replica replica = replicas.get(message.shard());
     if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);

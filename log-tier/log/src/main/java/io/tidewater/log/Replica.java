@@ -259,7 +259,7 @@ final class Replica implements StateMachine {
     // A split's page becomes one log entry of the child.
     int pageBytes =
         request.asker() == shard ? context.sizes().pageBytes() : 2 * context.sizes().entryBytes();
-    new PageSource(store, group, topology().map().hasFormat(4))
+    new PageSource(store, group)
         .serve(request, pageBytes, page -> platform.network().send(from, page));
   }
 

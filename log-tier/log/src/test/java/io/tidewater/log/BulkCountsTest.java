@@ -17,10 +17,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class BulkCountsTest {
   private final ShardUser user = new ShardUser();
 
-  @ParameterizedTest(name = "a backoff of {0} ms in format {1}")
-  @CsvSource({"1, 3", "1, 4", "7200000, 3", "7200000, 4"})
-  void aDryRunOfRetryNowCountsWhatItWouldRetry(long backoff, int format) {
-    user.cluster.setFormat(format);
+  @ParameterizedTest(name = "a backoff of {0} ms")
+  @CsvSource({"1", "7200000"})
+  void aDryRunOfRetryNowCountsWhatItWouldRetry(long backoff) {
     user.enqueue("doc", "old");
     user.report(user.lease("doc"), Action.FAIL, backoff);
     user.edit("doc", "new", HOUR);
@@ -34,7 +33,6 @@ class BulkCountsTest {
 
   @Test
   void aStepThatIsRepeatedCountsWhatItsLostTryRemoved() {
-    user.cluster.setFormat(4);
     user.enqueue("doc", "x");
     count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 1));
 
@@ -45,7 +43,6 @@ class BulkCountsTest {
   @EnumSource(names = {"PURGE", "RETRY_NOW", "REDRIVE", "DELETE_DEAD"})
   void aCountOutlivesItsLeaderAndStaysOutOfTheNextStep(Operation operation) {
     ShardUser three = new ShardUser(new LogCluster(1, 64_000_000));
-    three.cluster.setFormat(4);
     three.cluster.rememberRareIdsFor(HOUR);
     boolean ofDead = operation == Operation.REDRIVE || operation == Operation.DELETE_DEAD;
     for (int i = 0; i < 130; i++) {

@@ -23,7 +23,6 @@ class HeldIdTest {
   private final ShardUser user = new ShardUser(new LogCluster(1, 16_000_000));
 
   private LeaseToken leaveDeadLetter(long rememberMillis) {
-    user.cluster.setFormat(4);
     user.cluster.rememberRareIdsFor(rememberMillis);
     user.enqueue("doc", "dead");
     LeaseToken lease = user.lease("doc");

@@ -14,15 +14,13 @@ class IdScopeTest {
   /** "Aa" and "BB" have one hash code, and so one key in the indexes. */
   private static final List<String> QUEUES = List.of("Aa", "BB", "mail");
 
-  @ParameterizedTest(name = "{0} jobs later, at format {1} and then {2}, with {3} bytes of ID")
-  @CsvSource({"0, 3, 3, 8", "3000, 3, 3, 8", "3000, 3, 3, 80", "3000, 2, 2, 8", "3000, 2, 3, 8"})
-  void eachQueueHasItsOwnIds(int laterJobs, int firstFormat, int laterFormat, int idBytes) {
+  @ParameterizedTest(name = "{0} jobs later, with {1} bytes of ID")
+  @CsvSource({"0, 8", "3000, 8", "3000, 80"})
+  void eachQueueHasItsOwnIds(int laterJobs, int idBytes) {
     String id = "i".repeat(idBytes);
     LogCluster cluster = new LogCluster(1, 16_000_000);
-    cluster.setFormat(firstFormat);
     QUEUES.forEach(queue -> assertThat(cluster.enqueueIn(queue, id)).isEqualTo(SAVED));
     cluster.enqueueAtOnce("first", laterJobs);
-    cluster.setFormat(laterFormat);
     cluster.enqueueAtOnce("second", laterJobs);
     cluster.lead(2);
     assertThat(cluster.spilledBytesOn(2) > 0).isEqualTo(laterJobs > 0);

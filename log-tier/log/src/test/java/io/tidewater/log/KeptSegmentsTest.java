@@ -102,13 +102,6 @@ class KeptSegmentsTest {
   }
 
   @Test
-  void nothingIsKeptWhileTheLastReleaseMustBeAbleToReadIt() {
-    cluster.setFormat(2);
-    fill();
-    assertThat(kept()).isEmpty();
-  }
-
-  @Test
   void aBacklogThatDrainsEvenlyIsNotCopied() {
     fill();
     List<String> files = kept();

@@ -24,7 +24,6 @@ class LoggedStartsTest {
 
   @BeforeEach
   void theShardIsCounted() {
-    cluster.setFormat(4);
     cluster.lookUp("any");
     cluster
         .world

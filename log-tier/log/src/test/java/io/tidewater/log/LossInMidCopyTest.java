@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard gives out again, after a loss, the numbers of jobs that were being copied from it. */
 class LossInMidCopyTest {
@@ -48,10 +46,9 @@ class LossInMidCopyTest {
     cluster.world.runFor(5_000);
   }
 
-  @ParameterizedTest(name = "format {0}, restarted: {1}")
-  @CsvSource({"3, false", "4, false", "4, true"})
-  void aReplicaThatWasCatchingUpHasEveryLaterJob(int format, boolean restarts) {
-    cluster.setFormat(format);
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatWasCatchingUpHasEveryLaterJob(boolean restarts) {
     save("a", 20);
     Drive.Snapshot early = diskOf(3);
     save("a-job-of-two-kilobytes-", 1_500);
@@ -65,28 +62,21 @@ class LossInMidCopyTest {
     checkThatNodeTwoGetsEveryJobAfterTheLoss();
   }
 
-  @ParameterizedTest(name = "format {0}, restarted: {1}")
-  @CsvSource({"3, false", "3, true", "4, false", "4, true"})
-  void aReplicaThatWasAheadOfItsOwnLogHasEveryLaterJob(int format, boolean restarts) {
-    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(format, restarts);
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatWasAheadOfItsOwnLogHasEveryLaterJob(boolean restarts) {
+    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(restarts);
     checkThatNodeTwoGetsEveryJobAfterTheLoss();
   }
 
   @Test
   void aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob() {
-    checkThatARestartedReplicaCatchesUp(4);
+    checkThatARestartedReplicaCatchesUp();
   }
 
-  @Test
-  @ExpectedToFail(value = "restart-forgets-fetch", withExceptions = AssertionError.class)
-  void soDoesOneBelowClusterFormatFour() {
-    checkThatARestartedReplicaCatchesUp(3);
-  }
-
-  @ParameterizedTest(name = "format {0}, restarted: {1}")
-  @CsvSource({"3, false", "4, false", "4, true"})
-  void aSurvivorThatWasAheadOfItsLogLeavesEveryReplicaWithEveryJob(int format, boolean restarts) {
-    cluster.setFormat(format);
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSurvivorThatWasAheadOfItsLogLeavesEveryReplicaWithEveryJob(boolean restarts) {
     List<String> saved = new ArrayList<>(save("a", 20));
     cluster.world.runFor(1_000);
     cluster.host(2).crash();
@@ -118,7 +108,6 @@ class LossInMidCopyTest {
   @Test
   void twoSurvivorsThatWereEachAheadInOneShardDoNotWaitForEachOther() {
     cluster = Disasters.cluster(1, 1, 2, 3, 4, 5);
-    cluster.setFormat(4);
     cluster.startSplit();
     cluster.world.runFor(5_000);
     List<String> saved = saveSingly("a", 20);
@@ -158,8 +147,8 @@ class LossInMidCopyTest {
     assertThat(cluster.unfinishedOn(1)).isGreaterThan(1_000);
   }
 
-  private void checkThatARestartedReplicaCatchesUp(int format) {
-    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(format, true);
+  private void checkThatARestartedReplicaCatchesUp() {
+    loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(true);
     holdsCopies = false;
     acceptLoss();
     cluster.world.runFor(10_000);
@@ -173,9 +162,8 @@ class LossInMidCopyTest {
     checkThatNodeTwoHas(later);
   }
 
-  private void loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(int format, boolean restarts) {
+  private void loseThreeOfFiveWhileNodeTwoIsAheadOfItsLog(boolean restarts) {
     cluster = Disasters.cluster(1, 1, 2, 3, 4, 5);
-    cluster.setFormat(format);
     for (int node : List.of(2, 3)) {
       save("before-crash-" + node + "-", 20);
       cluster.world.runFor(1_000);
@@ -217,10 +205,8 @@ class LossInMidCopyTest {
     assertThat(later).filteredOn(id -> cluster.lookUp(id).isEmpty()).isEmpty();
   }
 
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {3, 4})
-  void aChildWithCopiesFromBeforeALossTakesNoRange(int format) {
-    cluster.setFormat(format);
+  @Test
+  void aChildWithCopiesFromBeforeALossTakesNoRange() {
     save("a", 20);
     cluster
         .world

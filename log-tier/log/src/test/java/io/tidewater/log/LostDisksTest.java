@@ -24,7 +24,6 @@ class LostDisksTest {
   private final LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
 
   LostDisksTest() {
-    cluster.setFormat(4);
     cluster.hosts.forEach(host -> host.drive().refuseLinks());
   }
 
@@ -122,7 +121,6 @@ class LostDisksTest {
   void aWholeCopyIsNotDroppedForARecordWhoseDamageIsYetUnknown(boolean replaced)
       throws IOException {
     LogCluster only = Disasters.cluster(1, 1);
-    only.setFormat(4);
     only.host(1).drive().refuseLinks();
     byte[] payload = "the payload that counts".getBytes(StandardCharsets.UTF_8);
     NewJob job = new NewJob("a0", "q", "type", 0, 0, Map.of(), payload);

@@ -9,7 +9,6 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
-import io.tidewater.protocol.message.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +64,6 @@ class MergeTest {
   @ParameterizedTest(name = "salvaged: {0}, the later comes first: {1}")
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aJobIsOneJobHoweverOftenItIsRedriven(boolean salvaged, boolean laterFirst) {
-    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     List<JobView> stages = new ArrayList<>();
     source.enqueue("doc", "only");
     stages.addAll(List.of(backUp()));
@@ -83,7 +81,6 @@ class MergeTest {
 
   @Test
   void aRedrivenJobTakesThePlaceOfNoOtherPayload() {
-    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     source.enqueue("doc", "first");
     bring(false, backUp());
     waitASecond(target);
@@ -100,7 +97,6 @@ class MergeTest {
   @ValueSource(booleans = {false, true})
   void aJobKeepsItsDeadline(boolean replaced) {
     NewJob expiring = new NewJob("doc", "q", "rare", 0, 0, Map.of(), new byte[1]);
-    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     source.cluster.enqueue(expiring.withOptions(replaced ? 0 : 20_000, false));
     LeaseToken lease = source.lease("doc");
     if (replaced) {
@@ -122,7 +118,6 @@ class MergeTest {
   @ParameterizedTest(name = "given back: {0}")
   @ValueSource(booleans = {false, true})
   void aJobThatAWorkerHadBegunDoesNotExpire(boolean givenBack) {
-    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     source.cluster.enqueue(ShardUser.job("doc", "begun", 0).withOptions(5_000, false));
     LeaseToken lease = source.lease("doc");
     source.report(lease, Action.EXTEND, 2_000);
@@ -138,7 +133,6 @@ class MergeTest {
 
   @Test
   void aRestoreKeepsTheMarkOfABegunJobAsItIs() {
-    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     source.cluster.enqueue(ShardUser.job("doc", "begun", 0).withOptions(5_000, false));
     LeaseToken lease = source.lease("doc");
     source.report(lease, Action.EXTEND, 2_000);
@@ -197,7 +191,6 @@ class MergeTest {
   @Test
   @ExpectedToFail(value = "merge-returns-redriven-job", withExceptions = AssertionError.class)
   void aSecondMergeLeavesOutARedrivenJobThatIsRememberedAsCompleted() {
-    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     target.cluster.rememberRareIdsFor(HOUR);
     source.enqueue("doc", "once");
     waitASecond(target);
@@ -242,14 +235,6 @@ class MergeTest {
     target.salvage(first, third, first, second, third);
 
     assertThat(target.contents()).containsExactly("failed DEAD", "third DELAYED");
-  }
-
-  @Test
-  void aJobWithAnExpiryIsRefusedBeforeItsFormat() {
-    source.cluster.enqueue(ShardUser.job("doc", "", 0).withOptions(HOUR, false));
-    target.cluster.setFormat(2);
-
-    assertThat(target.restore(backUp()[0])).isInstanceOf(Refusal.Rejected.class);
   }
 
   @Test

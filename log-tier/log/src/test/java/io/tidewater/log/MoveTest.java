@@ -18,7 +18,6 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,11 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MoveTest {
   private final ShardUser user = new ShardUser(new LogCluster(1, 64_000_000));
   private final LogCluster cluster = user.cluster;
-
-  @BeforeEach
-  void raiseTheFormat() {
-    cluster.setFormat(4);
-  }
 
   private static ShardRequest moving(int shard, LeaseToken lease) {
     return new ShardRequest.Move(1, shard, lease, "spent", Map.of("from", "q"));

@@ -19,8 +19,7 @@ class PurgeNotesTest {
   private long serial;
 
   @BeforeEach
-  void raiseTheFormat() {
-    cluster.setFormat(4);
+  void letTheShardOpen() {
     cluster.world.runFor(1_000);
   }
 

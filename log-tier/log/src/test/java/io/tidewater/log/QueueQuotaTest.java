@@ -25,14 +25,12 @@ class QueueQuotaTest {
 
   @Test
   void rememberedIdsDoNotFillAQueuesQuota() {
-    cluster.setFormat(4);
     limitTo(5_000);
     passThrough("rare", 200);
   }
 
   @Test
   void jobsGetTheWholeQuotaBesideRememberedIdsThatWereSpilled() {
-    cluster.setFormat(4);
     limitTo(20_000);
     passThrough("rare", 200);
     IntStream.range(0, 500).forEach(i -> cluster.enqueueIn("other", "push" + i));
@@ -47,7 +45,6 @@ class QueueQuotaTest {
   void idsRememberedBeforeFormatFourDoNotFillAQueuesQuota() {
     limitTo(1_000_000);
     passThrough("rare", 200);
-    cluster.setFormat(4);
     limitTo(5_000);
     passThrough("rare-later", 1);
   }
@@ -58,7 +55,6 @@ class QueueQuotaTest {
     passThrough("rare", 200);
     IntStream.range(0, 500).forEach(i -> cluster.enqueueIn("other", "push" + i));
     cluster.world.runFor(3_000);
-    cluster.setFormat(4);
     limitTo(20_000);
     cluster.world.runFor(4_000);
     cluster.hosts.forEach(Host::powerLoss);

@@ -22,7 +22,6 @@ class RecentCallsTest {
   @Test
   void aRetryOfAFinishedJobIsKnownAfterARestartAndASplit() {
     LogCluster cluster = new LogCluster(1, 64_000_000);
-    cluster.setFormat(4);
     IntStream.range(0, 20).forEach(call -> send(cluster, call));
     IntStream.range(0, 20).forEach(call -> cluster.complete("job" + call));
     cluster.world.runFor(5_000);
@@ -42,7 +41,6 @@ class RecentCallsTest {
   @ExpectedToFail(value = "sqs-retry-makes-second-message", withExceptions = AssertionError.class)
   void aRetryOfAFinishedJobIsKnownAfterMoreCallsThanTheRingHolds() {
     LogCluster cluster = new LogCluster(1, 64_000_000);
-    cluster.setFormat(4);
     send(cluster, 0);
     cluster.complete("job0");
     // Nodes as small as these keep 4,096.

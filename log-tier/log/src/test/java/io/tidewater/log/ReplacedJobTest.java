@@ -79,7 +79,6 @@ class ReplacedJobTest {
   @ParameterizedTest(name = "to {0} ms")
   @ValueSource(longs = {0, 1_000})
   void aNewPayloadShortensTheDelayOfTheLast(long delayMillis) {
-    user.cluster.setFormat(4);
     user.cluster.enqueue(ShardUser.job("doc", "old", HOUR));
     user.edit("doc", "new", delayMillis);
 
@@ -87,22 +86,19 @@ class ReplacedJobTest {
     assertThat(shown.atMillis()).isEqualTo(shown.job().dueAtMillis());
   }
 
-  @ParameterizedTest(name = "{0} in format {1}")
-  @CsvSource({"RELEASE, 3", "RELEASE, 4", "FAIL, 4"})
-  void aNewPayloadKeepsToAWaitThatTheWorkerAskedFor(Action action, int format) {
-    user.cluster.setFormat(format);
+  @ParameterizedTest
+  @CsvSource({"RELEASE", "FAIL"})
+  void aNewPayloadKeepsToAWaitThatTheWorkerAskedFor(Action action) {
     user.enqueue("doc", "old");
     user.report(user.lease("doc"), action, 60_000);
     long waitsUntil = user.show("doc").atMillis();
 
     user.edit("doc", "new", 1_000);
     assertThat(user.show("doc").atMillis()).isEqualTo(waitsUntil);
-    if (format == 4) {
-      user.edit("doc", "much later", HOUR);
-      assertThat(user.show("doc").atMillis()).isGreaterThan(waitsUntil);
-      user.edit("doc", "at once", 0);
-      assertThat(user.show("doc").atMillis()).isEqualTo(waitsUntil);
-    }
+    user.edit("doc", "much later", HOUR);
+    assertThat(user.show("doc").atMillis()).isGreaterThan(waitsUntil);
+    user.edit("doc", "at once", 0);
+    assertThat(user.show("doc").atMillis()).isEqualTo(waitsUntil);
   }
 
   @Test
@@ -178,7 +174,6 @@ class ReplacedJobTest {
   @ParameterizedTest(name = "and has a new payload: {0}")
   @CsvSource({"false", "true"})
   void retryNowLeavesTheSnoozeOfAJobThatOnceFailed(boolean edited) {
-    user.cluster.setFormat(4);
     user.enqueue("doc", "text");
     user.report(user.lease("doc"), Action.FAIL, 0);
     user.report(user.lease("doc"), Action.RELEASE, HOUR);
@@ -192,10 +187,9 @@ class ReplacedJobTest {
     }
   }
 
-  @ParameterizedTest(name = "a backoff of {0} ms in format {1}, restored: {2}")
-  @CsvSource({"1, 4, false", "1, 3, false", "7200000, 4, false", "7200000, 4, true"})
-  void retryNowKeepsToTheDelayOfTheNewestPayload(long backoff, int format, boolean restored) {
-    user.cluster.setFormat(format);
+  @ParameterizedTest(name = "a backoff of {0} ms, restored: {1}")
+  @CsvSource({"1, false", "7200000, false", "7200000, true"})
+  void retryNowKeepsToTheDelayOfTheNewestPayload(long backoff, boolean restored) {
     user.enqueue("doc", "old");
     user.report(user.lease("doc"), Action.FAIL, backoff);
     user.edit("doc", "new", HOUR);
@@ -205,16 +199,13 @@ class ReplacedJobTest {
         .isEqualTo(backoff > 1 ? 1 : 0);
     JobView shown = operator.show("doc");
     assertThat(shown.atMillis()).isEqualTo(shown.job().dueAtMillis());
-    if (format == 4) {
-      operator.edit("doc", "at once", 0);
-      assertThat(operator.contents()).containsExactly("at once WAITING");
-    }
+    operator.edit("doc", "at once", 0);
+    assertThat(operator.contents()).containsExactly("at once WAITING");
   }
 
   @ParameterizedTest(name = "{0} with a wait of {1} ms")
   @CsvSource({"RELEASE, 60000", "FAIL, 60000", "FAIL, 1"})
   void aRestoreKeepsAWaitApartFromALongerDelay(Action action, long waitMillis) {
-    user.cluster.setFormat(4);
     user.enqueue("doc", "old");
     user.report(user.lease("doc"), action, waitMillis);
     long waitsUntil = user.show("doc").atMillis();
@@ -229,7 +220,6 @@ class ReplacedJobTest {
 
   private ShardUser restoredCopy() {
     ShardUser fresh = new ShardUser();
-    fresh.cluster.setFormat(4);
     fresh.cluster.world.runFor(1_000);
     fresh.restore(user.sweep(Operation.EXPORT, ALL));
     return fresh;

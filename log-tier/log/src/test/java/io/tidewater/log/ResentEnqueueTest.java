@@ -16,17 +16,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of an enqueue gets the answer of the first, from any leader, and changes nothing. */
 class ResentEnqueueTest {
   private final LogCluster cluster = new LogCluster(1, 16_000_000);
 
+  @BeforeEach
+  void letTheShardOpen() {
+    cluster.world.runFor(1_000);
+  }
+
   @Test
   void aResentReplacementIsStillADuplicateAfterARestart() {
-    cluster.setFormat(4);
     cluster.enqueue(job("t", 1, true));
     Enqueue request = new Enqueue(1, 1, 8, 1, new long[] {1}, List.of(job("t", 2, true)));
     List<EnqueueResult> first = ask(1, request);
@@ -40,7 +43,6 @@ class ResentEnqueueTest {
 
   @Test
   void aResentDuplicateDoesNotFollowALaterJobWithItsId() {
-    cluster.setFormat(4);
     cluster.enqueue(job("t", 1, false));
     List<NewJob> jobs = List.of(job("another", 2, false), job("t", 3, true));
     List<EnqueueResult> first = ask(1, new Enqueue(1, 1, 8, 1, new long[] {1, 2}, jobs));
@@ -49,10 +51,8 @@ class ResentEnqueueTest {
     assertThat(cluster.lookUp("doc")).isEmpty();
   }
 
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {3, 4})
-  void aCopyThatAnotherGatewayPassesOnChangesNothing(int format) {
-    cluster.setFormat(format);
+  @Test
+  void aCopyThatAnotherGatewayPassesOnChangesNothing() {
     passOn(20, new Origin(9, 1, 1, NOTHING), 1);
     passOn(20, new Origin(9, 1, 2, NOTHING), 2);
     assertThat(passOn(21, new Origin(9, 1, 1, NOTHING), 1)).isEqualTo(EnqueueResult.Status.SAVED);
@@ -63,7 +63,6 @@ class ResentEnqueueTest {
 
   @Test
   void aCrowdOfNewClientsIsServedInBoundedMemoryAndNoResendDoublesAJob() {
-    cluster.setFormat(4);
     assertThat(crowd(3_000, NOTHING)).containsOnly(EnqueueResult.Status.SAVED);
     assertThat(marks()).isLessThan(1_100);
 
@@ -84,7 +83,6 @@ class ResentEnqueueTest {
 
   @Test
   void sendersThatNeedAMarkWaitForRoom() {
-    cluster.setFormat(4);
     assertThat(crowd(3_000, OTHER_JOBS))
         .containsOnly(EnqueueResult.Status.SAVED, EnqueueResult.Status.UNKNOWN);
     assertThat(marks()).isEqualTo(2_048);
@@ -94,7 +92,6 @@ class ResentEnqueueTest {
 
   @Test
   void aResendThatCannotBeDecidedHoldsBackTheNextJobWithItsId() {
-    cluster.setFormat(4);
     crowd(3_000, NOTHING);
     var jobs = List.of(job("t", 1, true), job("t", 2, true), job("t", 3, true).withId("other"));
     var origins =
@@ -111,7 +108,6 @@ class ResentEnqueueTest {
 
   @Test
   void aCrowdOfSendersLeavesRoomForANewGateway() {
-    cluster.setFormat(4);
     crowd(3_000, OTHER_JOBS);
     List<NewJob> jobs = List.of(job("t", 1, false));
     assertThat(ask(1, new Enqueue(1, 1, 20, 1, new long[] {1}, jobs)).getFirst().status())

@@ -502,7 +502,6 @@ class SalvageTest {
   @ValueSource(booleans = {false, true})
   void aDiskThatTurnsUpBringsBackNoJobThatHasFinishedSinceTheLoss(boolean restarts) {
     LogCluster cluster = cluster(1, 1, 2, 3);
-    cluster.setFormat(4);
     load(cluster, "a", 100);
     cluster.world.runFor(1_000);
     cluster.host(3).crash();
@@ -531,7 +530,6 @@ class SalvageTest {
   /** Returns a copy of a lost disk, on which the job is whole. */
   private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id, boolean behind)
       throws IOException {
-    cluster.setFormat(4);
     cluster.hosts.forEach(host -> host.drive().refuseLinks());
     load(cluster, "a", 600);
     cluster.enqueueBacklog("a-job-of-two-kilobytes-", 600);
@@ -583,7 +581,6 @@ class SalvageTest {
   @Test
   void norDoesADiskThatWasAwayThroughTwoLosses() {
     LogCluster cluster = cluster(1, 1, 2, 3);
-    cluster.setFormat(4);
     load(cluster, "a", 100);
     cluster.world.runFor(1_000);
     cluster.host(3).crash();
@@ -613,8 +610,7 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "salvage-reruns-below-format-4", withExceptions = AssertionError.class)
-  void norDoesADiskThatTurnsUpBelowClusterFormatFour() {
+  void norDoesADiskThatTurnsUpWithJobsThatTheSurvivorLacks() {
     LogCluster cluster = cluster(1, 1, 2, 3);
     load(cluster, "a", 100);
     cluster.world.runFor(1_000);
@@ -640,7 +636,6 @@ class SalvageTest {
   @ExpectedToFail(value = "salvage-lacks-every-finish", withExceptions = AssertionError.class)
   void aFinishedJobStaysSoThoughEveryRecordOfThatIsLost() {
     LogCluster cluster = cluster(1, 1);
-    cluster.setFormat(4);
     cluster.enqueueBacklog("a-job-of-two-kilobytes-", 1_000);
     cluster.complete("a-job-of-two-kilobytes-50");
     cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
@@ -705,7 +700,6 @@ class SalvageTest {
   @ExpectedToFail(value = "log-damage-undoes-completions", withExceptions = AssertionError.class)
   void withEveryLogDamagedWhatHappenedAfterTheDamageStands() throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
-    cluster.setFormat(4);
     cluster.enqueueAtOnce("a", 20);
     cluster.enqueueAtOnce("b", 20);
     cluster.cancel("a0");

@@ -213,7 +213,7 @@ public final class Control implements Component {
       case ControlRequest.OkToStop okToStop -> inquiries.ask(client, okToStop);
       case ControlRequest.AcceptRisk accept -> client.send(acceptRisk(accept));
       case ControlRequest.ForLeader forLeader -> {
-        Refusal.Rejected invalid = Operations.validate(forLeader, cache.topology().map());
+        Refusal.Rejected invalid = Operations.validate(forLeader);
         if (invalid != null) {
           client.send(invalid);
         } else {

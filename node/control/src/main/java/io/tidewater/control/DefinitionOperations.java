@@ -36,15 +36,13 @@ final class DefinitionOperations {
     return problem != null || request.limit() == null ? problem : request.limit().check();
   }
 
-  static @Nullable String check(PutSchedule request, ClusterMap map) {
+  static @Nullable String check(PutSchedule request) {
     String problem = Limits.checkExactName("name", request.name());
     Schedule schedule = request.schedule();
     if (problem != null || schedule == null) {
       return problem;
     }
-    if (Ticks.needsFormatFour(schedule) && !map.hasFormat(4)) {
-      return ClusterMap.needsFormat("SUN for 0 at a range's start", 4);
-    }
+
     try {
       problem = schedule.check();
       return problem == null && Ticks.of(schedule).after(0) == Ticks.NEVER
@@ -88,9 +86,7 @@ final class DefinitionOperations {
 
   /** Why the cluster, as it is, cannot take a policy. */
   static @Nullable Rejected objectionTo(long requestId, Policy policy, Draft draft) {
-    if (policy.expiresInMillis() != null && !draft.base().hasFormat(3)) {
-      return new Rejected(requestId, "invalid", ClusterMap.needsFormat("expires_in_ms", 3));
-    }
+
     // A limit that is misspelled would otherwise limit nothing, in silence.
     return policy.limit() == null || draft.definitions().limits().containsKey(policy.limit())
         ? null
@@ -116,10 +112,7 @@ final class DefinitionOperations {
     if (after.equals(draft.definitions())) {
       return null;
     }
-    if (!draft.base().hasFormat(3)) {
-      return new Rejected(
-          requestId, "invalid", ClusterMap.needsFormat("a shared limit or a schedule", 3));
-    }
+
     if (after.schedules().size() > SCHEDULES_MAX || CODEC.encode(after).length > BYTES_MAX) {
       return new Rejected(
           requestId,

@@ -53,13 +53,13 @@ final class Operations {
   }
 
   /** The checks that the node which takes the request makes, and that a leader does not repeat. */
-  static Refusal.@Nullable Rejected validate(ControlRequest.ForLeader request, ClusterMap map) {
+  static Refusal.@Nullable Rejected validate(ControlRequest.ForLeader request) {
     String problem =
         switch (request) {
           case ControlRequest.ChangePolicy change -> change.change().check(change.name());
           case ControlRequest.GetPolicy read -> PolicyChange.DELETE.check(read.name());
           case ControlRequest.PutLimit put -> DefinitionOperations.check(put);
-          case ControlRequest.PutSchedule put -> DefinitionOperations.check(put, map);
+          case ControlRequest.PutSchedule put -> DefinitionOperations.check(put);
           default -> null;
         };
     return problem == null ? null : new Refusal.Rejected(request.requestId(), "invalid", problem);

@@ -1,6 +1,5 @@
 package io.tidewater.server;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,7 +42,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -71,7 +69,7 @@ class BackupTest {
         DatedNode fresh = start("fresh")) {
       Admin before = old.client().admin();
       Admin after = fresh.client().admin();
-      before.raiseFormat(3);
+
       before.putLimit("db", new Limit(5, 2));
       NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
       before.putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
@@ -256,15 +254,6 @@ class BackupTest {
     client.leases().report(List.of(new Outcome(lease, action, "", millis))).join();
   }
 
-  @Test
-  void aBackupKeepsItsEarlierFormatUntilTheClustersIsRaised() throws Exception {
-    try (DatedNode upgraded = startSample()) {
-      assertThat(backUp(upgraded)).asString(US_ASCII).startsWith("Tidewater backup 1");
-      upgraded.client().admin().raiseFormat(4);
-      assertThat(backUp(upgraded)).asString(US_ASCII).startsWith("Tidewater backup 2");
-    }
-  }
-
   private static void redrive(Tidewater client, String source, String target) {
     String json =
         "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:%s\",\"maxReceiveCount\":1}"
@@ -300,8 +289,7 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "reruns-below-format-4", withExceptions = AssertionError.class)
-  void norIsOneThatMovesInTwoSteps() throws Exception {
+  void norIsOneInAnUpgradedCluster() throws Exception {
     checkBackupOfALoop(startSample(), "b");
   }
 
@@ -325,7 +313,7 @@ class BackupTest {
     }
   }
 
-  @ParameterizedTest(name = "below cluster format 4: {0}")
+  @ParameterizedTest(name = "upgraded: {0}")
   @ValueSource(booleans = {false, true})
   void aMessageMovesBesideARestoredCopyOfAnotherWithItsKey(boolean upgraded) throws Exception {
     try (DatedNode node = upgraded ? startSample() : start("fresh");
@@ -339,33 +327,6 @@ class BackupTest {
       receiveUntilItMoves(node, http);
 
       assertThat(client.admin().purge(Selections.queue("b")).run()).isEqualTo(2);
-    }
-  }
-
-  @Test
-  void aMessageThatMovesInTwoStepsDuringTheBackupIsNotMissed() throws Exception {
-    try (DatedNode old = startSample();
-        DatedNode fresh = start("fresh")) {
-      Tidewater client = old.client();
-      long earlier = client.admin().backups().write(new ByteArrayOutputStream(), _ -> {}).jobs();
-      redrive(client, "q", "failed");
-      enqueue(client, 10_000, _ -> JobRequest.of("t", "").queue("ahead"));
-      client.enqueue(JobRequest.of("t", "").queue("q").id("original"));
-      client.enqueue(JobRequest.of("t", "").queue("failed").id("moved before"));
-
-      var out = new ByteArrayOutputStream();
-      client
-          .admin()
-          .backups()
-          .write(
-              out,
-              _ -> {
-                client.enqueue(JobRequest.of("t", "").queue("failed").id("copy"));
-                client.admin().purge(Selections.queue("q")).run();
-              });
-
-      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(earlier + 10_002);
-      assertThat(fresh.client().admin().lookUp("copy")).isPresent();
     }
   }
 
@@ -481,23 +442,7 @@ class BackupTest {
   }
 
   @Test
-  void andThoseThatWerePurgedBeforeTheFormatWasRaised() throws Exception {
-    try (DatedNode upgraded = startSample()) {
-      Admin admin = upgraded.client().admin();
-      admin.raiseFormat(3);
-      byte[] whole = restorePartlyInto(upgraded);
-      assertThat(admin.purge(Selections.queue("late")).run()).isPositive();
-      admin.raiseFormat(4);
-
-      restore(upgraded, whole, true);
-
-      assertThat(admin.purge(Selections.queue("late")).run()).isEqualTo(14_000);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(value = "reruns-below-format-4", withExceptions = AssertionError.class)
-  void belowFormat4AMergeRunsNoFinishedJobAgain() throws Exception {
+  void afterAnUpgradeAMergeRunsNoFinishedJobAgain() throws Exception {
     try (DatedNode upgraded = startSample()) {
       Tidewater client = upgraded.client();
       byte[] whole = restorePartlyInto(upgraded);
@@ -572,17 +517,6 @@ class BackupTest {
   }
 
   @Test
-  void aBackupFailsIfTheFormatThatItBeganInIsLeftMeanwhile() throws Exception {
-    try (DatedNode old = startSample()) {
-      Admin admin = old.client().admin();
-      Path file = folder.resolve("backup");
-      assertThatThrownBy(() -> admin.backups().write(file, _ -> admin.raiseFormat(4)))
-          .hasMessageContaining("format was raised");
-      assertThat(admin.backups().write(file, _ -> {}).jobs()).isPositive();
-    }
-  }
-
-  @Test
   void aPolicyThatAnEarlierVersionTookUnderAPatternIsRestored() throws Exception {
     try (DatedNode fresh = start("fresh");
         InputStream in =
@@ -603,17 +537,6 @@ class BackupTest {
       admin.putLimit("db", new Limit(5, 2));
       admin.backups().restore(file, false, _ -> {});
       assertThat(admin.policy("q", "t").own().limit()).isEqualTo("db");
-    }
-  }
-
-  @Test
-  void aBackupWithAnExpiryIsRefusedWholeBeforeItsFormat() throws Exception {
-    try (DatedNode upgraded = startSample();
-        DatedNode source = start("source")) {
-      source.client().enqueue(JobRequest.of("t", "").expiresIn(Duration.ofHours(1)));
-      var backup = new ByteArrayInputStream(backUp(source));
-      assertThatThrownBy(() -> upgraded.client().admin().backups().check(backup, true))
-          .hasMessageContaining("raise-format");
     }
   }
 

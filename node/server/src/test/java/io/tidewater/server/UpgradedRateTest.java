@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that an earlier release founded has nowhere to log a slow rate's starts. */
 @Timeout(180)
@@ -31,13 +30,12 @@ class UpgradedRateTest {
   }
 
   @Test
-  @ExpectedToFail(value = "reruns-below-format-4", withExceptions = AssertionError.class)
-  void belowFormat4ASlowRateOutlastsARestart() throws Exception {
+  void afterAnUpgradeASlowRateOutlastsARestart() throws Exception {
     new SampleCheck(Path.of("src/test/resources/formats/data-index-3.zip"), folder)
         .checkWhatIsSpilled();
     try (DatedNode node = startAfter(10)) {
       Policy daily = Policy.EMPTY.withRate(1 / 86_400.0);
-      node.client().admin().raiseFormat(3);
+
       node.client().admin().changePolicy("daily", "t", PolicyChange.restoring(daily));
       enqueueAndLease(node).getFirst();
     }

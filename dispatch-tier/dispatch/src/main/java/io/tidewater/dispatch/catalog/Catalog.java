@@ -301,12 +301,8 @@ public final class Catalog {
   }
 
   public void topologyChanged(Topology next, long now) {
-    // The format decides how a slow rate is kept.
-    boolean sameFormat =
-        topology != null && topology.map().formatVersion() == next.map().formatVersion();
     boolean samePolicies =
         topology != null
-            && sameFormat
             && topology.map().policies().equals(next.map().policies())
             && topology.map().defined().limits().equals(next.map().defined().limits());
     topology = next;
@@ -320,7 +316,7 @@ public final class Catalog {
       queue.pools().values().forEach(pool -> lookAgain(queue, pool));
       for (JobType type : queue.types().values()) {
         PolicyInForce policy = policyOf(queue.name(), type.name());
-        if (!sameFormat || policy.limit() != null || !policy.equals(type.policy())) {
+        if (policy.limit() != null || !policy.equals(type.policy())) {
           type.changePolicy(policy);
           limiter.bind(type.throttle(), queue.name(), type.name());
           changed.accept(type, now);

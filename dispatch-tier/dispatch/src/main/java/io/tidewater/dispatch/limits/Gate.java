@@ -3,7 +3,6 @@ package io.tidewater.dispatch.limits;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.SlowStart;
@@ -75,8 +74,8 @@ final class Gate {
     return name;
   }
 
-  void setLimit(Limit limit, ClusterMap map, RandomGenerator random) {
-    if (isSlow != SlowStart.isNeededFor(limit, map)) {
+  void setLimit(Limit limit, RandomGenerator random) {
+    if (isSlow != SlowStart.isNeededFor(limit)) {
       isSlow = !isSlow;
       olderStarts = 0;
       newerStarts = 0;

@@ -47,8 +47,7 @@ public final class Limiter {
     QueuePermits permits =
         queues.computeIfAbsent(queue, _ -> new QueuePermits(this, queue, random.nextLong()));
     List<Gate> gates = names.stream().map(permits::gate).toList();
-    gates.forEach(
-        gate -> gate.setLimit(topology.limitOf(queue, gate.name()), topology.map(), random));
+    gates.forEach(gate -> gate.setLimit(topology.limitOf(queue, gate.name()), random));
     throttle.bind(permits, gates);
   }
 

@@ -27,11 +27,9 @@ public final class PageSource {
   private final Group group;
   private final StoreReads reads;
   private final Sequences sequences;
-  private final boolean sendsPlaceholders;
 
-  /** An older node would take a placeholder for the job, so they wait for cluster format 4. */
-  public PageSource(ShardStore store, Group group, boolean sendsPlaceholders) {
-    this.sendsPlaceholders = sendsPlaceholders;
+  public PageSource(ShardStore store, Group group) {
+
     this.group = group;
     this.store = store;
     reads = new StoreReads(store);
@@ -108,7 +106,7 @@ public final class PageSource {
       for (JobRef job : jobs) {
         if (job.sequence() >= request.haveBelow()) {
           byte[] record = loaded.get(job.sequence());
-          if (record == null && sendsPlaceholders && store.isRuined(job.sequence())) {
+          if (record == null && store.isRuined(job.sequence())) {
             record = JobRecords.placeholderOf(job);
           }
           if (record == null) {

@@ -86,9 +86,7 @@ public final class Provenance {
         before == null
             ? new Lead(group.epoch(), page.newestIndex())
             : new Lead(before.epoch(), Math.max(before.index(), page.newestIndex()));
-    if (topology.map().hasFormat(4)) {
-      store.setLead(lead);
-    }
+    store.setLead(lead);
     check();
     return !group.hasDiverged();
   }

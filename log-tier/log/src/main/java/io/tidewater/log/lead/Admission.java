@@ -5,7 +5,6 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Histogram;
@@ -194,10 +193,7 @@ final class Admission {
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);
     }
-    if ((job.expiresInMillis() > 0 || job.runsAgain()) && !leader.topology().map().hasFormat(3)) {
-      return EnqueueResult.failed(
-          Status.INVALID, ClusterMap.needsFormat("expires_in_ms or if_running", 3));
-    }
+
     EnqueueResult earlier = resends.recognise(request, i);
     if (earlier != null) {
       LOG.debug("shard {} recognised a resend", leader.shard());

@@ -50,7 +50,7 @@ final class Fences {
   private final ShardLeader leader;
   private final Network network;
 
-  /** Those of this term. Below cluster format 3 the store keeps none. */
+  /** Those of this term. */
   private final Map<String, Fence> written = new HashMap<>();
 
   private final Map<String, Wish> wishes = new LinkedHashMap<>();
@@ -167,8 +167,7 @@ final class Fences {
   /** An idle queue has no issuer that could think of it. */
   private void askForReviews() {
     for (Fence fence : leader.store.fences().current()) {
-      if (fence.horizon().endMillis() > leader.clock.wallMillis() + LimitMessage.FAR_MILLIS
-          && leader.topology().map().hasFormat(4)) {
+      if (fence.horizon().endMillis() > leader.clock.wallMillis() + LimitMessage.FAR_MILLIS) {
         ask(fence.queue(), 0, 0);
       }
     }

@@ -127,7 +127,7 @@ public final class HashRange {
       sealIfQuiet(range);
     } else if (range.strays() && !awaitsHeir()) {
       removeStrays(range);
-    } else if (range.seal() == null && topology.map().hasFormat(Seals.FORMAT)) {
+    } else if (range.seal() == null) {
       proposals.setRange(range.withSeal(Seals.draw(leader.random, /* fromTheStart= */ false)));
     }
   }
@@ -205,22 +205,21 @@ public final class HashRange {
   private void open(ClusterMap.Shard listed, ClusterMap map) {
     // A child that has lost the end of its split still has copies.
     boolean empty = proposals.nextSequence() <= 1;
-    Long seal = map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, empty) : null;
+    long seal = Seals.draw(leader.random, empty);
     Range range =
         new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null);
     if (!leader.group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;
     }
-    if (!empty && range.isInFormatFour()) {
+    if (!empty) {
       long below = proposals.nextSequence();
       range = range.with(Survival.ofImport(listed.id(), below, listed.lastHash()));
     }
     PastTicks past = leader.store.storage().refill().pastTicksOf(leader.shard());
     if (past != null) {
       Ticked notes = notesOf(past, map);
-      long first =
-          map.hasFormat(Sequences.LIVES_FORMAT) ? Sequences.firstOfNewLife(leader.random) : 0;
+      long first = Sequences.firstOfNewLife(leader.random);
       var opening =
           new Changes(
               List.of(),

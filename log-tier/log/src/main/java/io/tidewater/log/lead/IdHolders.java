@@ -70,7 +70,7 @@ final class IdHolders {
             .mapToLong(this::rememberedUntilMillis)
             .max()
             .orElse(0);
-    if (untilMillis > leader.clock.wallMillis() && leader.topology().map().hasFormat(4)) {
+    if (untilMillis > leader.clock.wallMillis()) {
       leader.proposals.finishLeaving(
           CurrentJob.among(leader.proposals, job, sameId), id, Status.freeing(untilMillis));
     } else {

@@ -43,9 +43,8 @@ final class KeptSlots {
     Fence fence =
         Objects.requireNonNullElseGet(
             leader.fences.of(queue), () -> Fence.first(queue, Epoch.NONE, now()));
-    if (!hasRoomFor(job, fence)
-        || !leader.topology().map().hasFormat(4)
-        || of(queue).anyMatch(leases -> leases.has(leaseId))) {
+    if (!hasRoomFor(job, fence) || of(queue).anyMatch(leases -> leases.has(leaseId))) {
+
       return;
     }
     String type = job.name().type();

@@ -75,7 +75,7 @@ final class Merger {
   }
 
   private void fitIn(JobView view, List<JobRef> sameId) {
-    Job job = leader.topology().map().hasFormat(4) ? view.job() : view.job().redrivenFrom(null);
+    Job job = view.job();
     Status status = statusOf(view);
     long time = job.enqueuedAtMillis();
     List<CurrentJob> here =
@@ -108,25 +108,23 @@ final class Merger {
 
   private Status statusOf(JobView view) {
     Status status = Status.of(view);
-    if (view.snoozed() != null && status.isUnfinished() && leader.topology().map().hasFormat(4)) {
+    if (view.snoozed() != null && status.isUnfinished()) {
       status = status.next(State.WAITING, status.attempts(), status.atMillis(), Status.SNOOZED);
     }
     if (view.expiresFromMillis() != null
         && view.expiresFromMillis() != status.atMillis()
-        && status.isUnstarted()
-        && leader.topology().map().hasFormat(3)) {
+        && status.isUnstarted()) {
       status = status.restoringExpiryFrom(view.expiresFromMillis());
     }
     if (view.heldUntilMillis() != null && status.isUnfinished()) {
-      return Versions.held(
-          leader, status, Math.clamp(view.heldUntilMillis(), 0, status.atMillis()));
+      return status.heldUntil(Math.clamp(view.heldUntilMillis(), 0, status.atMillis()));
     }
     // Earlier formats mark no wait. A retry also needs the mark, to keep to the payload's delay.
     boolean isHeld =
         status.isUnstarted()
             ? status.atMillis() > view.job().dueAtMillis()
             : status.isUnfinished() && view.job().dueAtMillis() > leader.clock.wallMillis();
-    return isHeld ? Versions.held(leader, status, status.atMillis()) : status;
+    return isHeld ? status.heldUntil(status.atMillis()) : status;
   }
 
   private static @Nullable CurrentJob find(List<CurrentJob> jobs, Predicate<CurrentJob> test) {

@@ -3,7 +3,6 @@ package io.tidewater.log.lead;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -45,11 +44,7 @@ final class Moves {
   }
 
   void receive(Call call, Move request) {
-    if (leader.topology().map().hasFormat(4)) {
-      waiting.add(new Waiting(call, request));
-    } else {
-      call.reply(new Refusal.Rejected(call.id(), "invalid", ClusterMap.needsFormat("a move", 4)));
-    }
+    waiting.add(new Waiting(call, request));
   }
 
   void flush() {

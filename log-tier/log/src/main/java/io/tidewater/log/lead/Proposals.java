@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -89,7 +88,7 @@ public final class Proposals {
   private final LongHashSet finishing = new LongHashSet();
   private final SenderMarks marks;
   private final RecentOutcomes outcomes;
-  private final BooleanSupplier writesNewestFormat;
+
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
@@ -112,7 +111,6 @@ public final class Proposals {
     range = store.range();
     marks = store.marks().copy(clock.monotonicMillis());
     outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
-    writesNewestFormat = store::writesNewestFormat;
   }
 
   /**
@@ -318,8 +316,7 @@ public final class Proposals {
     seal();
     records.forEach(builder::addRecord);
     Proposal proposal = new Proposal();
-    proposal.entry =
-        builder.finish(changes.withFences(List.of()).toStore(writesNewestFormat.getAsBoolean()));
+    proposal.entry = builder.finish(changes.withFences(List.of()));
     proposal.afterCommit.add(committed);
     unsent.add(proposal);
     nextSequence = Math.max(nextSequence, changes.nextSequence());
@@ -515,8 +512,7 @@ public final class Proposals {
                       open.range,
                       0)
                   .with(open.outcomes)
-                  .withFences(open.fences)
-                  .toStore(writesNewestFormat.getAsBoolean()));
+                  .withFences(open.fences));
       unsent.add(open);
       open = null;
     }

@@ -95,9 +95,7 @@ final class Removals {
   }
 
   private void log(long floor, long... serials) {
-    if (leader.topology().map().hasFormat(4)) {
-      leader.proposals.mark(new Changes.Mark(MARK, floor, 0, serials));
-    }
+    leader.proposals.mark(new Changes.Mark(MARK, floor, 0, serials));
   }
 
   private static long bitsOf(long hash) {

@@ -121,10 +121,8 @@ final class Resends {
 
   /** Adds to what a call has done, straight after the jobs' own change so as to commit with it. */
   void count(@Nullable Attempt attempt, int jobs) {
-    if (attempt != null
-        && jobs > 0
-        && leader.topology().map().hasFormat(4)
-        && hasRoomFor(attempt.call(), 2)) {
+    if (attempt != null && jobs > 0 && hasRoomFor(attempt.call(), 2)) {
+
       long fence = (firstOf(attempt) << COUNT_BITS) + countOf(attempt) + jobs;
       mark(attempt.call(), attempt.number(), fence, 0, null);
     }
@@ -144,9 +142,8 @@ final class Resends {
   }
 
   private void remember(Enqueue request, int i, EnqueueResult result, boolean tookEffect) {
-    boolean keepsAnswers = leader.topology().map().hasFormat(4);
     EnqueueResult kept;
-    if (!keepsAnswers || result.status() == Status.UNKNOWN) {
+    if (result.status() == Status.UNKNOWN) {
       kept = tookEffect ? EnqueueResult.SAVED : null;
     } else {
       kept = result.equals(duplicateOf(request.jobs().get(i))) ? DUPLICATE_OF_ITS_KIND : result;
@@ -160,7 +157,7 @@ final class Resends {
       mark(origin.sender(), origin.floor(), 0, origin.serial(), kept);
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
-    } else if (tookEffect && keepsAnswers && givenOrigin(request, i).isOfCall()) {
+    } else if (tookEffect && givenOrigin(request, i).isOfCall()) {
       leader.proposals.mark(
           calls.adding(givenOrigin(request, i).serial(), leader.clock.wallMillis()));
     }

@@ -10,7 +10,6 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
@@ -110,9 +109,7 @@ final class Restores {
 
   private @Nullable String problemOf(JobView view) {
     Job job = view.job();
-    if (job.expiresInMillis() != null && !leader.topology().map().hasFormat(3)) {
-      return ClusterMap.needsFormat("a job with expires_in_ms", 3);
-    }
+
     String problem =
         Limits.check(
             new NewJob(

@@ -135,17 +135,13 @@ public final class Settlement {
       requeue(job, 0);
     } else if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       timeOut(job, status.attempts(), 0, EXPIRED, 0);
-    } else if (status.losses() < Relayed.LOSSES_OF_A_SUSPECT && hasFormat3()) {
+    } else if (status.losses() < Relayed.LOSSES_OF_A_SUSPECT) {
       boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
       spare(job, status.attempts(), isLast ? Relayed.LOSSES_OF_A_SUSPECT : status.losses() + 1);
     } else {
       fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
     }
     proposals.recordOutcome(RecentOutcomes.recordOfLapse(status.leaseId()));
-  }
-
-  private boolean hasFormat3() {
-    return leader.policies().topology().map().hasFormat(3);
   }
 
   /** Lets the job run again at once, and gives it the attempt back. */
@@ -427,12 +423,9 @@ public final class Settlement {
         Status leased =
             Versions.beforeRecording(lease, job)
                 .next(State.LEASED, attempt, endsAt, lease.leaseId());
-        leased = hasFormat3() ? leased.withExpiryClockOf(status) : leased;
-        if (leader.topology().map().hasFormat(4)) {
-          leased = leased.withLeaseLength(source.leaseMillisOf(status));
-          if (attempt == 1 && source.showsStart(outcome) && !Versions.isOutdated(lease, job)) {
-            leased = leased.begun();
-          }
+        leased = leased.withExpiryClockOf(status).withLeaseLength(source.leaseMillisOf(status));
+        if (attempt == 1 && source.showsStart(outcome) && !Versions.isOutdated(lease, job)) {
+          leased = leased.begun();
         }
         if (source.sharedLoss()) {
           // Without its dispatcher, a suspect would be taken to have run alone.
@@ -442,8 +435,7 @@ public final class Settlement {
       }
       case RELEASE -> {
         if (millis > 0) {
-          proposals.setStatus(
-              job.with(Versions.snoozed(leader, status, attempt, now + millis + 1)));
+          proposals.setStatus(job.with(Versions.snoozed(status, attempt, now + millis + 1)));
         } else if (recorded) {
           proposals.setStatus(job.with(uncharged(status, attempt)));
         }
@@ -456,7 +448,7 @@ public final class Settlement {
         int losses = source.lossesOf(status);
         if (LeaseToken.isVisibilityTimeout(lease.leaseId())) {
           timeOut(job, attempt, 0, EXPIRED, 0);
-        } else if (source.sharedLoss() && losses < Relayed.SHARED_LOSSES_MAX && hasFormat3()) {
+        } else if (source.sharedLoss() && losses < Relayed.SHARED_LOSSES_MAX) {
           spare(job, attempt, losses + 1);
         } else {
           fail(job.with(status.withLosses(losses)), attempt, 0, EXPIRED, Outcome.BY_POLICY, false);
@@ -479,7 +471,7 @@ public final class Settlement {
     proposals.setStatus(
         job.with(
             waitMillis > 0
-                ? Versions.held(leader, status, earliest)
+                ? status.heldUntil(earliest)
                 : status.expiringFrom(before.rerunFallsDueAtMillis())));
   }
 

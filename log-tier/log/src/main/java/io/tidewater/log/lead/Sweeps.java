@@ -237,7 +237,7 @@ final class Sweeps {
   private void notePurge(Sweep request, List<JobRef> jobs) {
     boolean deletes =
         request.operation() == Operation.PURGE || request.operation() == Operation.DELETE_DEAD;
-    if (deletes && !request.dryRun() && !jobs.isEmpty() && leader.topology().map().hasFormat(4)) {
+    if (deletes && !request.dryRun() && !jobs.isEmpty()) {
       Changes.Range range = Objects.requireNonNull(proposals.range());
       proposals.setRange(range.purging(jobs, leader.clock.wallMillis()));
     }
@@ -422,7 +422,7 @@ final class Sweeps {
                     Stream.concat(jobsWithId.of(id).stream(), jobsWithId.damagedWith(id).stream())
                         .toList());
             if (canRedrive(chosen.get(i), sameId) && redriven.add(id) && !request.dryRun()) {
-              Long origin = leader.topology().map().hasFormat(4) ? job.originMillis() : null;
+              long origin = job.originMillis();
               proposals.replace(
                   chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()).redrivenFrom(origin));
               leader.idHolders.forgetStandIns(sameId);

@@ -19,19 +19,11 @@ final class Versions {
     return job.version() != null && !job.version().equals(lease.version());
   }
 
-  /** Marks a wait that is not the payload's own delay, so that a later payload keeps to it. */
-  static Status held(ShardLeader leader, Status status, long untilMillis) {
-    return marksHolds(leader) ? status.heldUntil(untilMillis) : status;
-  }
-
   /** Gives the attempt back, and lets the job wait until then whatever happens. */
-  static Status snoozed(ShardLeader leader, Status status, int attempt, long untilMillis) {
-    long mark = marksHolds(leader) ? Status.SNOOZED : 0;
-    return held(leader, status.next(State.WAITING, attempt - 1, untilMillis, mark), untilMillis);
-  }
-
-  private static boolean marksHolds(ShardLeader leader) {
-    return leader.topology().map().hasFormat(4);
+  static Status snoozed(Status status, int attempt, long untilMillis) {
+    return status
+        .next(State.WAITING, attempt - 1, untilMillis, Status.SNOOZED)
+        .heldUntil(untilMillis);
   }
 
   /** Gives an unfinished job a later payload. */
@@ -49,8 +41,7 @@ final class Versions {
   private static Status waitingWith(ShardLeader leader, JobRef job, Status status, Job payload) {
     long heldUntil =
         Objects.requireNonNullElse(
-            status.heldUntilMillis(),
-            status.attempts() > 0 || !marksHolds(leader) ? status.atMillis() : 0);
+            status.heldUntilMillis(), status.attempts() > 0 ? status.atMillis() : 0);
     long dueAt = Math.max(heldUntil, payload.dueAtMillis());
     // With no delay it keeps its place in line, or a job that is often replaced would never start.
     boolean isDelayed = Status.ifDelayed(payload.enqueuedAtMillis(), payload.dueAtMillis()) != null;
@@ -62,7 +53,7 @@ final class Versions {
         status
             .next(State.WAITING, mayExpire ? 0 : status.attempts(), at, status.leaseId())
             .expiringFrom(at < dueAt ? dueAt : null);
-    return heldUntil > 0 ? held(leader, waiting, heldUntil) : waiting;
+    return heldUntil > 0 ? waiting.heldUntil(heldUntil) : waiting;
   }
 
   /** Whether a job waits after a failure, and not just for its newest payload's delay. */
@@ -91,7 +82,7 @@ final class Versions {
         status.next(
             State.WAITING, status.attempts(), Math.max(now, payloadDueAtMillis), status.leaseId());
     leader.proposals.setStatus(
-        job.with(payloadDueAtMillis > now ? held(leader, retried, now) : retried));
+        job.with(payloadDueAtMillis > now ? retried.heldUntil(now) : retried));
     return true;
   }
 

@@ -301,7 +301,6 @@ final class Census {
   private boolean haveSilentShardsLapsed() {
     long lapsedMillis = platform.clock().wallMillis() - SKEW_MILLIS;
     return hasMost
-        && host.topology().map().hasFormat(3)
         && now() - startedAtMillis >= SILENCE_MILLIS
         && answers.values().stream().allMatch(any -> any.inherited.endIn(gaps) < lapsedMillis);
   }

@@ -28,9 +28,7 @@ public final class Issuer {
   /** Long enough for dispatchers to find the other issuer. */
   private static final long YIELD_MILLIS = 2 * IssuerSearch.STAND_IN_MILLIS;
 
-  /**
-   * About 30 MB. Below cluster format 4 slow rates have buckets, and past it a further one waits.
-   */
+  /** About 30 MB. Past it a further one waits. */
   private static final int BUCKETS_MAX = 100_000;
 
   /** The shard's leader. */
@@ -124,7 +122,7 @@ public final class Issuer {
         stoodInFor.remove(queue);
         yieldedUntil.put(queue, now() + YIELD_MILLIS);
       }
-      if (standIn && !yieldedUntil.containsKey(queue) && host.topology().map().hasFormat(3)) {
+      if (standIn && !yieldedUntil.containsKey(queue)) {
         stoodInFor.add(queue);
       }
       if (!stoodInFor.contains(queue)) {

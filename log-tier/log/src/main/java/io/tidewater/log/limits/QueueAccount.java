@@ -166,9 +166,7 @@ final class QueueAccount {
       double rate = limit.ratePerSecond();
       // A dispatcher whose map says otherwise of the rate gets nothing until they agree.
       boolean issues =
-          !lacksMandate
-              && rate > 0
-              && SlowStart.isNeededFor(limit, topology.map()) == (claims != null);
+          !lacksMandate && rate > 0 && SlowStart.isNeededFor(limit) == (claims != null);
       if (issues && claims == null) {
         starts = startsFor(holder, want, rate, turns, now);
       } else if (issues && claims != null) {
@@ -260,9 +258,7 @@ final class QueueAccount {
         Distant.in(distant)
             .filter(any -> !any.hashes().equals(hashes) && any.untilMillis() > wallMillis)
             .toList();
-    if (untilMillis > wallMillis + LimitMessage.FAR_MILLIS
-        && others.size() < DISTANT_MAX
-        && host.topology().map().hasFormat(4)) {
+    if (untilMillis > wallMillis + LimitMessage.FAR_MILLIS && others.size() < DISTANT_MAX) {
       long latestMillis = Math.max(untilMillis, Distant.endFor(hashes, distant));
       distant =
           Distant.merge(
@@ -324,9 +320,6 @@ final class QueueAccount {
   }
 
   private @Nullable Epoch asOf() {
-    if (!host.topology().map().hasFormat(4)) {
-      return null;
-    }
     return Epoch.isLater(lastReview, census.epoch) ? lastReview : census.epoch;
   }
 

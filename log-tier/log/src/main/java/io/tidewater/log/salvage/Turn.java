@@ -20,7 +20,7 @@ public final class Turn {
 
   /** Whether a salvage leaves a record for the next, which only another copy could need. */
   static boolean isKeptIn(Topology topology) {
-    return topology.map().hasFormat(4) && topology.map().copies() > 1;
+    return topology.map().copies() > 1;
   }
 
   public boolean tryTake(long salvage, Topology topology) {

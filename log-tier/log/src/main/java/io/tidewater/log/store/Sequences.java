@@ -50,9 +50,6 @@ public final class Sequences {
     }
   }
 
-  /** The cluster format from which every node can walk past the gap before a later life. */
-  public static final int LIVES_FORMAT = 4;
-
   private static final long LIFE_SPAN = 1L << 40;
   private static final int LIVES_MAX = 255;
 

@@ -532,11 +532,6 @@ public final class ShardStore {
     deletingBytes += moreBytes;
   }
 
-  /** Once it has been written, there is no going back. */
-  public boolean writesNewestFormat() {
-    return durable.format() == Rows.FORMAT || storage.mayWriteNewest().getAsBoolean();
-  }
-
   public long nowMillis() {
     return storage.platform().clock().monotonicMillis();
   }

@@ -21,13 +21,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 
 /**
  * What a node's shard stores share.
  *
  * @param fileBytesMax the size of a full spill file
- * @param mayWriteNewest whether the cluster has given up going back to the last release
  */
 public record Storage(
     Platform platform,
@@ -39,7 +37,6 @@ public record Storage(
     PacedWriter writer,
     KeptSegments kept,
     CheckpointPace pace,
-    BooleanSupplier mayWriteNewest,
     Refill refill) {
 
   /** The memory that a shard's unwritten statuses take when they are worth a checkpoint. */

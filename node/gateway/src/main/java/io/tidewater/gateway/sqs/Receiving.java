@@ -2,7 +2,6 @@ package io.tidewater.gateway.sqs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidewater.client.Receipt;
 import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Failures;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** ReceiveMessage. As in SQS, this is also when a message moves to its dead-letter queue. */
@@ -142,14 +140,7 @@ final class Receiving {
   }
 
   private static CompletableFuture<?> move(Cluster cluster, List<Delivery> jobs, String target) {
-    return cluster
-        .admin()
-        .cachedTopology()
-        .thenCompose(topology ->
-            topology.map().hasFormat(4)
-                ? moveInOneStep(cluster, jobs, target)
-                : copy(cluster, jobs, target))
-        .thenCompose(cluster::report);
+    return moveInOneStep(cluster, jobs, target).thenCompose(cluster::report);
   }
 
   /** Gives the outcomes for the leases. One whose job was not moved must not end it. */
@@ -169,23 +160,6 @@ final class Receiving {
                         thrown -> notMoved(job.lease(), target, Failures.explain(thrown))));
     return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> Batches.map(outcomes, CompletableFuture::join));
-  }
-
-  /** Below cluster format 4, the original is completed once its copy is saved. */
-  private static CompletableFuture<List<Outcome>> copy(
-      Cluster cluster, List<Delivery> jobs, String target) {
-    return cluster
-        .client()
-        .passOn(Batches.map(jobs, job -> Messages.movedTo(target, job)))
-        .thenApply(copies ->
-            IntStream.range(0, jobs.size())
-                .mapToObj(i -> outcomeOf(jobs.get(i).lease(), copies.get(i), target))
-                .toList());
-  }
-
-  private static Outcome outcomeOf(LeaseToken lease, Receipt copy, String target) {
-    HttpError failure = Failures.of(copy);
-    return failure == null ? Outcome.of(lease, Action.COMPLETE) : notMoved(lease, target, failure);
   }
 
   private static Outcome notMoved(LeaseToken lease, String target, HttpError why) {

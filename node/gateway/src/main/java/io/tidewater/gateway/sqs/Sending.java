@@ -41,8 +41,7 @@ final class Sending {
                   return new Message(job, Origin.NONE, checksums);
                 }
                 int place = entries.indexOf(entry);
-                Origin origin =
-                    topology.map().hasFormat(4) ? invocation.originOf(place) : Origin.NONE;
+                Origin origin = invocation.originOf(place);
                 return new Message(invocation.named(job, place), origin, checksums);
               },
               messages -> enqueue(call.cluster(), messages));

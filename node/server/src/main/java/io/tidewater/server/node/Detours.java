@@ -98,7 +98,7 @@ final class Detours implements Network {
   public void send(int node, Message message) {
     direct.send(node, message);
     // A negative number is an address, and means nothing to a carrier.
-    if (node > 0 && node != self && mayGoRound(message) && map.hasFormat(4)) {
+    if (node > 0 && node != self && mayGoRound(message)) {
       copyIfInDoubt(node, message);
     }
   }

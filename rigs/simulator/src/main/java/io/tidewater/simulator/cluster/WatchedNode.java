@@ -46,13 +46,7 @@ public final class WatchedNode implements Program {
             host.disk(),
             host.index());
     node = new Node(platform, settings, book);
-    witness =
-        new Witness(
-            host.self(),
-            audits.history(),
-            audits.runs(),
-            audits.relays(),
-            () -> node().topology().map().hasFormat(4));
+    witness = new Witness(host.self(), audits.history(), audits.runs(), audits.relays());
   }
 
   public Node node() {

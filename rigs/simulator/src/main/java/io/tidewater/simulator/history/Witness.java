@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Watches what one life of one node hears from clients and tells them. */
@@ -36,18 +35,13 @@ public final class Witness {
   private final History history;
   private final RunAudit runs;
   private final RelayAudit relays;
-  private final BooleanSupplier repeatsAnswers;
+
   private final Map<Call, Heard> open = new HashMap<>();
   private final Set<Link> passedOn = new HashSet<>();
   private final Set<EditAudit.Version> completionsConfirmed = new HashSet<>();
 
-  /**
-   * @param repeatsAnswers whether a resend may get the answer of an earlier copy, as it does from
-   *     cluster format 4
-   */
-  public Witness(
-      int node, History history, RunAudit runs, RelayAudit relays, BooleanSupplier repeatsAnswers) {
-    this.repeatsAnswers = repeatsAnswers;
+  public Witness(int node, History history, RunAudit runs, RelayAudit relays) {
+
     this.node = node;
     this.history = history;
     this.runs = runs;
@@ -139,9 +133,7 @@ public final class Witness {
         history.sighted(
             jobs.get(i).id(),
             new History.Sighting(
-                repeatsAnswers.getAsBoolean()
-                    ? history.submissionOf(job.payload()).heardAt
-                    : heard.at,
+                history.submissionOf(job.payload()).heardAt,
                 history.now(),
                 job.queue(),
                 name,

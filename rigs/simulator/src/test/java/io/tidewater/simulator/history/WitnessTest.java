@@ -10,8 +10,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.World;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class WitnessTest {
   private static final class IdleLink implements Link {
@@ -25,13 +24,12 @@ class WitnessTest {
     public void close() {}
   }
 
-  @ParameterizedTest(name = "answers are repeated: {0}")
-  @ValueSource(booleans = {true, false})
-  void aResendsAnswerMayDateFromAnEarlierCopyOnlyWhereAnswersAreRepeated(boolean repeated) {
+  @Test
+  void aResendsAnswerMayDateFromAnEarlierCopy() {
     World world = new World(1);
     History history = new History(world);
     var relays = new RelayAudit(history, (_, _) -> 0);
-    var witness = new Witness(1, history, new RunAudit(history, world), relays, () -> repeated);
+    var witness = new Witness(1, history, new RunAudit(history, world), relays);
     NewJob job = history.submit("id", "q", Kind.BACKLOG, 0, 10).job;
     Link client = new IdleLink();
 
@@ -46,6 +44,6 @@ class WitnessTest {
     assertThat(resentAt).isGreaterThan(firstAt);
     assertThat(history.sightingsOf("q", "id"))
         .extracting(History.Sighting::from)
-        .containsExactly(repeated ? firstAt : resentAt);
+        .containsExactly(firstAt);
   }
 }

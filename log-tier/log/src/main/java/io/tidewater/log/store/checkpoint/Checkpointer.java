@@ -186,7 +186,7 @@ public final class Checkpointer {
       hurried = !rewrite.isEmpty() || space.isFull();
     }
     SlotTables.Step slots = store.index().slots().nextStep();
-    ColdIds.Step ids = store.ids().nextStep(store.writesNewestFormat());
+    ColdIds.Step ids = store.ids().nextStep();
     DueCounts.Step due = store.due().nextStep();
     if (wanted
         || !rewrite.isEmpty()
@@ -224,11 +224,10 @@ public final class Checkpointer {
     Changes resends =
         new Changes(List.of(), new long[0], store.marks().all(), List.of(), null, 0)
             .with(store.recentOutcomes().all())
-            .withFences(store.fences().all())
-            .toStore(store.writesNewestFormat());
+            .withFences(store.fences().all());
     Rows.Shard row =
         new Rows.Shard(
-                store.writesNewestFormat() ? Rows.FORMAT : Rows.FORMAT_MIN,
+                Rows.FORMAT,
                 place,
                 staysHot == null ? store.nextSequence() : staysHot.ref().sequence(),
                 store.durable().nextFile(),

@@ -105,7 +105,7 @@ final class SpillChooser {
   private Spill oldest(int jobsMax, boolean emptying) {
     boolean all = emptying || isCrowded();
     // Only this shard empties, so a segment would be kept for a part of it.
-    Placement placement = new Placement(!emptying && store.writesNewestFormat());
+    Placement placement = new Placement(!emptying);
     Spill spill =
         store
             .hot()
@@ -133,7 +133,7 @@ final class SpillChooser {
     }
 
     boolean admits(long segment) {
-      boolean keeps = store.writesNewestFormat() && node.wouldKeep(segment, mayTakeMore);
+      boolean keeps = node.wouldKeep(segment, mayTakeMore);
       boolean alike =
           kept.isEmpty() ? !keeps : keeps && node.groupOf(segment) == node.groupOf(lastSegment);
       if (lastSegment >= 0 && !alike) {

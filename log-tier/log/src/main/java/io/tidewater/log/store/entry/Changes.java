@@ -62,28 +62,6 @@ public record Changes(
         written.isEmpty() ? null : written);
   }
 
-  /**
-   * As it is stored. Before cluster format 3, outcomes were kept among the marks, and no fences.
-   */
-  public Changes toStore(boolean inNewestFormat) {
-    if (inNewestFormat) {
-      return this;
-    }
-    if (outcomes == null) {
-      return withFences(List.of());
-    }
-    Stream<Mark> blocks =
-        outcomes.stream()
-            .map(block -> new Mark(block.number, BLOCK_FLOOR, block.hasGaps ? 1 : 0, block.words));
-    return new Changes(
-        statuses,
-        finished,
-        Stream.concat(marks.stream(), blocks).toList(),
-        holders,
-        range,
-        nextSequence);
-  }
-
   /** Visits the marks and the outcomes apart, in whichever form they were stored. */
   public void forEachResendRecord(Consumer<Mark> senders, Consumer<OutcomeBlock> blocks) {
     for (Mark mark : marks) {

@@ -7,8 +7,6 @@ import java.util.random.RandomGenerator;
  * to search for records, and tells them by it from bytes in a payload that look like one.
  */
 public final class Seals {
-  /** The cluster format from which records are sealed. */
-  public static final int FORMAT = 4;
 
   private static final long FROM_THE_START = 1;
 

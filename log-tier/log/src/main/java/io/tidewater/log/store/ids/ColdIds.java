@@ -25,11 +25,11 @@ public final class ColdIds {
     private final List<IdTable> emptied;
     private final @Nullable IdMerge merge;
     private final long spilledId = nextId++;
-    private final boolean byQueue;
+
     private @Nullable IdTable spilled;
 
-    private Step(List<IdTable> emptied, @Nullable IdMerge merge, boolean byQueue) {
-      this.byQueue = byQueue;
+    private Step(List<IdTable> emptied, @Nullable IdMerge merge) {
+
       this.emptied = emptied;
       this.merge = merge;
     }
@@ -46,7 +46,10 @@ public final class ColdIds {
       if (merge != null) {
         merge.writeSlice(rows, changes);
       }
-      spilled = slots.isEmpty() ? null : rows.putTable(spilledId, slots, ids, byQueue, changes);
+      spilled =
+          slots.isEmpty()
+              ? null
+              : rows.putTable(spilledId, slots, ids, /* byQueue= */ true, changes);
     }
 
     /**
@@ -119,7 +122,7 @@ public final class ColdIds {
   }
 
   /** To be called between checkpoints. */
-  public Step nextStep(boolean byQueue) {
+  public Step nextStep() {
     List<IdTable> emptied = new ArrayList<>();
     long[] live = new long[tables.size()];
     for (int i = 0; i < live.length; i++) {
@@ -133,7 +136,7 @@ public final class ColdIds {
     // A merge takes room before it gives any back.
     if (space.isFull()) {
       merges.removeIf(this::giveUpIfEmptied);
-      return new Step(emptied, null, byQueue);
+      return new Step(emptied, null);
     }
     List<IdTable> inputs = chooseInputs(live);
     if (!inputs.isEmpty()) {
@@ -145,8 +148,7 @@ public final class ColdIds {
         emptied,
         merges.stream()
             .min(Comparator.comparingLong(merge -> merge.output().entries()))
-            .orElse(null),
-        byQueue);
+            .orElse(null));
   }
 
   /** Its inputs can then be dropped, which frees room. */

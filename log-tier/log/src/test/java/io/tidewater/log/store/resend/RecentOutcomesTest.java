@@ -57,11 +57,15 @@ class RecentOutcomesTest {
   @ValueSource(booleans = {false, true})
   void anEntryGivesBackItsMarksAndOutcomesInEitherFormat(boolean newest) {
     var sender = new Changes.Mark(9, 1, 0, new long[] {1});
+    var failed = RecentOutcomes.recordOf(lease(7), Action.FAIL);
+    var asMark = new Changes.Mark(failed.number(), -1, failed.hasGaps() ? 1 : 0, failed.words());
     Changes changes =
-        new Changes(List.of(), new long[0], List.of(sender), List.of(), null, 0)
-            .with(List.of(RecentOutcomes.recordOf(lease(7), Action.FAIL)));
+        newest
+            ? new Changes(List.of(), new long[0], List.of(sender), List.of(), null, 0)
+                .with(List.of(failed))
+            : new Changes(List.of(), new long[0], List.of(sender, asMark), List.of(), null, 0);
 
-    Changes stored = EntryBuilder.changesOf(new EntryBuilder().finish(changes.toStore(newest)));
+    Changes stored = EntryBuilder.changesOf(new EntryBuilder().finish(changes));
 
     var marks = new SenderMarks();
     var outcomes = new RecentOutcomes(5_000);
