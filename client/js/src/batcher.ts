@@ -2,6 +2,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { NotDone, TidewaterError, Unknown } from './errors.js';
 import { Fence, RESEND_MS_MAX } from './fence.js';
 import { mayPass, type Nodes, pauseMs, type Result } from './nodes.js';
+import { outsideTraces } from './trace.js';
 
 const BATCH_ITEMS_MAX = 1000;
 
@@ -54,7 +55,7 @@ export class Batcher {
       const json = JSON.stringify(value);
       const deadline = performance.now() + this.timeoutMs;
       this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, written, resolve, reject });
-      if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) this.#startSender();
+      if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) outsideTraces(() => this.#startSender());
     });
     this.#open.add(result);
     const forget = () => this.#open.delete(result);
@@ -156,7 +157,7 @@ export class Batcher {
     const serials = batch.map(({ serial }) => serial);
     const headers = this.#fence?.headersFor(serials, batch.map(({ mayBeDone }) => mayBeDone).lastIndexOf(true) + 1);
     const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {
-      headers,
+      headers: headers && { ...headers, 'tidewater-trace': 'per-job' },
       heard: (reply) => this.#fence?.learn(reply['tidewater-time']),
       written: () => {
         for (const item of batch) item.written?.();

@@ -3,6 +3,7 @@ import { Batcher } from './batcher.js';
 import { NotDone, TidewaterError } from './errors.js';
 import { type Access, Nodes } from './nodes.js';
 import type { Handler } from './run.js';
+import { withTrace } from './trace.js';
 import { Worker, type WorkerOptions } from './worker.js';
 
 export interface ClientOptions extends Access {
@@ -93,7 +94,7 @@ function formOf(id: string, job: NewJob): object {
   // JSON would write a Map or a Headers as an empty object.
   const pairs = headers && Symbol.iterator in Object(headers) ? Object.fromEntries(headers as unknown as Map<string, string>) : headers;
   const body = payload instanceof Uint8Array ? { payload_base64: Buffer.from(payload).toString('base64') } : { payload };
-  return { id, type, queue, headers: pairs, if_running: ifRunning, ...numbers, ...body };
+  return { id, type, queue, headers: withTrace(pairs), if_running: ifRunning, ...numbers, ...body };
 }
 
 function wholeMs(name: string, value: number | null | undefined): number | undefined {

@@ -3,11 +3,17 @@
 import os
 import ssl
 import sys
+import threading
 from concurrent.futures import Future
+from types import SimpleNamespace
 
 from tidewater import Receipt, Tidewater, TidewaterError
 
 servers, queue, timeout_ms, mode = sys.argv[1:]
+caller = threading.local()
+if mode == "traced":
+    # Stands in for OpenTelemetry. A job's payload names the trace in which it is enqueued.
+    sys.modules["opentelemetry.propagate"] = SimpleNamespace(inject=lambda to: to.update(vars(caller), baggage="b"))
 
 
 def say(*words: object) -> None:
@@ -29,6 +35,7 @@ try:
     with Tidewater(servers, token="secret", timeout=int(timeout_ms) / 1000, tls=tls) as client:
         for line in sys.stdin:
             id, payload, *again = line.split()
+            caller.traceparent = payload
             is_child = mode == "fork" and os.fork() == 0
             job = {"queue": queue, "id": None if id == "-" else id + "-child" * is_child}
             client.submit("t", payload, if_running=again[0] if again else None, **job).add_done_callback(report)

@@ -204,7 +204,8 @@ class Batcher:
     def _post(self, batch: list[_Item]) -> list[Verdict]:
         body = b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
         resent = max((i + 1 for i, item in enumerate(batch) if item.may_be_done), default=0)
-        headers = self._fence.headers_for([item.serial for item in batch], resent) if self._fence else None
+        serials = [item.serial for item in batch]
+        headers = self._fence.headers_for(serials, resent) | {"Tidewater-Trace": "per-job"} if self._fence else None
         heard = self._fence.learn if self._fence else None
         written = partial(_note_written, batch)
         results = self._nodes.post(f"/v1/{self._field}", body, headers=headers, heard=heard, written=written)["results"]

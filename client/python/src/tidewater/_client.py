@@ -17,6 +17,7 @@ from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
 from ._nodes import Nodes
 from ._run import Handler
+from ._trace import with_trace
 from ._worker import Worker
 
 
@@ -111,7 +112,7 @@ class Tidewater:
             "due_at_ms": millis(due_at.timestamp()) if due_at else None,
             "expires_in_ms": millis(expires_in),
             "if_running": if_running,
-            "headers": dict(headers) if headers else None,
+            "headers": with_trace(headers or {}) or None,
         }
         parts = self._own_parts()
         receipt: Future[Receipt] = Pending(parts.callbacks)

@@ -51,7 +51,8 @@ final class Subprocess {
             "TIDEWATER_JOB_TYPE", job.type(),
             "TIDEWATER_JOB_KEY", job.key().toString(),
             "TIDEWATER_JOB_ATTEMPT", Integer.toString(job.attempt()),
-            "TRACEPARENT", job.headers().getOrDefault("traceparent", ""))
+            "TRACEPARENT", job.headers().getOrDefault("traceparent", ""),
+            "TRACESTATE", job.headers().getOrDefault("tracestate", ""))
         .forEach((name, value) -> environment.put(name, value.replace("\0", "\\x00")));
     // The launcher sets LC_ALL for Java's sake, and says here what it was.
     String locale = System.getProperty("tidewater.locale");

@@ -82,6 +82,17 @@ class EverydayUseTest {
   }
 
   @Test
+  void aCommandGetsItsJobsTraceAndNoPartOfTheWorkers() throws Exception {
+    run("enqueue", "-q", "traced", "-t", "t", "-p", "x", "--header", "traceparent=own").ok();
+    String script = "echo $TRACEPARENT,$TRACESTATE";
+    var work =
+        Run.command(cluster, "work", "-q", "traced", "--count", "1", "--", "sh", "-c", script);
+    work.environment().put("TRACEPARENT", "deploy");
+    work.environment().put("TRACESTATE", "deploy");
+    assertThat(Run.of(work, "").ok()).isEqualTo("own,\n");
+  }
+
+  @Test
   void aFailingCommandEndsInADeadLetterThatCanBeRedriven() throws Exception {
     run("policy", "set", "failing", "--retry", "10ms").ok();
     run("enqueue", "-q", "failing", "-t", "t", "--id", "f1", "-p", "x").ok();

@@ -388,6 +388,18 @@ class HttpProducersTest {
   }
 
   @Test
+  void eachPythonJobHasItsCallersTrace() throws Exception {
+    Program producer = start(Client.PYTHON, node, 60_000, "traced");
+    send(producer, "a first\nb second");
+    results(producer, 2);
+    assertThat(api.lease(queue, 2))
+        .hasSize(2)
+        .allSatisfy(job ->
+            assertThat(job.get("headers"))
+                .isEqualTo(Api.json("{'traceparent':" + job.get("payload") + "}")));
+  }
+
+  @Test
   void aPythonClientWorksOnBothSidesOfAFork() throws Exception {
     Program producer = start(Client.PYTHON, node, 60_000, "fork");
     send(producer, "a x\nb x");

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,16 +15,24 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ExtendWith(SharedCluster.class)
 class JavaScriptTest {
+  @TempDir private static Path packages;
+
   @BeforeAll
   static void install() throws Exception {
     run(Map.of(), "npm", "ci", "--prefer-offline", "--no-audit", "--no-fund", "--ignore-scripts");
+    ClientPackages.install(packages);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sqs.test.js", "dashboard.test.js", "dashboard-truth.test.js"})
+  @ValueSource(
+      strings = {"sqs.test.js", "tracing.test.js", "dashboard.test.js", "dashboard-truth.test.js"})
   void passes(String file, LocalCluster cluster) throws Exception {
     run(
-        Map.of("TIDEWATER_HTTP", cluster.nodes().getFirst().http()),
+        Map.of(
+            "TIDEWATER_HTTP",
+            cluster.nodes().getFirst().http(),
+            "TIDEWATER_PACKAGES",
+            packages.toString()),
         "node",
         "--test",
         "--test-timeout=240000",

@@ -15,7 +15,9 @@ public final class Tracing {
   /** A malformed trace context is dropped, as its standard asks. */
   public static Map<String, String> headersOf(Request request) {
     String parent = request.header("traceparent");
-    if (parent == null || !TRACEPARENT.matcher(parent).matches()) {
+    // A batch that gathers many callers' jobs is in the trace of one of them at most.
+    boolean isGathered = "per-job".equals(request.header("tidewater-trace"));
+    if (parent == null || isGathered || !TRACEPARENT.matcher(parent).matches()) {
       return Map.of();
     }
     String state = request.header("tracestate");

@@ -12,6 +12,7 @@ paths:
       summary: Enqueue jobs
       parameters:
         - {name: traceparent, in: header, description: Copied to each job that has none, schema: {type: string}}
+        - {name: Tidewater-Trace, in: header, description: Keeps the request's traceparent from being copied to its jobs, schema: {type: string, enum: [per-job]}}
         - {name: Tidewater-Sender, in: header, description: A random name for this producer. With it a resend has no second effect, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
         - {name: Tidewater-Serials, in: header, description: "The first job's serial, then the step to each next job's, separated by commas. Steps that are left out are 1", schema: {type: string}}
         - {name: Tidewater-Resent, in: header, description: How many of the first jobs may have been saved by an earlier try. Sent once any try has had no definite answer, schema: {type: integer, minimum: 0}}
