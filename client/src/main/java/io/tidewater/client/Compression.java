@@ -67,7 +67,8 @@ final class Compression {
         0,
         job.expiresInMillis(),
         job.version(),
-        job.redrivenFromMillis());
+        job.redrivenFromMillis(),
+        job.lineage());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

@@ -1,7 +1,10 @@
 package io.tidewater.protocol;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     to the policy
  * @param version null, or this took the place of the job's first payload, and has this number
  * @param redrivenFromMillis when its payload was first enqueued, if it has been redriven since
+ * @param lineage only where its content does not show that: in a stand-in, and in a copy of a
+ *     payload that replaced another
  */
 public record Job(
     String id,
@@ -25,7 +30,8 @@ public record Job(
     int plainBytes,
     @Extension(86) @Nullable Long expiresInMillis,
     @Extension(87) @Nullable Long version,
-    @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis) {
+    @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis,
+    @Extension(value = 570, advisory = true) @Nullable Lineage lineage) {
   /** A job with no options. */
   public Job(
       String id,
@@ -45,6 +51,7 @@ public record Job(
         headers,
         payload,
         plainBytes,
+        null,
         null,
         null,
         null);
@@ -75,6 +82,7 @@ public record Job(
         job.plainBytes(),
         job.expiresInMillis() == 0 ? null : job.expiresInMillis(),
         null,
+        null,
         null);
   }
 
@@ -90,7 +98,8 @@ public record Job(
         plainBytes,
         expiresInMillis,
         number,
-        redrivenFromMillis);
+        redrivenFromMillis,
+        lineage);
   }
 
   public Job redrivenFrom(@Nullable Long millis) {
@@ -105,10 +114,37 @@ public record Job(
         plainBytes,
         expiresInMillis,
         version,
-        millis);
+        millis,
+        lineage);
   }
 
-  /** With the ID, this tells a payload from all others, however often it is redriven. */
+  public Job with(@Nullable Lineage other) {
+    return new Job(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        version,
+        redrivenFromMillis,
+        other);
+  }
+
+  /**
+   * Tells a payload from all others with its ID, through any redrives and restores. It is stored,
+   * so the way in which it is computed must never change.
+   */
+  public long identity() {
+    HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(originMillis()).putString(type);
+    new TreeMap<>(headers).forEach((name, value) -> hash.putString(name).putString(value));
+    return hash.putByteArray(payload).getAsLong();
+  }
+
+  /** When its payload was first enqueued. */
   public long originMillis() {
     return redrivenFromMillis != null ? redrivenFromMillis : enqueuedAtMillis;
   }
@@ -126,7 +162,8 @@ public record Job(
         plainBytes,
         expiresInMillis,
         null,
-        null);
+        null,
+        lineage);
   }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */

@@ -1,0 +1,38 @@
+package io.tidewater.protocol;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Says which job and payload a record is of, in any cluster. Most records need not store it, as it
+ * follows from their content.
+ *
+ * @param firstMillis when the job's first payload was first enqueued
+ * @param first the {@link Job#identity} of that payload
+ * @param payload that of its present one
+ * @param editedAtMillis by cluster, when {@code run_again} last replaced its payload there
+ */
+public record Lineage(long firstMillis, long first, long payload, Map<Long, Long> editedAtMillis) {
+  public static Lineage of(Job job) {
+    if (job.lineage() != null) {
+      return job.lineage();
+    }
+    long identity = job.identity();
+    return new Lineage(job.originMillis(), identity, identity, Map.of());
+  }
+
+  /** That of a payload which has taken this one's place in the given cluster. */
+  public Lineage replacedBy(Job newer, long clusterId) {
+    Map<Long, Long> edits = new TreeMap<>(editedAtMillis);
+    edits.put(clusterId, newer.enqueuedAtMillis());
+    return new Lineage(firstMillis, first, newer.identity(), edits);
+  }
+
+  /** Of two payloads that were given to one job in different clusters, neither does. */
+  public boolean replaces(Lineage other) {
+    return first == other.first
+        && !editedAtMillis.equals(other.editedAtMillis)
+        && other.editedAtMillis.entrySet().stream()
+            .allMatch(edit -> editedAtMillis.getOrDefault(edit.getKey(), -1L) >= edit.getValue());
+  }
+}
