@@ -176,7 +176,8 @@ public final class Consensus implements Component {
   /**
    * Lets this node's replica vote though its peers have not all vouched for it. If its disk did
    * lose something, committed entries may be lost with it. If no voter has a log left, the replica
-   * with the longest founds the group anew. It must be called on every replica.
+   * with the longest founds the group anew. The acceptance stands, and passes to the peers that ask,
+   * until the group has a leader.
    */
   public void acceptRisk(int group) {
     acceptRisk(group, 0);
@@ -187,6 +188,21 @@ public final class Consensus implements Component {
     Replica replica = byGroup.get(group);
     if (replica != null) {
       replica.acceptRisk(epochUsed);
+    }
+  }
+
+  /** For the next life of this process, if this one sends nothing more. */
+  public List<Standing> standings() {
+    return replicas.stream().flatMap(replica -> replica.standing().stream()).toList();
+  }
+
+  /** Lets the open replicas take part without asking their peers, as their predecessors did. */
+  public void resume(List<Standing> standings) {
+    for (Standing standing : standings) {
+      Replica replica = byGroup.get(standing.group());
+      if (replica != null) {
+        replica.resume(standing);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.log.salvage.DivergedException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.SetAside;
 import io.tidewater.world.Host;
@@ -23,7 +24,10 @@ final class Disasters {
         if (damage != null) {
           host.drive().setAside(damage, QUOTA_BYTES);
         }
-        cluster.world.afterMillis(10, host::start);
+        cluster.world.afterMillis(10, () -> {
+ host.start();
+ host.execute(next -> next.consensus.resume(DivergedException.standingsIn(reason)));
+});
       });
     }
     return cluster;

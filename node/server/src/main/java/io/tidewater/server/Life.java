@@ -1,5 +1,7 @@
 package io.tidewater.server;
 
+import java.util.List;
+import io.tidewater.consensus.Standing;
 import io.tidewater.client.Tidewater;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.Pacing;
@@ -61,7 +63,7 @@ final class Life implements AutoCloseable {
   private volatile LongSupplier time;
 
   /** Binds the ports and recovers from the disk. */
-  Life(ServerConfig config, DataDirectory disk, Security security, Clock clock) throws IOException {
+  Life(ServerConfig config, DataDirectory disk, Security security, Clock clock, List<Standing> standings) throws IOException {
     time = clock::wallMillis;
     this.security = security;
     MemoryPlan memory = config.memory().withinHeap(Runtime.getRuntime().maxMemory());
@@ -104,6 +106,7 @@ final class Life implements AutoCloseable {
       Pools pools = open(new Pools(loop, cores));
       var platform = new Platform(book.self(), clock, random, peers, pools, disk, index);
       node = new Node(platform, settings, book);
+      node.resume(standings);
       time = node::timeMillis;
       chores = new Chores(platform, index, security, clients);
       lagProbe = new LagProbe(front.group(), loops, node::lagged);

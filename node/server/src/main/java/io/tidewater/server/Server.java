@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import io.tidewater.log.salvage.DivergedException;
+import java.util.List;
+import io.tidewater.consensus.Standing;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.Clock;
@@ -57,17 +60,17 @@ public final class Server implements AutoCloseable {
 
   private Life recover() throws IOException {
     try {
-      return new Life(config, disk, security, clocks.get());
-    } catch (IOException | RuntimeException e) {
+      return new Life(config, disk, security, clocks.get(), List.of());
+ } catch (IOException | RuntimeException e) {
       DamagedIndexException damage = DamagedIndexException.behind(e);
       if (damage == null) {
         throw e;
       }
-      return startAfter(damage);
+      return startAfter(damage, List.of());
     }
   }
 
-  private Life startAfter(DamagedIndexException damage) throws IOException {
+  private Life startAfter(DamagedIndexException damage, List<Standing> standings) throws IOException {
     // A disk that does not keep what is mended would otherwise hold the node in a loop.
     if (mended.add(String.valueOf(damage.getMessage())) && disk.mendIndex(damage)) {
       return recover();
@@ -78,7 +81,7 @@ public final class Server implements AutoCloseable {
         damage.getMessage());
     new IndexRoom(disk).use();
     SetAside.begin(disk, damage.diverged(), Life.quotaBytesOf(config, disk));
-    return new Life(config, disk, security, clocks.get());
+    return new Life(config, disk, security, clocks.get(), standings);
   }
 
   private void run() {
@@ -109,7 +112,7 @@ public final class Server implements AutoCloseable {
         throw e;
       }
       life.close();
-      life = startAfter(damage);
+      life = startAfter(damage, DivergedException.standingsIn(e));
       return false;
     }
   }

@@ -83,6 +83,7 @@ public sealed interface RaftMessage {
    *
    * @param lostThrough the sender may have acknowledged entries up to here that it no longer has
    * @param holders whom else to ask, if the sender's own log is too short to go by
+   * @param givenUp if not null, an operator lets the group go on at a risk, and without these nodes
    */
   @Tag(131)
   record RecoveryResponse(
@@ -92,7 +93,8 @@ public sealed interface RaftMessage {
       Position last,
       Membership membership,
       Position lostThrough,
-      List<Integer> holders)
+      List<Integer> holders,
+ @Extension(value = 451, advisory = true) @Nullable List<Integer> givenUp)
       implements RaftMessage {}
 
   /**

@@ -1,5 +1,7 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.consensus.Standing;
+import java.util.Optional;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -150,6 +152,14 @@ public final class Replica implements Group {
 
   public void acceptRisk(long epochUsed) {
     recovery.acceptRisk(epochUsed);
+  }
+
+  public Optional<Standing> standing() {
+    return recovery.standing();
+  }
+
+  public void resume(Standing standing) {
+    recovery.resume(standing);
   }
 
   /** The write-ahead log wants back what lies before this position. */

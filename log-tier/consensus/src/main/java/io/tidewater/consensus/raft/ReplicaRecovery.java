@@ -1,5 +1,8 @@
 package io.tidewater.consensus.raft;
 
+import java.util.Collection;
+import io.tidewater.consensus.Standing;
+import java.util.Optional;
 import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
@@ -41,8 +44,11 @@ final class ReplicaRecovery {
   private boolean asking;
   private boolean lossLogged;
 
-  /** A settled learner asks only to learn whether it must found the group anew. */
-  private boolean asksToFound;
+  /**
+   * Not null from an operator's acceptance until the group has a leader: the nodes that were silent
+   * then, and have been since. The best copy may yet be set aside, which is part of the same loss.
+   */
+  private @Nullable SortedSet<Integer> givenUp;
 
   private long epochUsedBefore;
   private long nonce;
@@ -72,8 +78,11 @@ final class ReplicaRecovery {
   }
 
   void tick() {
-    asksToFound &= isLeaderlessLearner();
-    if (isAtEase() && !asksToFound) {
+    if (replica.leader() != 0) {
+      givenUp = null;
+    }
+    // Voters that are all empty leave it to the longest log, which may be a learner's.
+    if (isAtEase() && (givenUp == null || store.log().membership().isVoter(host.self()))) {
       asking = false;
       sinceMillis = host.now();
       return;
@@ -94,6 +103,9 @@ final class ReplicaRecovery {
 
   /** An empty replica learns only in this way whom to ask. */
   void heardOf(int node) {
+    if (givenUp != null) {
+      givenUp.remove(node);
+    }
     if (!isSettled() && callers.add(node)) {
       ask(node);
     }
@@ -110,6 +122,7 @@ final class ReplicaRecovery {
     if (asking && answer.nonce() == nonce) {
       SortedSet<Integer> asked = awaited();
       answers.put(from, answer);
+      shareAcceptance(answer.givenUp());
       awaited().stream().filter(node -> !asked.contains(node)).forEach(this::ask);
       settleIfAnswered();
     }
@@ -134,7 +147,8 @@ final class ReplicaRecovery {
         store.log().end(),
         store.log().membership(),
         store.hardState().lostThrough(),
-        isEmptyReplica() ? holders : List.of());
+        isEmptyReplica() ? holders : List.of(),
+ givenUp == null ? null : List.copyOf(givenUp));
   }
 
   void noteIfCaughtUp() {
@@ -152,14 +166,44 @@ final class ReplicaRecovery {
   }
 
   void acceptRisk(long epochUsed) {
+    epochUsedBefore = epochUsed;
+    giveUp(isAtEase() ? List.of() : awaited());
     if (!isAtEase()) {
-      goOnAtRisk(epochUsed);
-    } else if (isLeaderlessLearner()) {
-      // Voters that are all empty leave it to the longest log, which may be this one.
-      asksToFound = true;
-      epochUsedBefore = epochUsed;
-      restart();
+      goOnAtRisk();
     }
+  }
+
+  private void giveUp(Collection<Integer> nodes) {
+    givenUp = givenUp == null ? new TreeSet<>() : givenUp;
+    givenUp.addAll(nodes);
+  }
+
+  /** A replica that has left the group must not found it anew beside the others. */
+  private void shareAcceptance(@Nullable List<Integer> nodes) {
+    if (nodes != null && holders.contains(host.self())) {
+      giveUp(nodes);
+    }
+  }
+
+  Optional<Standing> standing() {
+    if (!isSettled()) {
+      return Optional.empty();
+    }
+    // Nobody counts on a leader's copy of what it has not committed.
+    Position promised =
+        replica.servingTerm() != 0 ? store.log().positionAt(store.commit()) : store.log().end();
+    Position floor = store.hardState().floor();
+    // A group with a leader can lose only what is set aside now, and that is salvaged.
+    List<Integer> accepted =
+        givenUp != null ? List.copyOf(givenUp) : replica.leader() != 0 ? List.of() : null;
+    return Optional.of(
+        new Standing(
+            store.group(), store.term(), floor.isBefore(promised) ? promised : floor, accepted));
+  }
+
+  void resume(Standing standing) {
+    settle(standing.term(), standing.floor());
+    shareAcceptance(standing.givenUp());
   }
 
   boolean awaitsLongerLog() {
@@ -170,18 +214,15 @@ final class ReplicaRecovery {
     return isSettled() && !awaitsLongerLog();
   }
 
-  private boolean isLeaderlessLearner() {
-    return isAtEase() && replica.leader() == 0 && !store.log().membership().isVoter(host.self());
-  }
 
-  private void goOnAtRisk(long epochUsed) {
+  private void goOnAtRisk() {
     RecoveryResponses heard = heard();
     boolean founds = !heard.hasVoter();
     if (founds && (heard.mostAdvanced() != host.self() || !awaited().isEmpty())) {
       return;
     }
     LOG.warn("Group {} goes on at an operator's risk: {}", store.group(), trouble());
-    long term = Epochs.firstTermAfter(Math.max(heard.highestTerm(), Epochs.firstTermOf(epochUsed)));
+    long term = Epochs.firstTermAfter(Math.max(heard.highestTerm(), Epochs.firstTermOf(epochUsedBefore)));
     if (founds) {
       replica.found(term);
     } else {
@@ -237,16 +278,12 @@ final class ReplicaRecovery {
 
   private void settleIfAnswered() {
     RecoveryResponses heard = heard();
-    SortedSet<Integer> named = heard.latestMembership().named();
-    if (named.isEmpty() || !awaited().isEmpty()) {
+    if (givenUp != null && givenUp.containsAll(awaited()) && needsAcceptance(heard)) {
+      goOnAtRisk();
       return;
     }
-    if (asksToFound) {
-      if (isLeaderlessLearner() && !heard.hasVoter()) {
-        goOnAtRisk(epochUsedBefore);
-      }
-      asksToFound = false;
-      asking = false;
+    SortedSet<Integer> named = heard.latestMembership().named();
+    if (named.isEmpty() || !awaited().isEmpty() || isAtEase()) {
       return;
     }
     if (!heard.lostMajority().isEmpty()) {
@@ -263,6 +300,14 @@ final class ReplicaRecovery {
     LOG.debug(
         "Group {} has heard from all its peers, and takes floor {}", store.group(), heard.floor());
     settle(heard.highestTerm(), heard.floor());
+  }
+
+  private boolean needsAcceptance(RecoveryResponses heard) {
+    boolean waitsInVain =
+        !isSettled() || (isBelowFloor() && heard.floor().isBefore(store.hardState().floor()));
+    return replica.leader() == 0
+        && (!heard.hasVoter()
+            || (waitsInVain && !(awaited().isEmpty() && heard.lostMajority().isEmpty())));
   }
 
   private @Nullable String majorityLoss() {

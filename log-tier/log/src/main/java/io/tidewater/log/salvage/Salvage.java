@@ -293,9 +293,7 @@ public final class Salvage implements Refill {
         && groups.values().stream()
             .allMatch(group ->
                 group.hasDiverged() || group.awaitsLongerLog() || group.trouble().isEmpty())) {
-      throw new UncheckedIOException(
-          new DamagedIndexException(
-              "shards " + diverged + " have gone on without this node's jobs", diverged));
+      throw new DivergedException(diverged, consensus.standings());
     }
   }
 }

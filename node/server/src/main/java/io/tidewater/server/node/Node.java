@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.consensus.Standing;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
@@ -127,6 +128,11 @@ public final class Node implements Side {
       throws IOException {
     disk.syncAll();
     return AddressBook.open(disk, settings.id(), settings.address(), settings.seeds(), random);
+  }
+
+  /** Goes on from where the process's last life stood. It comes before any event. */
+  public void resume(List<Standing> standings) {
+    consensus.resume(standings);
   }
 
   /** Every family of messages that a node sends or takes. */

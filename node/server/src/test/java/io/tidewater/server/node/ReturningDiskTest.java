@@ -40,23 +40,14 @@ class ReturningDiskTest {
 
     Story(long seed) {
       cluster = new SmallCluster(seed);
-      cluster.hosts.forEach(this::restartsAfterSettingAside);
+      cluster.hosts.forEach(cluster::restartsAfterSettingAside);
       cluster.world.runFor(1_000);
     }
 
-    private void restartsAfterSettingAside(Host<HostedNode> host) {
-      host.onStop(reason -> {
-        DamagedIndexException damage = DamagedIndexException.behind(reason);
-        if (damage != null) {
-          host.drive().setAside(damage, Long.MAX_VALUE);
-          cluster.world.afterMillis(10, host::start);
-        }
-      });
-    }
 
     void addNode() {
       cluster.start(cluster.hosts.size() + 1);
-      restartsAfterSettingAside(cluster.hosts.getLast());
+      cluster.restartsAfterSettingAside(cluster.hosts.getLast());
       cluster.world.runFor(10_000);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import io.tidewater.log.salvage.DivergedException;
+import io.tidewater.platform.DamagedIndexException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -59,6 +61,20 @@ final class SmallCluster {
   void start(int id) {
     hosts.add(world.addHost(id, starter));
     hosts.getLast().start();
+  }
+
+  /** As a server does. */
+  void restartsAfterSettingAside(Host<HostedNode> host) {
+    host.onStop(reason -> {
+      DamagedIndexException damage = DamagedIndexException.behind(reason);
+      if (damage != null) {
+        host.drive().setAside(damage, Long.MAX_VALUE);
+        world.afterMillis(10, () -> {
+ host.start();
+ host.execute(next -> next.node().resume(DivergedException.standingsIn(reason)));
+});
+      }
+    });
   }
 
   Host<HostedNode> host(int id) {

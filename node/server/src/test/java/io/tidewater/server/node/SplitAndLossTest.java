@@ -86,20 +86,11 @@ class SplitAndLossTest {
     void startSplits() {
       held = message -> holdsUp(Phase.STARTED, message);
       List.of(4, 5, 6).forEach(cluster::start);
-      cluster.hosts.forEach(this::restartsAfterSettingAside);
+      cluster.hosts.forEach(cluster::restartsAfterSettingAside);
       cluster.world.runFor(10_000);
       assertThat(map().splits()).isNotEmpty();
     }
 
-    private void restartsAfterSettingAside(Host<HostedNode> host) {
-      host.onStop(reason -> {
-        DamagedIndexException damage = DamagedIndexException.behind(reason);
-        if (damage != null) {
-          host.drive().setAside(damage, Long.MAX_VALUE);
-          cluster.world.afterMillis(10, host::start);
-        }
-      });
-    }
 
     void advanceTo(Phase phase) {
       held = message -> holdsUp(phase, message);
