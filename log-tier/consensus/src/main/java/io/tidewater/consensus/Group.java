@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.function.Predicate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,11 @@ public interface Group {
   /** That of the log's last entry, committed or not. */
   long lastIndex();
 
-  /** Whether the log has committed entries that the machine has yet to see. */
-  boolean hasEntriesToApply();
+  /**
+   * Shows the visitor, in order and until it returns false, the proposals that the machine has yet
+   * to see. Some may never commit. One that is left out has been applied or dropped by the end.
+   */
+  void scanUnapplied(Predicate<byte[]> visitor, Runnable done);
 
   /** Whether the log, from where it now starts, has an entry for the machine. */
   boolean logHasProposal();

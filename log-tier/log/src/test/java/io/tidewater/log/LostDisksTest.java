@@ -1,5 +1,11 @@
 package io.tidewater.log;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.consensus.raft.RaftMessage;
+import io.tidewater.consensus.ConsensusMessage;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
@@ -260,17 +266,7 @@ class LostDisksTest {
     cluster.hosts.forEach(Host::crash);
     List<Drive.Snapshot> early = cluster.hosts.stream().map(h -> h.drive().snapshot()).toList();
     cluster.hosts.forEach(Host::start);
-    cluster.lead(1);
-    cluster.world.runFor(500);
-    List.of(2, 3).forEach(peer -> cluster.world.network().cut(1, peer));
-    var unconfirmed = new NewJob("x", "q", "type", 0, 0, Map.of(), new byte[1]);
-    cluster
-        .host(1)
-        .connect(_ -> {})
-        .send(new ShardRequest.Enqueue(1, 1, 8, 1, new long[] {1}, List.of(unconfirmed)));
-    cluster.world.runFor(50);
-    cluster.host(1).crash();
-    cluster.world.network().heal();
+    leaveAnUnconfirmedJobOn(1);
     List<String> later = save("b", 20);
     List<Drive.Snapshot> disks = takeOutDisksOneAndTwo();
     cluster.host(3).drive().rollBackTo(early.get(2));
@@ -303,6 +299,69 @@ class LostDisksTest {
     cluster.world.runFor(2_000);
 
     assertThat(cluster.hosts).flatMap(host -> host.program().log.calledOffSplits()).isEmpty();
+  }
+
+  @Test
+  void aPeerThatNeverHeardOfACommitStillMendsItsRecord() throws IOException {
+    save("a", 20);
+    cluster.world.runFor(1_000);
+    AtomicBoolean healed = new AtomicBoolean();
+cluster.world.network().tap((_, to, message) -> healed.get() || to == 1 || (to == 2 && !tellsOfLaterCommit(message)));
+    cluster.enqueue("last"); healed.set(true); cluster.host(2).crash();
+    
+
+    damageOnNodeTwosPeers("last");
+
+    checkWhole(List.of("last"));
+  }
+
+  private boolean tellsOfLaterCommit(Message message) {
+    long known = Objects.requireNonNull(cluster.host(2).program().groups.get(1)).applied().index();
+    return message instanceof ConsensusMessage batch
+        && batch.messages().stream()
+            .anyMatch(each ->
+                (each instanceof RaftMessage.Heartbeat beat && beat.commit() > known)
+                    || (each instanceof RaftMessage.Append append && append.commit() > known));
+  }
+
+  @Test
+  void aDeposedLeadersRecordMendsNoJobOfItsNumberAndHoldsNothingUp() throws IOException {
+    save("a", 20);
+    leaveAnUnconfirmedJobOn(2);
+    cluster.enqueue("last");
+
+    damageOnNodeTwosPeers("last");
+
+    assertThat(cluster.lookUp("last").getFirst().lastError()).startsWith("damaged");
+    assertThat(cluster.enqueue("later")).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
+  /** Node 2 is down, and is left too far behind for the log. */
+  private void damageOnNodeTwosPeers(String id) throws IOException {
+    cluster.lead(1);
+    rollTheLog();
+    cluster.host(1).crash();
+    cluster.host(3).crash();
+    damage(1, List.of(id));
+    damage(3, List.of(id));
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(10_000);
+    cluster.lead(2);
+  }
+
+  /** Leaves the node down. */
+  private void leaveAnUnconfirmedJobOn(int node) {
+    cluster.lead(node);
+    cluster.world.runFor(500);
+    IntStream.rangeClosed(1, 3).filter(peer -> peer != node).forEach(peer -> cluster.world.network().cut(node, peer));
+    var unconfirmed = new NewJob("x", "q", "type", 0, 0, Map.of(), new byte[1]);
+    cluster
+        .host(node)
+        .connect(_ -> {})
+        .send(new ShardRequest.Enqueue(1, 1, 8, 1, new long[] {1}, List.of(unconfirmed)));
+    cluster.world.runFor(50);
+    cluster.host(node).crash();
+    cluster.world.network().heal();
   }
 
   @Test

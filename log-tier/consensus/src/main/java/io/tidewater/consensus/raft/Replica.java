@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import java.util.function.Predicate;
 import io.tidewater.consensus.Standing;
 import java.util.Optional;
 import io.tidewater.consensus.Checkpoint;
@@ -562,8 +563,8 @@ public final class Replica implements Group {
   }
 
   @Override
-  public boolean hasEntriesToApply() {
-    return store.applied() < store.commit();
+  public void scanUnapplied(Predicate<byte[]> visitor, Runnable done) {
+    new TailScan(this, visitor, done).from(0);
   }
 
   @Override

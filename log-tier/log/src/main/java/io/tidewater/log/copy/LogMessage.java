@@ -81,12 +81,19 @@ public sealed interface LogMessage extends Message {
   @Tag(162)
   record Fetch(int shard, long[] sequences) implements LogMessage {}
 
-  /** {@code lacking} names those that the sender is sure it cannot supply. */
+  /**
+   * Answers a {@link Fetch}.
+   *
+   * @param lacking those that the sender is sure it cannot supply
+   * @param unapplied records out of its log, where a deposed leader may have left other jobs under
+   *     those numbers
+   */
   @Tag(163)
   record Fetched(
       int shard,
       List<byte[]> records,
-      @Extension(value = 200, advisory = true) long @Nullable [] lacking)
+      @Extension(value = 200, advisory = true) long @Nullable [] lacking,
+ @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
       implements LogMessage {}
 
   /**

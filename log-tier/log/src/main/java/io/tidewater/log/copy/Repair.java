@@ -1,5 +1,15 @@
 package io.tidewater.log.copy;
 
+import java.util.function.ToIntFunction;
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.JobRecords;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.store.Damage;
 import io.tidewater.log.store.ShardStore;
@@ -31,6 +41,7 @@ public final class Repair {
   private long askAtMillis;
   private long scrubAtMillis;
   private boolean rechecking;
+  private boolean scanning;
   private boolean warned;
 
   public Repair(int shard, ShardStore store, Group group, Platform platform, int replyBytes) {
@@ -107,31 +118,73 @@ public final class Repair {
   }
 
   public void serve(int asker, LogMessage.Fetch request) {
-    // The asker would give up a record that is still in this replica's log.
-    long knownBelow = group.hasEntriesToApply() ? store.nextSequence() : Long.MAX_VALUE;
-    long[] lacking =
-        Arrays.stream(request.sequences())
-            .filter(each -> each < knownBelow && damage.lacks(each))
-            .toArray();
-    reads.find(
-        Arrays.stream(request.sequences()).filter(each -> !damage.lacks(each)).toArray(),
-        found -> {
-          // The start varies, or jobs that are damaged here too would block the rest.
-          List<JobRef> jobs = new ArrayList<>(found.values());
-          Collections.shuffle(jobs, platform.random());
-          int count = 0;
-          for (long bytes = 0; count < jobs.size() && bytes < replyBytes; count++) {
-            bytes += jobs.get(count).length();
+    NavigableSet<Long> unapplied = new TreeSet<>();
+    Arrays.stream(request.sequences())
+        .filter(each -> each >= store.nextSequence())
+        .forEach(unapplied::add);
+    long[] applied =
+        Arrays.stream(request.sequences()).filter(each -> !unapplied.contains(each)).toArray();
+    if (applied.length > 0) {
+      serveFromStore(asker, applied);
+    }
+    if (!unapplied.isEmpty() && !scanning) {
+      serveFromLog(asker, unapplied);
+    }
+  }
+
+  /**
+   * The asker gives up a record that every peer lacks. Waiting to hear what has committed could
+   * take for ever, as this replica may need the asker's placeholder in order to catch up.
+   */
+  private void serveFromLog(int asker, NavigableSet<Long> unmet) {
+    scanning = true;
+    List<byte[]> records = new ArrayList<>();
+    group.scanUnapplied(
+        entry -> {
+          long sequence = 0;
+          int end = EntryBuilder.recordsEnd(entry);
+          for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
+            sequence = JobRecords.sequenceAt(entry, at);
+            if (unmet.remove(sequence)) {
+              records.add(Arrays.copyOfRange(entry, at, at + JobRecords.lengthAt(entry, at)));
+              cutToReply(records, record -> record.length);
+            }
           }
+          return unmet.higher(sequence) != null;
+        },
+        () -> {
+          scanning = false;
+          long[] lacking = unmet.stream().mapToLong(Long::longValue).filter(damage::lacks).toArray();
+          platform.network().send(asker, new LogMessage.Fetched(shard, List.of(), lacking, records));
+        });
+  }
+
+  private void serveFromStore(int asker, long[] sequences) {
+    long[] lacking = Arrays.stream(sequences).filter(damage::lacks).toArray();
+    reads.find(
+        Arrays.stream(sequences).filter(each -> !damage.lacks(each)).toArray(),
+        found -> {
+          List<JobRef> jobs = new ArrayList<>(found.values());
+          cutToReply(jobs, JobRef::length);
           reads.loadRecords(
-              jobs.subList(0, count),
+              jobs,
               records ->
                   platform
                       .network()
                       .send(
                           asker,
-                          new LogMessage.Fetched(shard, List.copyOf(records.values()), lacking)));
+                          new LogMessage.Fetched(shard, List.copyOf(records.values()), lacking, null)));
         });
+  }
+
+  /** The choice varies, or records that are of no use to the asker would block the rest. */
+  private <T> void cutToReply(List<T> items, ToIntFunction<T> length) {
+    Collections.shuffle(items, platform.random());
+    int count = 0;
+    for (long bytes = 0; count < items.size() && bytes < replyBytes; count++) {
+      bytes += length.applyAsInt(items.get(count));
+    }
+    items.subList(count, items.size()).clear();
   }
 
   public void receive(int from, LogMessage.Fetched reply) {
@@ -139,5 +192,27 @@ public final class Repair {
     if (reply.lacking() != null) {
       damage.noteLackedBy(from, reply.lacking());
     }
+    if (reply.unapplied() != null) {
+      mendIfTheSame(from, reply.unapplied());
+    }
+  }
+
+  private void mendIfTheSame(int from, List<byte[]> records) {
+    reads.find(
+        records.stream().mapToLong(record -> JobRecords.sequenceAt(record, 0)).sorted().toArray(),
+        found -> {
+          for (byte[] record : records) {
+            long sequence = JobRecords.sequenceAt(record, 0);
+            JobRef job = found.get(sequence);
+            if (job != null
+                && JobRecords.isIntact(record, 0, record.length, sequence)
+                && job.hash() == JobRecords.hashAt(record, 0)
+                && job.enqueuedAtMillis() == JobRecords.headAt(record, 0).enqueuedAtMillis()) {
+              damage.mend(record);
+            } else {
+              damage.noteLackedBy(from, new long[] {sequence});
+            }
+          }
+        });
   }
 }
