@@ -73,6 +73,11 @@ public interface Disk {
   /** At start-up, gives up what it can spare if so many more bytes would pass the node's quota. */
   default void makeRoom(long bytes) throws IOException {}
 
+  /** What the node's files may take in all. */
+  default long quotaBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** What the file system can still take. */
   long usableBytes() throws IOException;
 }

@@ -48,39 +48,30 @@ public record SetAside(Disk disk, String folder) {
     return disk.list(WAL).isEmpty();
   }
 
-  /** The node has not changed its log, and cannot go on with it. */
-  public static final class NoRoomException extends IOException {
-    NoRoomException(long bytes) {
-      super(
-          ("the write-ahead log is damaged, and the disk has no room for the copy from which its"
-                  + " jobs are salvaged; free %d MB and start the node again")
-              .formatted(Math.ceilDiv(bytes, 1 << 20) + 1));
-    }
-  }
 
   /**
    * Keeps a damaged log as it is, before recovery cuts these groups' entries short.
    *
    * @param sealed files that the log can do without writing again, which get a second name instead
+   * @param reserveBytes what the log may then need for new files
+   * @throws DamagedIndexException if there was no room. It has moved the log, and the rest must follow
    */
-  public static void copyOfLog(Disk disk, Set<Integer> cut, Set<String> sealed) throws IOException {
+  public static void copyOfLog(Disk disk, Set<Integer> cut, Set<String> sealed, long reserveBytes) throws IOException {
     for (SetAside earlier : on(disk)) {
       if (earlier.hasLiveLog()) {
         return;
       }
     }
     try {
-      disk.makeRoom(disk.usedBytes(WAL) + DiskFile.BLOCK_BYTES);
-      // Nothing else keeps these entries, so they come before the quota.
-      copyLog(disk, Long.MAX_VALUE, sealed);
+      disk.makeRoom(disk.usedBytes(WAL) + reserveBytes + DiskFile.BLOCK_BYTES);
+      copyLog(disk, disk.quotaBytes() - reserveBytes, sealed);
       for (int group : cut) {
         touch(disk, COPYING + "/" + CUT + group);
       }
       touch(disk, COPYING + "/" + LOG_ONLY);
       disk.moveFolder(COPYING, freeName(disk));
     } catch (DiskFullException _) {
-      disk.deleteFolder(COPYING);
-      throw new NoRoomException(disk.usedBytes(WAL));
+      moveLog(disk); throw new DamagedIndexException("the write-ahead log is damaged, and there is no room to copy it");
     }
   }
 
@@ -127,7 +118,8 @@ public record SetAside(Disk disk, String folder) {
    * @param diverged shards whose part of the log must go too
    */
   public static void begin(Disk disk, Set<Integer> diverged, long quotaBytes) throws IOException {
-    for (SetAside copy : on(disk)) {
+    if (resume(disk)) { return; }
+ for (SetAside copy : on(disk)) {
       if (!diverged.isEmpty() && copy.aboutToBeCut().containsAll(diverged)) {
         disk.moveFolder(copy.folder, DISCARDING);
         resume(disk);
@@ -141,13 +133,11 @@ public record SetAside(Disk disk, String folder) {
       }
       disk.moveFolder(COPYING, DISCARDING);
     } catch (DiskFullException e) {
-      disk.deleteFolder(COPYING);
-      LOG.warn(
-          "The disk has no room for a copy of the write-ahead log, so the node starts a new one");
-      disk.moveFolder(WAL, DISCARDING + "/" + WAL);
-    }
-    resume(disk);
-  }
+      moveLog(disk); } resume(disk); }
+
+  private static void moveLog(Disk disk) throws IOException {
+disk.deleteFolder(COPYING); LOG.warn("The disk has no room for a copy of the write-ahead log, so the node starts a new one");
+      disk.moveFolder(WAL, DISCARDING + "/" + WAL); }
 
   /** Goes on from wherever a crash stopped {@link #begin}. Returns whether it had begun. */
   public static boolean resume(Disk disk) throws IOException {
@@ -169,8 +159,12 @@ public record SetAside(Disk disk, String folder) {
         disk.moveFolder(name, DISCARDING + "/" + name);
       }
     }
-    if (disk.list(WAL).isEmpty()) {
-      disk.deleteDurably(WAL + WriteMark.SUFFIX);
+    String mark = WAL + WriteMark.SUFFIX;
+    if (disk.list(WAL).isEmpty() && disk.list("").contains(mark)) {
+      // Without it, damage at the end of the moved log would pass for a torn write.
+      disk.rename(mark, DISCARDING + "/" + mark);
+      disk.syncFolder(DISCARDING);
+      disk.syncFolder("");
     }
     for (SetAside earlier : on(disk)) {
       for (int shard : earlier.moving()) {

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import io.tidewater.platform.DamagedIndexException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.platform.SetAside;
@@ -56,7 +57,7 @@ final class RandomFaults {
       cluster
           .host(node)
           .mayStopOn(failure ->
-              failure.getCause() instanceof SetAside.NoRoomException && !hasRoomToCopyLog(node));
+              failure.getCause() instanceof DamagedIndexException && !hasRoomToCopyLog(node));
       // A sync that failed in a storm may stop its node only after the calm has begun.
       cluster
           .host(node)

@@ -53,7 +53,7 @@ class BallastTest {
       file.write(0, ByteBuffer.allocate((int) (3_950_000 - disk.usedBytes(""))));
     }
 
-    SetAside.copyOfLog(disk, Set.of(1), Set.of());
+    SetAside.copyOfLog(disk, Set.of(1), Set.of(), 0);
 
     assertThat(disk.list("damaged/1/wal")).isEqualTo(disk.list("wal"));
     assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(4_000_000);

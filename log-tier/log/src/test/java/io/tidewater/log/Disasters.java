@@ -22,7 +22,7 @@ final class Disasters {
       host.onStop(reason -> {
         DamagedIndexException damage = DamagedIndexException.behind(reason);
         if (damage != null) {
-          host.drive().setAside(damage, QUOTA_BYTES);
+          host.drive().setAside(damage, cluster.quotaBytes);
         }
         cluster.world.afterMillis(10, () -> {
  host.start();

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.platform.DamagedIndexException;
@@ -60,8 +61,16 @@ class FullStartTest {
     assertThat(drive.peakBytes()).isLessThanOrEqualTo(cluster.quotaBytes);
   }
 
-  @Test
-  void aDamagedLogWhoseFilesAreAllInUseGoesOnWithinSuchAQuota() {
+  @ParameterizedTest(name = "with hard links: {0}")
+  @ValueSource(booleans = {true, false})
+  void aDamagedLogWhoseFilesAreAllInUseGoesOnWithinSuchAQuota(boolean links) {
+    if (!links) {
+      drive.refuseLinks();
+    }
+    host.onStop(reason -> {
+      drive.setAside(Objects.requireNonNull(DamagedIndexException.behind(reason)), cluster.quotaBytes);
+      cluster.world.afterMillis(10, host::start);
+    });
     fill();
     host.crash();
     List<String> files = drive.list("wal");

@@ -41,7 +41,7 @@ final class LogNode implements Program {
     bare.disk().syncAll();
     ballast = new Ballast(bare, quotaBytes);
     Platform platform = ballast.platform();
-    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(quotaBytes), 0);
+    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(quotaBytes));
     log = new LogTier(platform, consensus, ballast, quotaBytes, memoryBytes, this::attach);
   }
 

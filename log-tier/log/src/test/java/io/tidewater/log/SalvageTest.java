@@ -452,6 +452,34 @@ class SalvageTest {
   }
 
   @Test
+  void aFullOnlyCopyWithNoHardLinksKeepsItsDamagedLogWithinItsQuota() throws IOException {
+    LogCluster cluster = cluster(1, 1);
+    Host<LogNode> host = cluster.host(1);
+    host.drive().refuseLinks();
+    int saved = 0;
+    while (cluster.enqueue("a-job-of-two-kilobytes-" + saved) == EnqueueResult.Status.SAVED) {
+      saved++;
+    }
+    host.crash();
+    garbleInLog(host, "-" + (saved - 1) + "|");
+    // As if the replica had used the reserve.
+    cluster.quotaBytes = host.drive().peakBytes();
+
+    host.start();
+    cluster.world.runFor(5_000);
+
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(cluster.quotaBytes);
+    assertThat(troubleOn(host)).contains("may be gone");
+    host.crash();
+    cluster.quotaBytes = QUOTA_BYTES;
+    host.start();
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.world.await("the salvage ends", () -> !hasSetAside(host), 120_000);
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(saved - 1);
+  }
+
+  @Test
   void aShardThatFailedToFormBringsBackNoFinishedJobOfAnother() throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
     cluster.enqueueAtOnce("a", 20);

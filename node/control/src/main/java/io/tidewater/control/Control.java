@@ -79,11 +79,6 @@ public final class Control implements Component {
     inquiries = new Inquiries(platform, cache, statsTree);
   }
 
-  /** How many copies the map on this disk asks for, or 0 if there is none. Blocks. */
-  public static int storedCopies(Disk disk) throws IOException {
-    MapCache.Saved saved = MapCache.FILE.read(disk);
-    return saved == null ? 0 : saved.map().copies();
-  }
 
   public Topology topology() {
     return cache.topology();

@@ -57,7 +57,7 @@ public final class Wal {
     this.time = time;
     ring = new Ring(platform.disk(), bytesMax);
     space = new SpaceWatch(platform, time, ring, this::changed);
-    WalRecovery recovery = new WalRecovery(platform.disk());
+    WalRecovery recovery = new WalRecovery(platform.disk(), ring.bytesMin());
     ring.adopt(recovery.segments(), recovery.unusedFiles());
     stores = recovery.stores();
     foundDamage = recovery.foundDamage();

@@ -96,6 +96,11 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   }
 
   @Override
+  public long quotaBytes() {
+    return ballast.quotaBytes();
+  }
+
+  @Override
   public long usableBytes() throws IOException {
     return disk.usableBytes();
   }

@@ -100,6 +100,10 @@ public final class Ballast {
     return disk.usableBytes() + heldBytes;
   }
 
+  long quotaBytes() {
+ return quotaBytes;
+ }
+
   /** Shrinks by as much as so many more bytes would take the directory past its quota. */
   public void makeRoom(long bytes) throws IOException {
     want(heldBytes - Math.clamp(disk.usedBytes("") + bytes - quotaBytes, 0, heldBytes));

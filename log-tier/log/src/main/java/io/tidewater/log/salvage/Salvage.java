@@ -81,34 +81,12 @@ public final class Salvage implements Refill {
     startMillis = platform.clock().monotonicMillis();
   }
 
-  /**
-   * Recovers the write-ahead log, with room for a new one or for a copy of a damaged one. Blocks.
-   *
-   * @param copies as the node's map has it, or 0. A young shard has no row that names its peers.
-   */
-  public static Consensus recoverLog(Ballast ballast, long walBytesMax, int copies)
-      throws IOException {
+  /** Recovers the write-ahead log, with room for a new one. Blocks. */
+  public static Consensus recoverLog(Ballast ballast, long walBytesMax) throws IOException {
     makeRoomToStart(ballast);
-    try {
-      return new Consensus(ballast.platform(), walBytesMax);
-    } catch (SetAside.NoRoomException e) {
-      if (copies > 2 || hasPeers(ballast.platform().index())) {
-        // Moving it takes no room, and the peers supply what the node then lacks.
-        throw new DamagedIndexException(
-            "the write-ahead log is damaged, and there is no room to copy it");
-      }
-      throw e;
-    }
+    return new Consensus(ballast.platform(), walBytesMax);
   }
 
-  private static boolean hasPeers(Index index) throws IOException {
-    boolean any = false;
-    for (int shard : ShardIndex.shardsIn(index)) {
-      Rows.Shard row = new ShardIndex(index, shard).readShard();
-      any |= row != null && Membership.decode(row.checkpoint().membership()).from().size() > 2;
-    }
-    return any;
-  }
 
   /** By shard, how far its index must reach for its log to go on from it, as the node starts. */
   public Map<Integer, Long> neededCheckpoints() {

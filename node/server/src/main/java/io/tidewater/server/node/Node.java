@@ -87,8 +87,7 @@ public final class Node implements Side {
     consensus =
         Salvage.recoverLog(
             ballast,
-            LogTier.walBytesFor(settings.diskQuotaBytes()),
-            Control.storedCopies(platform.disk()));
+            LogTier.walBytesFor(settings.diskQuotaBytes()));
     relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =
         new LogTier(

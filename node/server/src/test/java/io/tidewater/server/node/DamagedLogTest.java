@@ -35,7 +35,7 @@ class DamagedLogTest {
   }
 
   @Test
-  void withNoRoomForACopyOfTheLogTheNodeStopsAndCutsNothing() throws IOException {
+  void withNoRoomForACopyOfTheLogTheNodeMovesItAndCutsNothing() throws IOException {
     OnlyCopy node = new OnlyCopy(1);
     List<String> ids = new ArrayList<>(ids("job", 600));
     node.save(ids);
@@ -51,7 +51,7 @@ class DamagedLogTest {
     node.acceptRisk();
     node.awaitRecovery();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
-    assertThat(node.stops.getFirst()).hasMessageContaining("free 3 MB");
+    assertThat(node.stops.getFirst()).hasMessageContaining("no room to copy it");
   }
 
   @ParameterizedTest(name = "seed {0}")
