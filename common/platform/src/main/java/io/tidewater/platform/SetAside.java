@@ -48,15 +48,16 @@ public record SetAside(Disk disk, String folder) {
     return disk.list(WAL).isEmpty();
   }
 
-
   /**
    * Keeps a damaged log as it is, before recovery cuts these groups' entries short.
    *
    * @param sealed files that the log can do without writing again, which get a second name instead
    * @param reserveBytes what the log may then need for new files
-   * @throws DamagedIndexException if there was no room. It has moved the log, and the rest must follow
+   * @throws DamagedIndexException if there was no room. It has moved the log, and the rest must
+   *     follow
    */
-  public static void copyOfLog(Disk disk, Set<Integer> cut, Set<String> sealed, long reserveBytes) throws IOException {
+  public static void copyOfLog(Disk disk, Set<Integer> cut, Set<String> sealed, long reserveBytes)
+      throws IOException {
     for (SetAside earlier : on(disk)) {
       if (earlier.hasLiveLog()) {
         return;
@@ -71,7 +72,9 @@ public record SetAside(Disk disk, String folder) {
       touch(disk, COPYING + "/" + LOG_ONLY);
       disk.moveFolder(COPYING, freeName(disk));
     } catch (DiskFullException _) {
-      moveLog(disk); throw new DamagedIndexException("the write-ahead log is damaged, and there is no room to copy it");
+      moveLog(disk);
+      throw new DamagedIndexException(
+          "the write-ahead log is damaged, and there is no room to copy it");
     }
   }
 
@@ -118,8 +121,10 @@ public record SetAside(Disk disk, String folder) {
    * @param diverged shards whose part of the log must go too
    */
   public static void begin(Disk disk, Set<Integer> diverged, long quotaBytes) throws IOException {
-    if (resume(disk)) { return; }
- for (SetAside copy : on(disk)) {
+    if (resume(disk)) {
+      return;
+    }
+    for (SetAside copy : on(disk)) {
       if (!diverged.isEmpty() && copy.aboutToBeCut().containsAll(diverged)) {
         disk.moveFolder(copy.folder, DISCARDING);
         resume(disk);
@@ -133,11 +138,17 @@ public record SetAside(Disk disk, String folder) {
       }
       disk.moveFolder(COPYING, DISCARDING);
     } catch (DiskFullException e) {
-      moveLog(disk); } resume(disk); }
+      moveLog(disk);
+    }
+    resume(disk);
+  }
 
   private static void moveLog(Disk disk) throws IOException {
-disk.deleteFolder(COPYING); LOG.warn("The disk has no room for a copy of the write-ahead log, so the node starts a new one");
-      disk.moveFolder(WAL, DISCARDING + "/" + WAL); }
+    disk.deleteFolder(COPYING);
+    LOG.warn(
+        "The disk has no room for a copy of the write-ahead log, so the node starts a new one");
+    disk.moveFolder(WAL, DISCARDING + "/" + WAL);
+  }
 
   /** Goes on from wherever a crash stopped {@link #begin}. Returns whether it had begun. */
   public static boolean resume(Disk disk) throws IOException {

@@ -176,8 +176,8 @@ public final class Consensus implements Component {
   /**
    * Lets this node's replica vote though its peers have not all vouched for it. If its disk did
    * lose something, committed entries may be lost with it. If no voter has a log left, the replica
-   * with the longest founds the group anew. The acceptance stands, and passes to the peers that ask,
-   * until the group has a leader.
+   * with the longest founds the group anew. The acceptance stands, and passes to the peers that
+   * ask, until the group has a leader.
    */
   public void acceptRisk(int group) {
     acceptRisk(group, 0);

@@ -1,7 +1,7 @@
 package io.tidewater.consensus;
 
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group, as its {@link StateMachine} and the control plane use it. */

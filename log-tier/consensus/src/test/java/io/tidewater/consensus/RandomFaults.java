@@ -1,9 +1,8 @@
 package io.tidewater.consensus;
 
-import io.tidewater.platform.DamagedIndexException;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.platform.SetAside;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;

@@ -24,10 +24,12 @@ final class Disasters {
         if (damage != null) {
           host.drive().setAside(damage, cluster.quotaBytes);
         }
-        cluster.world.afterMillis(10, () -> {
- host.start();
- host.execute(next -> next.consensus.resume(DivergedException.standingsIn(reason)));
-});
+        cluster.world.afterMillis(
+            10,
+            () -> {
+              host.start();
+              host.execute(next -> next.consensus.resume(DivergedException.standingsIn(reason)));
+            });
       });
     }
     return cluster;

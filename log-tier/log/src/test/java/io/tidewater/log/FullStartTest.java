@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.platform.DamagedIndexException;
@@ -9,6 +8,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,8 @@ class FullStartTest {
       drive.refuseLinks();
     }
     host.onStop(reason -> {
-      drive.setAside(Objects.requireNonNull(DamagedIndexException.behind(reason)), cluster.quotaBytes);
+      drive.setAside(
+          Objects.requireNonNull(DamagedIndexException.behind(reason)), cluster.quotaBytes);
       cluster.world.afterMillis(10, host::start);
     });
     fill();

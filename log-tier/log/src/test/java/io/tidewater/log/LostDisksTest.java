@@ -1,16 +1,14 @@
 package io.tidewater.log;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.EnqueueResult;
-import io.tidewater.consensus.raft.RaftMessage;
-import io.tidewater.consensus.ConsensusMessage;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
@@ -19,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -306,9 +306,14 @@ class LostDisksTest {
     save("a", 20);
     cluster.world.runFor(1_000);
     AtomicBoolean healed = new AtomicBoolean();
-cluster.world.network().tap((_, to, message) -> healed.get() || to == 1 || (to == 2 && !tellsOfLaterCommit(message)));
-    cluster.enqueue("last"); healed.set(true); cluster.host(2).crash();
-    
+    cluster
+        .world
+        .network()
+        .tap((_, to, message) ->
+            healed.get() || to == 1 || (to == 2 && !tellsOfLaterCommit(message)));
+    cluster.enqueue("last");
+    healed.set(true);
+    cluster.host(2).crash();
 
     damageOnNodeTwosPeers("last");
 
@@ -353,7 +358,9 @@ cluster.world.network().tap((_, to, message) -> healed.get() || to == 1 || (to =
   private void leaveAnUnconfirmedJobOn(int node) {
     cluster.lead(node);
     cluster.world.runFor(500);
-    IntStream.rangeClosed(1, 3).filter(peer -> peer != node).forEach(peer -> cluster.world.network().cut(node, peer));
+    IntStream.rangeClosed(1, 3)
+        .filter(peer -> peer != node)
+        .forEach(peer -> cluster.world.network().cut(node, peer));
     var unconfirmed = new NewJob("x", "q", "type", 0, 0, Map.of(), new byte[1]);
     cluster
         .host(node)

@@ -8,7 +8,6 @@ import io.tidewater.control.ControlMessage.Unwelcome;
 import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.control.ControlMessage.Via;
 import io.tidewater.platform.Component;
-import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Limits;
@@ -78,7 +77,6 @@ public final class Control implements Component {
     statsTree = new StatsTree(platform, tiers, cache);
     inquiries = new Inquiries(platform, cache, statsTree);
   }
-
 
   public Topology topology() {
     return cache.topology();

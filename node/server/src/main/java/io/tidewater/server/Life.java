@@ -1,8 +1,7 @@
 package io.tidewater.server;
 
-import java.util.List;
-import io.tidewater.consensus.Standing;
 import io.tidewater.client.Tidewater;
+import io.tidewater.consensus.Standing;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.Pacing;
 import io.tidewater.gateway.Gateway;
@@ -35,6 +34,7 @@ import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -63,7 +63,13 @@ final class Life implements AutoCloseable {
   private volatile LongSupplier time;
 
   /** Binds the ports and recovers from the disk. */
-  Life(ServerConfig config, DataDirectory disk, Security security, Clock clock, List<Standing> standings) throws IOException {
+  Life(
+      ServerConfig config,
+      DataDirectory disk,
+      Security security,
+      Clock clock,
+      List<Standing> standings)
+      throws IOException {
     time = clock::wallMillis;
     this.security = security;
     MemoryPlan memory = config.memory().withinHeap(Runtime.getRuntime().maxMemory());

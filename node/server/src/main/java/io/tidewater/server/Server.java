@@ -1,8 +1,7 @@
 package io.tidewater.server;
 
-import io.tidewater.log.salvage.DivergedException;
-import java.util.List;
 import io.tidewater.consensus.Standing;
+import io.tidewater.log.salvage.DivergedException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.Clock;
@@ -12,6 +11,7 @@ import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.IndexRoom;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -61,7 +61,7 @@ public final class Server implements AutoCloseable {
   private Life recover() throws IOException {
     try {
       return new Life(config, disk, security, clocks.get(), List.of());
- } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       DamagedIndexException damage = DamagedIndexException.behind(e);
       if (damage == null) {
         throw e;
@@ -70,7 +70,8 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private Life startAfter(DamagedIndexException damage, List<Standing> standings) throws IOException {
+  private Life startAfter(DamagedIndexException damage, List<Standing> standings)
+      throws IOException {
     // A disk that does not keep what is mended would otherwise hold the node in a loop.
     if (mended.add(String.valueOf(damage.getMessage())) && disk.mendIndex(damage)) {
       return recover();

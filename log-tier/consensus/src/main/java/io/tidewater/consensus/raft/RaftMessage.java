@@ -94,7 +94,7 @@ public sealed interface RaftMessage {
       Membership membership,
       Position lostThrough,
       List<Integer> holders,
- @Extension(value = 451, advisory = true) @Nullable List<Integer> givenUp)
+      @Extension(value = 451, advisory = true) @Nullable List<Integer> givenUp)
       implements RaftMessage {}
 
   /**

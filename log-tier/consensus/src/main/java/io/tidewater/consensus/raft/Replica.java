@@ -1,12 +1,10 @@
 package io.tidewater.consensus.raft;
 
-import java.util.function.Predicate;
-import io.tidewater.consensus.Standing;
-import java.util.Optional;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.SpaceAdmission;
+import io.tidewater.consensus.Standing;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.EntryLog;
@@ -19,9 +17,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,13 +1,13 @@
 package io.tidewater.consensus.raft;
 
-import java.util.Collection;
 import io.tidewater.consensus.Standing;
-import java.util.Optional;
 import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -148,7 +148,7 @@ final class ReplicaRecovery {
         store.log().membership(),
         store.hardState().lostThrough(),
         isEmptyReplica() ? holders : List.of(),
- givenUp == null ? null : List.copyOf(givenUp));
+        givenUp == null ? null : List.copyOf(givenUp));
   }
 
   void noteIfCaughtUp() {
@@ -214,7 +214,6 @@ final class ReplicaRecovery {
     return isSettled() && !awaitsLongerLog();
   }
 
-
   private void goOnAtRisk() {
     RecoveryResponses heard = heard();
     boolean founds = !heard.hasVoter();
@@ -222,7 +221,8 @@ final class ReplicaRecovery {
       return;
     }
     LOG.warn("Group {} goes on at an operator's risk: {}", store.group(), trouble());
-    long term = Epochs.firstTermAfter(Math.max(heard.highestTerm(), Epochs.firstTermOf(epochUsedBefore)));
+    long term =
+        Epochs.firstTermAfter(Math.max(heard.highestTerm(), Epochs.firstTermOf(epochUsedBefore)));
     if (founds) {
       replica.found(term);
     } else {

@@ -10,7 +10,9 @@ record TailScan(Replica replica, Predicate<byte[]> visitor, Runnable done) {
 
   void from(long first) {
     EntryLog log = replica.log();
-    for (long index = Math.max(first, replica.store().applied() + 1); index <= log.last(); index++) {
+    for (long index = Math.max(first, replica.store().applied() + 1);
+        index <= log.last();
+        index++) {
       if (log.kindAt(index) != Entry.Kind.PROPOSAL) {
         continue;
       }
@@ -32,7 +34,8 @@ record TailScan(Replica replica, Predicate<byte[]> visitor, Runnable done) {
         READ_BYTES,
         entries -> {
           if (entries.stream()
-              .allMatch(entry -> entry.kind() != Entry.Kind.PROPOSAL || visitor.test(entry.data()))) {
+              .allMatch(
+                  entry -> entry.kind() != Entry.Kind.PROPOSAL || visitor.test(entry.data()))) {
             from(first + entries.size());
           } else {
             done.run();

@@ -21,12 +21,12 @@ import java.util.stream.Stream;
 final class WalRecovery {
   private final Disk disk;
   private final long reserveBytes;
- private final LogScan scan;
+  private final LogScan scan;
   private final List<Segment> segments;
   private final List<SegmentFile> unusedFiles;
 
   WalRecovery(Disk disk, long reserveBytes) throws IOException {
- this.reserveBytes = reserveBytes;
+    this.reserveBytes = reserveBytes;
     this.disk = disk;
     dropUnreadableMark();
     // A machine that has lost its state can still be rebuilt from a log that reaches back far
@@ -72,7 +72,8 @@ final class WalRecovery {
   /** Comes before these groups give up entries, which may be the last copy of some jobs. */
   void keepCopyFor(Set<Integer> groups, List<SegmentFile> sealed) throws IOException {
     if (!groups.isEmpty()) {
-      SetAside.copyOfLog(disk, groups, sealed.stream().map(SegmentFile::name).collect(toSet()), reserveBytes);
+      SetAside.copyOfLog(
+          disk, groups, sealed.stream().map(SegmentFile::name).collect(toSet()), reserveBytes);
       for (SegmentFile file : sealed) {
         file.noteLinks();
       }

@@ -101,8 +101,8 @@ public final class Ballast {
   }
 
   long quotaBytes() {
- return quotaBytes;
- }
+    return quotaBytes;
+  }
 
   /** Shrinks by as much as so many more bytes would take the directory past its quota. */
   public void makeRoom(long bytes) throws IOException {

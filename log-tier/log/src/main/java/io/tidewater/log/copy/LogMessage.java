@@ -93,7 +93,7 @@ public sealed interface LogMessage extends Message {
       int shard,
       List<byte[]> records,
       @Extension(value = 200, advisory = true) long @Nullable [] lacking,
- @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
+      @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
       implements LogMessage {}
 
   /**

@@ -1,25 +1,20 @@
 package io.tidewater.log.copy;
 
-import java.util.function.ToIntFunction;
-import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.JobRecords;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.store.Damage;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,8 +149,11 @@ public final class Repair {
         },
         () -> {
           scanning = false;
-          long[] lacking = unmet.stream().mapToLong(Long::longValue).filter(damage::lacks).toArray();
-          platform.network().send(asker, new LogMessage.Fetched(shard, List.of(), lacking, records));
+          long[] lacking =
+              unmet.stream().mapToLong(Long::longValue).filter(damage::lacks).toArray();
+          platform
+              .network()
+              .send(asker, new LogMessage.Fetched(shard, List.of(), lacking, records));
         });
   }
 
@@ -173,7 +171,8 @@ public final class Repair {
                       .network()
                       .send(
                           asker,
-                          new LogMessage.Fetched(shard, List.copyOf(records.values()), lacking, null)));
+                          new LogMessage.Fetched(
+                              shard, List.copyOf(records.values()), lacking, null)));
         });
   }
 

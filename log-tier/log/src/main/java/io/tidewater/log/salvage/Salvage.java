@@ -2,15 +2,11 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
-import io.tidewater.consensus.state.Membership;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill;
-import io.tidewater.log.store.index.Rows;
-import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
-import io.tidewater.platform.Index;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
@@ -86,7 +82,6 @@ public final class Salvage implements Refill {
     makeRoomToStart(ballast);
     return new Consensus(ballast.platform(), walBytesMax);
   }
-
 
   /** By shard, how far its index must reach for its log to go on from it, as the node starts. */
   public Map<Integer, Long> neededCheckpoints() {

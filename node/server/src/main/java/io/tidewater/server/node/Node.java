@@ -1,8 +1,8 @@
 package io.tidewater.server.node;
 
-import io.tidewater.consensus.Standing;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.consensus.Standing;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ClusterClock;
 import io.tidewater.control.Control;
@@ -84,10 +84,7 @@ public final class Node implements Side {
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
-    consensus =
-        Salvage.recoverLog(
-            ballast,
-            LogTier.walBytesFor(settings.diskQuotaBytes()));
+    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(settings.diskQuotaBytes()));
     relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =
         new LogTier(

@@ -3,7 +3,6 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.message.ControlRequest;
@@ -86,7 +85,9 @@ class OneAcceptanceTest {
   }
 
   private static boolean isWell(Host<HostedNode> host) {
-    return host.isUp() && host.program().node().stats(false).replicas().stream().allMatch(replica -> replica.trouble().isEmpty());
+    return host.isUp()
+        && host.program().node().stats(false).replicas().stream()
+            .allMatch(replica -> replica.trouble().isEmpty());
   }
 
   private static List<Host<HostedNode>> hostsWith(String any, String fates, SmallCluster cluster) {

@@ -44,7 +44,6 @@ class ReturningDiskTest {
       cluster.world.runFor(1_000);
     }
 
-
     void addNode() {
       cluster.start(cluster.hosts.size() + 1);
       cluster.restartsAfterSettingAside(cluster.hosts.getLast());

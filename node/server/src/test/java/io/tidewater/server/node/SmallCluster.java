@@ -1,9 +1,9 @@
 package io.tidewater.server.node;
 
-import io.tidewater.log.salvage.DivergedException;
-import io.tidewater.platform.DamagedIndexException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.salvage.DivergedException;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
@@ -69,10 +69,12 @@ final class SmallCluster {
       DamagedIndexException damage = DamagedIndexException.behind(reason);
       if (damage != null) {
         host.drive().setAside(damage, Long.MAX_VALUE);
-        world.afterMillis(10, () -> {
- host.start();
- host.execute(next -> next.node().resume(DivergedException.standingsIn(reason)));
-});
+        world.afterMillis(
+            10,
+            () -> {
+              host.start();
+              host.execute(next -> next.node().resume(DivergedException.standingsIn(reason)));
+            });
       }
     });
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.ControlMessage;
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
@@ -18,7 +17,6 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
-import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
@@ -90,7 +88,6 @@ class SplitAndLossTest {
       cluster.world.runFor(10_000);
       assertThat(map().splits()).isNotEmpty();
     }
-
 
     void advanceTo(Phase phase) {
       held = message -> holdsUp(phase, message);
