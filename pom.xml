@@ -15,7 +15,7 @@
     <module>client/shaded</module>
     <module>common/platform</module>
     <module>common/cron</module>
-    <module>rigs/world</module>
+    <module>common/world</module>
     <module>log-tier/consensus</module>
     <module>log-tier/log</module>
     <module>log-tier/relay</module>
@@ -27,6 +27,7 @@
     <module>rigs/bench</module>
     <module>rigs/chaos</module>
     <module>node/cli</module>
+    <module>rigs/commands</module>
     <module>embedded</module>
     <module>examples</module>
     <module>rigs/acceptance</module>

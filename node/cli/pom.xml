@@ -6,12 +6,9 @@
   <description>The tidewater command</description>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-server</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-bench</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-chaos</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
-    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
   </dependencies>
   <build>
     <finalName>tidewater-cli</finalName>
@@ -19,18 +16,6 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration><archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive></configuration>
-      </plugin>
-      <!-- Tells scripts/build which jars the program needs. -->
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals><goal>build-classpath</goal></goals>
-            <configuration><includeScope>runtime</includeScope><outputFile>${project.build.directory}/classpath</outputFile></configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

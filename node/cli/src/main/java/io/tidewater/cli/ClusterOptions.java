@@ -53,11 +53,11 @@ public final class ClusterOptions {
     return new Access(token, authority);
   }
 
-  Tidewater.Builder client() throws IOException {
+  public Tidewater.Builder client() throws IOException {
     return access().client(servers()).timeout(timeout);
   }
 
-  Duration timeout() {
+  public Duration timeout() {
     return timeout;
   }
 }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** The ports, directories and command lines of a {@link LocalCluster}'s nodes. */
 final class LocalLayout {
   private static final String HOST = "127.0.0.1";
-  private static final String RIGS = ".*/tidewater-(bench|chaos)-[^/]*";
+  private static final String RIGS = ".*/tidewater-(bench|chaos|commands)-[^/]*";
   private static final int SEEDS_MAX = 3;
 
   /** Below the ports that kernels give to outgoing connections, which could take a dead node's. */

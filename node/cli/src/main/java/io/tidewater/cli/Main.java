@@ -11,7 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -40,9 +44,9 @@ public final class Main {
       System.err.println("tidewater: an argument is not " + ARGUMENT_CHARSET + " text");
       System.exit(CommandLine.ExitCode.USAGE);
     }
-    // A node's class path lacks the rigs that some other commands run.
+    // A node has no use for the classes of the other commands.
     boolean isNode = args.length > 0 && args[0].equals("server");
-    System.exit((isNode ? commandLine(ServerCommand.class) : commandLine()).execute(args));
+    System.exit((isNode ? commandLine(List.of(ServerCommand.class)) : commandLine()).execute(args));
   }
 
   /** Java turns bytes that it cannot read into U+FFFD, which would make two IDs one. */
@@ -55,9 +59,19 @@ public final class Main {
     }
   }
 
-  static CommandLine commandLine() {
-    return commandLine(
-        DemoCommand.class,
+  /** What starts this program in a process of its own. */
+  public static List<String> program() {
+    return List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-cp",
+        LocalLayout.classPath(),
+        Main.class.getName());
+  }
+
+  public static CommandLine commandLine() {
+    List<Class<?>> commands = new ArrayList<>();
+    Collections.addAll(
+        commands,
         DevCommand.class,
         ServerCommand.class,
         InitCommand.class,
@@ -77,15 +91,15 @@ public final class Main {
         NodeCommands.class,
         BackupCommands.Backup.class,
         BackupCommands.Restore.class,
-        BenchCommand.class,
-        ChaosCommand.class,
         CertsCommand.class,
-        TokenCommand.class,
-        AutoComplete.GenerateCompletion.class,
-        CommandLine.HelpCommand.class);
+        TokenCommand.class);
+    ServiceLoader.load(MoreCommands.class).forEach(more -> more.addTo(commands));
+    commands.add(AutoComplete.GenerateCompletion.class);
+    commands.add(CommandLine.HelpCommand.class);
+    return commandLine(commands);
   }
 
-  private static CommandLine commandLine(Class<?>... commands) {
+  private static CommandLine commandLine(List<Class<?>> commands) {
     CommandLine root = new CommandLine(new Main());
     for (Class<?> command : commands) {
       root.addSubcommand(command);

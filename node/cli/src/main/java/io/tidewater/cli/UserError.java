@@ -16,7 +16,7 @@ public final class UserError extends RuntimeException {
   }
 
   /** For a command line that is wrong, whatever the cluster and the files hold. */
-  static UserError misuse(String message) {
+  public static UserError misuse(String message) {
     return new UserError(message, ExitCode.USAGE);
   }
 

@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.chaos.Chaos;
 import io.tidewater.chaos.check.Verdict;
@@ -6,6 +6,9 @@ import io.tidewater.chaos.fault.FaultKind;
 import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Load;
+import io.tidewater.cli.Main;
+import io.tidewater.cli.Units;
+import io.tidewater.cli.UserError;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -139,7 +142,7 @@ final class ChaosCommand implements Callable<Integer> {
             System.err::println);
     return show(
         servers.isEmpty()
-            ? chaos.withFaults(program(), nodes, port, kinds)
+            ? chaos.withFaults(Main.program(), nodes, port, kinds)
             : chaos.against(
                 servers,
                 urls.isEmpty() ? servers.stream().map(ChaosCommand::urlBeside).toList() : urls));
@@ -163,14 +166,6 @@ final class ChaosCommand implements Callable<Integer> {
   private static int show(Verdict verdict) {
     System.out.print(verdict.report());
     return verdict.passed() ? 0 : 1;
-  }
-
-  private static List<String> program() {
-    return List.of(
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "-cp",
-        LocalLayout.classPath(),
-        Main.class.getName());
   }
 
   private static String urlBeside(String server) {

@@ -1,9 +1,14 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.report.Figures;
 import io.tidewater.bench.run.Endpoint;
 import io.tidewater.bench.run.ServerMeter;
 import io.tidewater.bench.workload.Workload;
+import io.tidewater.cli.Access;
+import io.tidewater.cli.ClusterOptions;
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.cli.Units;
+import io.tidewater.cli.UserError;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,20 +1,40 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ChaosCommandTest {
+  private record Run(int exitCode, String out) {}
+
   @TempDir Path directory;
+  @TempDir Path outputs;
+
+  private Run run(String... arguments) throws Exception {
+    Path out = Files.createTempFile(outputs, "run", ".txt");
+    Process process =
+        new ProcessBuilder(Stream.concat(Main.program().stream(), Stream.of(arguments)).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(out.toFile())
+            .start();
+    if (!process.waitFor(90, TimeUnit.SECONDS)) {
+      process.destroyForcibly();
+      throw new AssertionError("the command did not end");
+    }
+    return new Run(process.exitValue(), Files.readString(out));
+  }
 
   @Test
   void promisesHoldThroughAPartitionAndTheDeathOfEveryNode() throws Exception {
     Run run =
-        Run.of(
+        run(
             "chaos",
             "--seed=1",
             "--faults=isolate,kill-all",
@@ -24,7 +44,7 @@ final class ChaosCommandTest {
             // These have cases only while calm, and a busy machine never is. Any case is judged.
             "--waive=prompt,crash-isolation,no-rerun,pause-holds",
             "--dir=" + directory);
-    assertThat(run.exitCode()).as(run.out() + run.err()).isZero();
+    assertThat(run.exitCode()).as(run.out()).isZero();
     assertThat(run.out())
         .containsPattern("dedup +[1-9][0-9]{2,} +0\n")
         .contains("isolate", "kill-all");
@@ -39,7 +59,7 @@ final class ChaosCommandTest {
                 {"event": "Delivery", "delivery": -1, "job": {"id": "x", "key": "x", "send": -1, "digest": 0}, \
                 "attempt": 1, "via": "HTTP", "leaseMillis": 1, "start": 0, "end": 0}\
                 """));
-    Run check = Run.of("chaos", "check", history.toString(), planted.toString());
+    Run check = run("chaos", "check", history.toString(), planted.toString());
     assertThat(check.exitCode()).isOne();
     assertThat(check.out()).containsPattern("intact +[0-9]+ +1\n");
   }

@@ -1,9 +1,10 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -11,7 +12,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -95,6 +100,25 @@ class ArchitectureTest {
   void theDispatchersPartsDependOneWayAndKeepTheirStatePrivate() {
     slices().matching("io.tidewater.dispatch.(*)").should().beFreeOfCycles().check(CLASSES);
     assertFieldsArePrivate("io.tidewater.dispatch..");
+  }
+
+  @Test
+  void onlyRigsDependOnRigs() throws IOException {
+    try (Stream<Path> folders = Files.list(Path.of(".."))) {
+      String[] rigs =
+          folders
+              .filter(folder -> Files.exists(folder.resolve("pom.xml")))
+              .map(folder -> "io.tidewater." + folder.getFileName() + "..")
+              .toArray(String[]::new);
+      assertThat(rigs).contains("io.tidewater.bench..");
+      noClasses()
+          .that()
+          .resideOutsideOfPackages(rigs)
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(rigs)
+          .check(CLASSES);
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,6 +1,7 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.run.Endpoint;
+import io.tidewater.cli.UserError;
 import picocli.CommandLine.Option;
 
 /** Lets a benchmark use small clusters side by side, as the control for one large cluster. */

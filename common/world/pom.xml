@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.3.0</version><relativePath>../..</relativePath></parent>
   <artifactId>tidewater-world</artifactId>
-  <description>A seeded, in-memory platform for tests and the simulator</description>
+  <description>A seeded, in-memory platform for a node's warm-up, tests and the simulator</description>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-platform</artifactId><version>${project.version}</version></dependency>
   </dependencies>

@@ -1,10 +1,11 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.check.Verdict;
 import io.tidewater.bench.report.TextReport;
 import io.tidewater.bench.run.Bench;
 import io.tidewater.bench.run.Trial;
 import io.tidewater.bench.workload.WorkloadParser;
+import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;

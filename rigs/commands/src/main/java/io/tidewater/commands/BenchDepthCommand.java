@@ -1,7 +1,10 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.depth.Depth;
 import io.tidewater.bench.workload.WorkloadParser;
+import io.tidewater.cli.ClusterOptions;
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.cli.Units;
 import io.tidewater.protocol.Limits;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,9 +1,10 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.check.Verdict;
 import io.tidewater.bench.report.HtmlReport;
 import io.tidewater.bench.report.JsonReport;
 import io.tidewater.bench.report.TextReport;
+import io.tidewater.cli.UserError;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.check.Verdict;
 import io.tidewater.bench.run.Bench;
@@ -7,6 +7,9 @@ import io.tidewater.bench.run.Recording;
 import io.tidewater.bench.run.Trial;
 import io.tidewater.bench.workload.WorkloadException;
 import io.tidewater.bench.workload.WorkloadParser;
+import io.tidewater.cli.ClusterOptions;
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.cli.UserError;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,8 +1,9 @@
-package io.tidewater.cli;
+package io.tidewater.commands;
 
 import io.tidewater.bench.run.Bench;
 import io.tidewater.bench.run.Endpoint;
 import io.tidewater.bench.run.Recording;
+import io.tidewater.cli.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
