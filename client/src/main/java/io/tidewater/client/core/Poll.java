@@ -65,7 +65,9 @@ public final class Poll {
 
   /** Ends the wait now. Jobs that are already on their way still make up the result. */
   public void end() {
-    if (!done && !ending) {
+    if (done) {
+      ending = true;
+    } else if (!ending) {
       ending = true;
       answered = true;
       endMillis = Math.min(endMillis, cluster.scheduler.now());
@@ -150,7 +152,18 @@ public final class Poll {
 
   private void finish(List<Delivery> jobs) {
     if (close()) {
-      cluster.scheduler.defer(() -> polls.handOver(jobs, result));
+      cluster.scheduler.defer(() -> polls.awaitRecords(jobs, this::handOver));
+    }
+  }
+
+  /** If every job had to be given back, the rest of the wait is still owed. */
+  private void handOver(List<Delivery> ready) {
+    if (ready.isEmpty() && !ending && !result.isDone() && remainingMillis() > 0) {
+      done = false;
+      polls.add(this);
+      alarm.ringWithin(HEAD_START_MILLIS);
+    } else if (!result.complete(ready)) {
+      polls.giveBack(ready);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import java.util.function.Consumer;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import java.util.HashMap;
@@ -51,8 +52,7 @@ final class Polls implements Part {
     if (problem != null) {
       poll.fail(new Failure(Failure.INVALID, problem, false));
     } else {
-      open.add(poll);
-      nextProbes.ringWithin(PROBE_MILLIS);
+      add(poll);
       poll.advance();
     }
     return poll;
@@ -87,16 +87,8 @@ final class Polls implements Part {
     habit.dispatcher = jobs.get(0).lease().dispatcher();
   }
 
-  void handOver(List<Delivery> jobs, CompletableFuture<List<Delivery>> result) {
-    PolledJobs.await(
-        jobs,
-        cluster.scheduler,
-        settlements,
-        ready -> {
-          if (!result.complete(ready)) {
-            giveBack(ready);
-          }
-        });
+  void awaitRecords(List<Delivery> jobs, Consumer<List<Delivery>> ready) {
+    PolledJobs.await(jobs, cluster.scheduler, settlements, ready);
   }
 
   /** Their dispatcher lost a race, and goes first in the next so that its jobs do not starve. */
@@ -105,6 +97,11 @@ final class Polls implements Part {
       favour(jobs);
       settlements.release(jobs);
     }
+  }
+
+  void add(Poll poll) {
+    open.add(poll);
+    nextProbes.ringWithin(PROBE_MILLIS);
   }
 
   void remove(Poll poll) {
