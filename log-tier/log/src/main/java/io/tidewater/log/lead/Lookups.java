@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import java.util.Set;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.ExpiryClock;
@@ -149,7 +150,9 @@ final class Lookups {
   void replyWithJobs(
       Call call, List<CurrentJob> jobs, String knownId, boolean exports, byte[] cursor) {
     List<JobRef> found = jobs.stream().map(CurrentJob::job).toList();
-    CurrentJob.load(
+    // As of the same moment as their statuses, though the reads may take long.
+Set<Long> dispatched = found.stream().filter(this::mayBeRunning).map(JobRef::sequence).collect(Collectors.toSet());
+CurrentJob.load(
         leader,
         jobs,
         loaded -> {
@@ -162,11 +165,18 @@ final class Lookups {
           List<JobView> views =
               found.stream()
                   .map(job -> exports ? exported(job) : job)
-                  .map(job -> view(job, loaded.get(job.sequence()), knownId, exports))
+                  .map(job -> view(job, loaded.get(job.sequence()), knownId, exports, dispatched.contains(job.sequence())))
                   .toList();
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
         });
+  }
+
+  /** A job whose new payload has a delay is not due, though its old one may be running. */
+  private boolean mayBeRunning(JobRef job) {
+    return job.isDue(leader.clock.wallMillis())
+        ? leader.relay().mayBeDispatched(job.sequence())
+        : leader.relay().isDispatched(job.sequence());
   }
 
   private static JobRef exported(JobRef job) {
@@ -181,20 +191,20 @@ final class Lookups {
     return version != null && !leader.store.contains(version);
   }
 
-  private JobView view(JobRef job, @Nullable Job loaded, String knownId, boolean exports) {
-    Status status = job.statusOrInitial();
+  private JobView view(JobRef job, @Nullable Job loaded, String knownId, boolean exports, boolean dispatched) {
+Status status = job.statusOrInitial();
     JobView.State state =
         switch (status.state()) {
           case DEAD -> JobView.State.DEAD;
           case REMEMBERED -> JobView.State.REMEMBERED;
           case LEASED -> JobView.State.LEASED;
           case WAITING -> {
-            if (!job.isDue(leader.clock.wallMillis())) {
-              yield JobView.State.DELAYED;
+            if (dispatched) {
+              yield JobView.State.DISPATCHED;
             }
-            yield leader.relay().isDispatched(job.sequence())
-                ? JobView.State.DISPATCHED
-                : JobView.State.WAITING;
+            yield job.isDue(leader.clock.wallMillis())
+                ? JobView.State.WAITING
+                : JobView.State.DELAYED;
           }
         };
     Job shown =
