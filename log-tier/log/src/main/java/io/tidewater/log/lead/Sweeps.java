@@ -421,6 +421,9 @@ final class Sweeps {
                     id,
                     Stream.concat(jobsWithId.of(id).stream(), jobsWithId.damagedWith(id).stream())
                         .toList());
+            if (request.dryRun() && followsAnother(request, chosen.get(i), sameId)) {
+              continue;
+            }
             if (canRedrive(chosen.get(i), sameId) && redriven.add(id) && !request.dryRun()) {
               long origin = job.originMillis();
               proposals.replace(
@@ -431,6 +434,15 @@ final class Sweeps {
           }
           reply(call, request, redriven.size(), cursor);
         });
+  }
+
+  /** An ID is redriven once, but a dry run leaves no sign of that for its later steps. */
+  private boolean followsAnother(Sweep request, JobRef dead, List<JobRef> sameId) {
+    List<JobKey> keys = request.selection().keys();
+    return sameId.stream()
+        .filter(job -> job.sequence() < dead.sequence())
+        .filter(job -> keys.isEmpty() || keys.contains(job.key()))
+        .anyMatch(job -> isSelected(request, CurrentJob.among(proposals, job, sameId)));
   }
 
   private boolean canRedrive(JobRef dead, List<JobRef> sameId) {
