@@ -23,6 +23,7 @@
     <module>node/control</module>
     <module>node/gateway</module>
     <module>node/server</module>
+    <module>rigs/model</module>
     <module>rigs/simulator</module>
     <module>rigs/bench</module>
     <module>rigs/chaos</module>

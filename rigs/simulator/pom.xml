@@ -12,6 +12,7 @@
     </dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-client-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-world</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-model</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer-junit</artifactId><version>0.30.0</version><scope>test</scope></dependency>
   </dependencies>

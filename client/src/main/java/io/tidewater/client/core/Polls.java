@@ -1,6 +1,5 @@
 package io.tidewater.client.core;
 
-import java.util.function.Consumer;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import java.util.HashMap;
@@ -8,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The open polls, and which dispatcher each queue's jobs have lately come from. */
 final class Polls implements Part {

@@ -82,6 +82,7 @@ public final class Drive implements Disk {
   private long overstatedBytes;
   private long latencyNanos = 300_000;
   long readQueueNanos;
+  long readDelayNanos;
   long maintenanceQueueNanos;
   private long peakBytes;
   private long writtenBytes;
@@ -161,7 +162,12 @@ public final class Drive implements Disk {
     readQueueNanos = millis * World.MILLI;
   }
 
-  /** The same for spills, compactions and deletions. */
+  /** Each read, of any pool, takes about this much longer both to start and to be answered. */
+  public void setReadDelayMillis(long millis) {
+    readDelayNanos = millis * World.MILLI;
+  }
+
+  /** As {@link #setReadQueueMillis}, for spills, compactions and deletions. */
   public void setMaintenanceQueueMillis(long millis) {
     maintenanceQueueNanos = millis * World.MILLI;
   }

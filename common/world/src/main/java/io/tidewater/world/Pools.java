@@ -109,7 +109,13 @@ final class Pools implements Background {
     }
 
     private long waitNanos() {
-      return world.latencyNanos(drive.latencyNanos() / 2 * (pool == Pool.MAINTENANCE ? 4 : 1));
+      long half = drive.latencyNanos() / 2;
+      return world.latencyNanos(
+          switch (pool) {
+            case WAL -> half;
+            case MAINTENANCE -> 4 * half;
+            case LOOKUP, READ, PROMPT_READ -> half + drive.readDelayNanos;
+          });
     }
   }
 }

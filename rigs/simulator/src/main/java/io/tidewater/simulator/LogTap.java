@@ -18,7 +18,7 @@ import org.slf4j.spi.SLF4JServiceProvider;
  * counting the lines by template shows which paths the faults reach.
  */
 public final class LogTap implements SLF4JServiceProvider {
-  static final ScopedValue<World> WORLD = ScopedValue.newInstance();
+  public static final ScopedValue<World> WORLD = ScopedValue.newInstance();
 
   @Override
   public ILoggerFactory getLoggerFactory() {

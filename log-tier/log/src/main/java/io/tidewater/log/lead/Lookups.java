@@ -1,6 +1,5 @@
 package io.tidewater.log.lead;
 
-import java.util.Set;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.ExpiryClock;
@@ -16,6 +15,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -151,8 +151,9 @@ final class Lookups {
       Call call, List<CurrentJob> jobs, String knownId, boolean exports, byte[] cursor) {
     List<JobRef> found = jobs.stream().map(CurrentJob::job).toList();
     // As of the same moment as their statuses, though the reads may take long.
-Set<Long> dispatched = found.stream().filter(this::mayBeRunning).map(JobRef::sequence).collect(Collectors.toSet());
-CurrentJob.load(
+    Set<Long> dispatched =
+        found.stream().filter(this::mayBeRunning).map(JobRef::sequence).collect(Collectors.toSet());
+    CurrentJob.load(
         leader,
         jobs,
         loaded -> {
@@ -165,7 +166,13 @@ CurrentJob.load(
           List<JobView> views =
               found.stream()
                   .map(job -> exports ? exported(job) : job)
-                  .map(job -> view(job, loaded.get(job.sequence()), knownId, exports, dispatched.contains(job.sequence())))
+                  .map(job ->
+                      view(
+                          job,
+                          loaded.get(job.sequence()),
+                          knownId,
+                          exports,
+                          dispatched.contains(job.sequence())))
                   .toList();
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
@@ -191,8 +198,9 @@ CurrentJob.load(
     return version != null && !leader.store.contains(version);
   }
 
-  private JobView view(JobRef job, @Nullable Job loaded, String knownId, boolean exports, boolean dispatched) {
-Status status = job.statusOrInitial();
+  private JobView view(
+      JobRef job, @Nullable Job loaded, String knownId, boolean exports, boolean dispatched) {
+    Status status = job.statusOrInitial();
     JobView.State state =
         switch (status.state()) {
           case DEAD -> JobView.State.DEAD;

@@ -34,6 +34,12 @@ public final class WatchedNode implements Program {
     this.audits = audits;
     this.afterTick = afterTick;
     memoryBytesMax = settings.dispatchMemoryBytes();
+    node = nodeOn(host, settings);
+    witness = new Witness(host.self(), audits.history(), audits.runs(), audits.relays());
+  }
+
+  /** A node that reaches its peers by {@link Cluster#addressOf}. */
+  public static Node nodeOn(Platform host, NodeSettings settings) throws IOException {
     AddressBook book = Node.identify(host.disk(), settings, host.random());
     Network network = new ByAddress(host.network(), book);
     Platform platform =
@@ -45,8 +51,7 @@ public final class WatchedNode implements Program {
             host.background(),
             host.disk(),
             host.index());
-    node = new Node(platform, settings, book);
-    witness = new Witness(host.self(), audits.history(), audits.runs(), audits.relays());
+    return new Node(platform, settings, book);
   }
 
   public Node node() {

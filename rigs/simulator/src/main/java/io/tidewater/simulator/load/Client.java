@@ -23,7 +23,7 @@ public final class Client implements Program {
   private final Host<Client> host;
   private final ClientCore core;
 
-  Client(
+  public Client(
       World world, Host<Client> host, Platform platform, List<String> seeds, long timeoutMillis) {
     this.world = world;
     this.host = host;
@@ -44,7 +44,7 @@ public final class Client implements Program {
     core.flush();
   }
 
-  ClientCore core() {
+  public ClientCore core() {
     return core;
   }
 

@@ -1,0 +1,54 @@
+package io.tidewater.model.history;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a caller gets back. A part is null where the interface does not show it. */
+public sealed interface Answer {
+  /** The call may or may not have taken effect. Any call may get this. */
+  record Unknown() implements Answer {}
+
+  record Ok() implements Answer {}
+
+  record Stale() implements Answer {}
+
+  record Invalid() implements Answer {}
+
+  record Saved() implements Answer {}
+
+  record Duplicate(String type) implements Answer {}
+
+  record Count(long count) implements Answer {}
+
+  record Offers(List<Offer> offers) implements Answer {}
+
+  record Jobs(List<View> jobs) implements Answer {}
+
+  /** A leased job. */
+  record Offer(
+      Name name,
+      String type,
+      String payload,
+      int attempt,
+      @Nullable String key,
+      long leaseMillis,
+      String token) {}
+
+  /** A job as a look-up or a listing shows it. */
+  record View(
+      Name name,
+      String type,
+      String payload,
+      String key,
+      Shown state,
+      int attempts,
+      String error) {}
+
+  enum Shown {
+    WAITING,
+    DELAYED,
+    DISPATCHED,
+    LEASED,
+    DEAD
+  }
+}

@@ -1,0 +1,127 @@
+package io.tidewater.model.history;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a caller asks of a cluster. A number of milliseconds that is null is left out. */
+public sealed interface Call {
+  /** Answered by {@link Answer.Saved} or {@link Answer.Duplicate}. */
+  record Enqueue(
+      Name name,
+      String type,
+      String payload,
+      long delayMillis,
+      @Nullable Long expiresInMillis,
+      boolean runAgain)
+      implements Call {}
+
+  /**
+   * Answered by {@link Answer.Offers}.
+   *
+   * @param type null for all
+   * @param receive whether it is SQS's {@code ReceiveMessage}
+   */
+  record Poll(
+      String queue,
+      @Nullable String type,
+      int max,
+      long waitMillis,
+      @Nullable Long leaseMillis,
+      @Nullable String worker,
+      boolean receive)
+      implements Call {}
+
+  /** Answered by {@link Answer.Ok} or {@link Answer.Stale}. */
+  record Report(Answer.Offer offer, Action action, @Nullable Long millis, String error)
+      implements Call {}
+
+  /** Answered by {@link Answer.Jobs}, with at most one. */
+  record LookUp(Name name) implements Call {}
+
+  /** Answered by {@link Answer.Count}, of 0 or 1. */
+  record Cancel(Name name) implements Call {}
+
+  /** Answered by {@link Answer.Count}. */
+  record Bulk(Sweep sweep, Filter filter, boolean dryRun) implements Call {}
+
+  /** All pages of the dead letters, or of the jobs that wait. Answered by {@link Answer.Jobs}. */
+  record Listing(boolean dead, Filter filter) implements Call {}
+
+  /** One figure of a type's statistics. Answered by {@link Answer.Count}. */
+  record Statistic(String queue, String type, Figure figure) implements Call {}
+
+  /** Sets one field of a policy, or clears it. Answered by {@link Answer.Ok}. */
+  record SetPolicy(String queue, String type, Field field, @Nullable List<Long> value)
+      implements Call {}
+
+  /** Defines the one shared limit. Answered by {@link Answer.Ok}. */
+  record SetLimit(int concurrency) implements Call {}
+
+  /** Answered by {@link Answer.Ok} once the cluster is whole again. */
+  record Disturb(Upset upset) implements Call {}
+
+  /** From now on each read of a disk takes about this long. Answered by {@link Answer.Ok}. */
+  record SlowReads(long millis) implements Call {}
+
+  /** Null matches all. The times are from inclusive and to exclusive. */
+  record Filter(
+      @Nullable String queue,
+      @Nullable String type,
+      @Nullable List<String> keys,
+      long fromMillis,
+      long toMillis) {}
+
+  /** {@code BURY} is a permanent failure, and a {@code RELEASE} with a time is a snooze. */
+  enum Action {
+    COMPLETE,
+    FAIL,
+    BURY,
+    EXTEND,
+    RELEASE
+  }
+
+  enum Sweep {
+    PURGE,
+    RETRY_NOW,
+    REDRIVE,
+    DELETE_DEAD
+  }
+
+  enum Figure {
+    UNFINISHED,
+    DEAD
+  }
+
+  /** Each has one number, but for the list of {@code RETRY}. A flag is 1 or 0. */
+  enum Field {
+    RETRY,
+    LEASE,
+    REMEMBER,
+    EXPIRES,
+    PAUSED,
+    CONCURRENCY,
+    RATE,
+    /** A flag: the type names the shared limit. */
+    LIMIT
+  }
+
+  /** The steps that must change nothing. */
+  enum Upset {
+    /** Jobs leave memory for the disk. */
+    SPILL,
+    /** Each node in turn stops gracefully and comes back. */
+    RESTART,
+    /** One node is killed, and comes back after the others have taken over. */
+    FAILOVER,
+    /** All nodes lose power at once. */
+    POWER_CUT,
+    SPLIT,
+    MOVE,
+    /** A backup is restored into a new cluster, which takes the place of the old. */
+    RESTORE;
+
+    public boolean losesDispatcher() {
+      return this == FAILOVER || this == POWER_CUT || this == RESTORE;
+    }
+  }
+}

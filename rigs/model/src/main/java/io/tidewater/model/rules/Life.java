@@ -1,0 +1,381 @@
+package io.tidewater.model.rules;
+
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Answer.Offer;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Call.Action;
+import io.tidewater.model.history.Call.Field;
+import io.tidewater.model.history.Call.Upset;
+import io.tidewater.model.history.Exchange;
+import io.tidewater.model.history.Span;
+import io.tidewater.model.rules.State.Dead;
+import io.tidewater.model.rules.State.Hold;
+import io.tidewater.model.rules.State.Job;
+import io.tidewater.model.rules.State.Lease;
+import io.tidewater.model.rules.State.Payload;
+import io.tidewater.model.rules.State.Running;
+import io.tidewater.model.rules.State.Tries;
+import io.tidewater.model.rules.State.Waiting;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of a job in one queue, as the manual tells it. Each rule takes a state and gives all
+ * that may follow. It gives none if that state cannot have given the answer.
+ */
+final class Life {
+  private static final String EXPIRED = "expired";
+  private static final String LEASE_EXPIRED = "the lease expired";
+
+  private final String queue;
+  private final Timeline timeline;
+  private final Policies policies;
+  private final Slots slots;
+
+  Life(String queue, Timeline timeline, Policies policies, Slots slots) {
+    this.queue = queue;
+    this.timeline = timeline;
+    this.policies = policies;
+    this.slots = slots;
+  }
+
+  // What producers do.
+
+  Stream<State> enqueue(State state, Call.Enqueue call, Exchange exchange) {
+    Span now = timeline.of(exchange);
+    Span due = now.plus(call.delayMillis());
+    Payload payload = new Payload(call.payload(), now, due, call.expiresInMillis(), List.of());
+    Job job = state.live();
+    if (job != null && call.runAgain() && !call.type().equals(job.type())) {
+      return when(exchange.allows(new Answer.Invalid()), state);
+    }
+    if (job != null) {
+      return (call.runAgain() ? replace(job, payload, now).map(state::with) : Stream.of(state))
+          .filter(_ -> exchange.allows(new Answer.Duplicate(job.type())));
+    }
+    Span held = heldUntil(state, state.dead(), now);
+    boolean mayBeHeld = !call.runAgain() && held.mayBeAfter(now);
+    boolean mayBeFree = call.runAgain() || held.mayBeBy(now);
+    Job fresh = new Job(call.type(), null, payload, Tries.none(due), Waiting.from(now));
+    return Stream.concat(
+        when(mayBeHeld && exchange.answer() instanceof Answer.Duplicate, state),
+        when(
+            mayBeFree && exchange.allows(new Answer.Saved()),
+            new State(fresh, state.dead(), Span.LONG_AGO)));
+  }
+
+  private Stream<Job> replace(Job job, Payload payload, Span now) {
+
+    if (!(job.phase() instanceof Waiting waiting)) {
+      return Stream.of(job.with(payload).with(Tries.none(payload.due())));
+    }
+    Job next = job.with(payload);
+    return lifetimes(next, now)
+        .map(millis -> millis > 0 ? next.with(job.tries().fromFirst()) : next)
+        .map(each -> hold(each, waiting.hold(), now, waiting.until()));
+  }
+
+  // What workers do.
+
+  Stream<State> offer(State state, Call.Poll poll, Offer offer, Span now) {
+    Job job = state.live();
+    if (job == null
+        || !mayStart(job, poll, now)
+        || !offer.type().equals(job.type())
+        || !offer.payload().equals(job.payload().text())
+        || offer.attempt() != job.tries().used() + 1
+        || leaseLengths(job, poll, now).noneMatch(millis -> millis == offer.leaseMillis())
+        || (offer.key() != null && !Views.mayHaveKey(state, job, offer.key()))) {
+      return Stream.of();
+    }
+    Job keyed = offer.key() == null ? job : job.keyed(offer.key());
+    return Stream.of(state.with(start(keyed, poll, offer.token(), offer.leaseMillis(), now)));
+  }
+
+  /** The job went to a poll whose caller never saw it. */
+  Stream<State> offerUnseen(State state, Call.Poll poll, Span now) {
+    Job job = state.live();
+    return job == null || !mayStart(job, poll, now)
+        ? Stream.of()
+        : leaseLengths(job, poll, now).map(millis -> state.with(start(job, poll, "", millis, now)));
+  }
+
+  /** Promise 5: a poll that was open for all of this second got nothing, which needs a reason. */
+  boolean mayPassOver(State state, Call.Poll poll, Span second) {
+    Job job = state.live();
+    return job == null
+        || !(job.phase() instanceof Waiting waiting)
+        || !wants(poll, job)
+        || due(job, waiting).orLater(waiting.since()).mayBeAfter(second)
+        || expiries(job, second).anyMatch(time -> time.mayBeBy(second))
+        || setting(job, Field.PAUSED, second).anyMatch(flag -> flag > 0)
+        || slots.mayHoldBack(queue, job.type(), second)
+        || job.tries().losses() >= 2
+        || timeline.isUpset(second);
+  }
+
+  private boolean mayStart(Job job, Call.Poll poll, Span now) {
+    return job.phase() instanceof Waiting waiting
+        && wants(poll, job)
+        && due(job, waiting).mayBeBy(now)
+        && expiries(job, now).anyMatch(now.orLater(waiting.since())::mayBeBy)
+        && setting(job, Field.PAUSED, now).anyMatch(flag -> flag == 0);
+  }
+
+  private static Job start(Job job, Call.Poll poll, String token, long millis, Span now) {
+    Waiting waiting = (Waiting) job.phase();
+    long earliest = now.orLater(waiting.since()).orLater(due(job, waiting)).from();
+    Lease lease =
+        new Lease(token, new Span(earliest, now.to()), millis, poll.receive(), job.tries());
+    return job.with(job.payload().leasedAs(token))
+        .in(new Running(lease, lease.since().plus(millis), false));
+  }
+
+  Stream<State> report(State state, Call.Report call, Exchange exchange) {
+    Span now = timeline.of(exchange);
+    String token = call.offer().token();
+    boolean ok = exchange.allows(new Answer.Ok());
+    Job job = state.live();
+    if (job != null && job.phase() instanceof Running run && run.lease().token().equals(token)) {
+      return ok ? settle(state, job, run, call, now) : Stream.of();
+    }
+    if (call.action() == Action.COMPLETE) {
+      return ok ? completeLate(state, token, now) : Stream.of();
+    }
+    return when(exchange.allows(new Answer.Stale()) || repeatsAnEnding(call, exchange), state);
+  }
+
+  private Stream<State> settle(State state, Job job, Running run, Call.Report call, Span now) {
+    Long millis = call.millis();
+    if (call.action() == Action.EXTEND) {
+      Span ends = now.plus(Objects.requireNonNullElse(millis, run.lease().millis()));
+      Job begun = isOutdated(job, run) ? job : job.with(job.tries().expiringFrom(null));
+      return Stream.of(state.with(begun.in(new Running(run.lease(), ends, true))));
+    }
+    if (millis != null && millis > 0 && (call.action() == Action.RELEASE || isOutdated(job, run))) {
+      return Stream.of(state.with(hold(job, Hold.SNOOZE, now, now.plus(millis))));
+    }
+
+    if (call.action() == Action.RELEASE || isOutdated(job, run)) {
+      return Stream.of(state.with(job.in(Waiting.from(now))));
+    }
+    Job charged = job.with(job.tries().charged(call.error()));
+    return switch (call.action()) {
+      case FAIL -> retry(state, charged, run, millis, now);
+      case BURY -> bury(state, charged, now);
+      default -> finish(state.with(null), job, now);
+    };
+  }
+
+  /** It finishes its own job and payload, wherever they have got to, and no other. */
+  private Stream<State> completeLate(State state, String token, Span now) {
+    Job job =
+        state.jobs().filter(any -> any.payload().leases().contains(token)).findAny().orElse(null);
+    return job == null
+        ? Stream.of(state)
+        : finish(job.phase() instanceof Dead ? state.without(job) : state.with(null), job, now);
+  }
+
+  private boolean repeatsAnEnding(Call.Report call, Exchange exchange) {
+    return call.action() != Action.EXTEND
+        && slots.reportsOn(call.offer().token()).stream()
+            .anyMatch(other ->
+                !other.equals(exchange)
+                    && !exchange.precedes(other)
+                    && other.allows(new Answer.Ok())
+                    && ((Call.Report) other.call()).action() == call.action());
+  }
+
+  // How runs and jobs end.
+
+  private Stream<State> retry(State state, Job job, Running run, @Nullable Long asked, Span now) {
+    if (run.lease().receive()) {
+      return Stream.of(
+          state.with(hold(job, Hold.BACKOFF, now, now.plus(asked == null ? 0 : asked))));
+    }
+    int used = job.tries().used();
+    return policies
+        .during(queue, job.type(), Field.RETRY, now)
+        .flatMap(waits -> {
+          if (used > waits.value().size()) {
+            return bury(state, job, now);
+          }
+          long wait = asked != null ? asked : waits.value().get(used - 1);
+          long jitter = asked != null ? 0 : wait / 4;
+          Span until = new Span(now.from() + wait, now.to() + wait + jitter);
+          return Stream.of(state.with(hold(job, Hold.BACKOFF, now, until)));
+        });
+  }
+
+  private static Job hold(Job job, Hold why, Span now, Span until) {
+    Tries tries = job.tries();
+    Span due = until.orLater(job.payload().due());
+    return job.with(tries.used() == 0 ? tries.expiringFrom(due) : tries)
+        .in(new Waiting(now, why, until));
+  }
+
+  private Stream<State> bury(State state, Job job, Span now) {
+    return Stream.of(
+        state.with(null).withDead(State.plus(state.dead(), job.in(new Dead(now, null)))));
+  }
+
+  private Stream<State> finish(State rest, Job job, Span now) {
+    return setting(job, Field.REMEMBER, now)
+        .map(millis ->
+            millis == 0 ? rest : rest.heldUntil(rest.heldUntil().orLater(now.plus(millis))));
+  }
+
+  // What time does.
+
+  /** Every state that this one may have become, unasked, at some moment of the span. */
+  Stream<State> pass(State state, Span now) {
+    Job job = state.live();
+    if (job == null) {
+      return Stream.of(state);
+    }
+    return job.phase() instanceof Running run
+        ? passRunning(state, job, run, now)
+        : passWaiting(state, job, (Waiting) job.phase(), now);
+  }
+
+  private Stream<State> passRunning(State state, Job job, Running run, Span now) {
+    Span ended = new Span(run.ends().from(), timeline.doneBy(run.ends().to()));
+    Stream<State> next = ended.mayBeBy(now) ? runOut(state, job, run, ended) : Stream.of();
+    Span since = run.lease().since();
+    Span young = new Span(since.from(), Math.min(now.to(), timeline.doneBy(since.to())));
+    if (!run.renewed() && timeline.has(Upset::losesDispatcher, young)) {
+      next = Stream.concat(next, forget(job, run).map(state::with));
+    }
+    return Stream.concat(when(now.mayBeBy(ended), state), next.flatMap(each -> pass(each, now)));
+  }
+
+  /** A lease that goes with its dispatcher before it is on record was as good as never given. */
+  private Stream<Job> forget(Job job, Running run) {
+    Job waiting = job.with(run.lease().before()).in(Waiting.from(run.lease().since()));
+    return isOutdated(job, run)
+        ? replace(waiting, job.payload(), job.payload().enqueued())
+        : Stream.of(waiting);
+  }
+
+  private Stream<State> runOut(State state, Job job, Running run, Span now) {
+    Job lost = job.with(job.tries().lost());
+    State spared = state.with(lost.in(Waiting.from(now)));
+    if (isOutdated(job, run)) {
+      return Stream.of(spared);
+    }
+    Span open = new Span(run.lease().since().from(), now.to());
+    boolean mayBeSpared =
+        !run.lease().receive()
+            && (slots.mayHaveCompany(run.lease().token(), open) || timeline.isUpset(open));
+    return Stream.concat(
+        when(mayBeSpared, spared),
+        retry(state, lost.with(lost.tries().charged(LEASE_EXPIRED)), run, null, now));
+  }
+
+  private Stream<State> passWaiting(State state, Job job, Waiting waiting, Span now) {
+    Span from = job.tries().expiresFrom();
+    if (from == null) {
+      return Stream.of(state);
+    }
+    Long own = job.payload().expiresIn();
+    Span waited = new Span(waiting.since().from(), now.to());
+    List<Policies.Period> periods =
+        own != null
+            ? Policies.always(List.of(own))
+            : policies.during(queue, job.type(), Field.EXPIRES, waited).toList();
+    Job expired = job.with(new Tries(0, 0, EXPIRED, null));
+    Stream<State> next = Stream.of();
+    boolean mayLive = true;
+    for (Policies.Period period : periods) {
+      Span set = new Span(period.maybe().from(), period.surely().from());
+      Span due = from.plus(period.number()).orLater(waiting.since()).orLater(set);
+      Span died = new Span(due.from(), timeline.doneBy(due.to()));
+      if (period.number() > 0 && died.mayBeBy(now) && died.mayBeBy(period.maybe())) {
+        next = Stream.concat(next, bury(state, expired, died));
+        mayLive &= now.mayBeBy(died) || died.to() > period.surely().to();
+      }
+    }
+    return Stream.concat(when(mayLive, state), next);
+  }
+
+  /** A job keeps all but its key, and one that ran waits until its lease would have ended. */
+  Stream<State> restore(State state, Span now) {
+    State rest = state.withDead(state.dead().stream().map(job -> job.keyed(null)).toList());
+    Job job = state.live() == null ? null : state.live().keyed(null);
+    if (job == null || !(job.phase() instanceof Running run)) {
+      return Stream.of(rest.with(job));
+    }
+    Job waiting = job.in(new Waiting(now, Hold.OLD_LEASE, run.ends()));
+    return Stream.of(
+        rest.with(
+            isOutdated(job, run)
+                ? waiting
+                : waiting.with(job.tries().charged(job.tries().error()))));
+  }
+
+  // Terms.
+
+  /**
+   * Dead letters hold their ID by the policy of the moment, and a cancel frees it from that one.
+   */
+  Span heldUntil(State state, List<Job> letters, Span now) {
+    Span until = state.heldUntil();
+    for (Job letter : letters) {
+      Dead dead = (Dead) letter.phase();
+      Span freed = dead.freed();
+      var millis =
+          policies
+              .during(queue, letter.type(), Field.REMEMBER, now)
+              .mapToLong(period ->
+                  freed == null || period.surely().from() > freed.from() ? period.number() : 0)
+              .summaryStatistics();
+      long least = freed == null ? millis.getMin() : 0;
+      until =
+          until.orLater(
+              new Span(
+                  least == 0 ? 0 : dead.since().from() + least,
+                  millis.getMax() == 0 ? 0 : dead.since().to() + millis.getMax()));
+    }
+    return until;
+  }
+
+  static Span due(Job job, Waiting waiting) {
+    return job.payload().due().orLater(waiting.until());
+  }
+
+  /** Whether the job has had a new payload since this run began. */
+  static boolean isOutdated(Job job, Running run) {
+    return !job.payload().leases().contains(run.lease().token());
+  }
+
+  /** The times after which the job may not start. */
+  private Stream<Span> expiries(Job job, Span now) {
+    Span from = job.tries().expiresFrom();
+    return lifetimes(job, now)
+        .map(millis -> from == null || millis == 0 ? now.plus(Span.NEVER) : from.plus(millis));
+  }
+
+  private Stream<Long> lifetimes(Job job, Span now) {
+    Long own = job.payload().expiresIn();
+    return own != null ? Stream.of(own) : setting(job, Field.EXPIRES, now);
+  }
+
+  private Stream<Long> leaseLengths(Job job, Call.Poll poll, Span now) {
+    Long asked = poll.leaseMillis();
+    return asked != null ? Stream.of(asked) : setting(job, Field.LEASE, now);
+  }
+
+  private Stream<Long> setting(Job job, Field field, Span now) {
+    return policies.numbers(queue, job.type(), field, now);
+  }
+
+  private static boolean wants(Call.Poll poll, Job job) {
+    return poll.type() == null || poll.type().equals(job.type());
+  }
+
+  static <T> Stream<T> when(boolean possible, T value) {
+    return possible ? Stream.of(value) : Stream.of();
+  }
+}

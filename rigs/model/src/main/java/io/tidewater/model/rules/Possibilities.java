@@ -1,0 +1,99 @@
+package io.tidewater.model.rules;
+
+import io.tidewater.model.history.Exchange;
+import io.tidewater.model.rules.Operations.Counted;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The states that one ID may be in, given every order in which its open calls may take effect. */
+final class Possibilities {
+  /** What a call does to this ID, at one moment from {@code startNanos} until its answer. */
+  record Effect(Exchange exchange, long startNanos, Function<State, Stream<Counted>> rule) {}
+
+  /** With the open calls that have taken effect already, and what each counted. */
+  private record Branch(State state, Map<Integer, Long> counts) {}
+
+  private final Life life;
+  private final Timeline timeline;
+  private final List<Effect> open = new ArrayList<>();
+  private Set<Branch> branches = Set.of(new Branch(State.FREE, Map.of()));
+
+  Possibilities(Life life, Timeline timeline) {
+    this.life = life;
+    this.timeline = timeline;
+  }
+
+  Life life() {
+    return life;
+  }
+
+  List<State> states() {
+    return branches.stream().map(Branch::state).distinct().toList();
+  }
+
+  void begin(Effect effect) {
+    open.add(effect);
+  }
+
+  /**
+   * Makes the call take effect, after any others that may have. Returns what it may have counted.
+   */
+  Set<Long> apply(Exchange ending) {
+    Set<Branch> seen = new HashSet<>(branches);
+    ArrayDeque<Branch> unexplored = new ArrayDeque<>(branches);
+    branches = new LinkedHashSet<>();
+    while (!unexplored.isEmpty()) {
+      Branch branch = unexplored.remove();
+      if (branch.counts.containsKey(ending.number())) {
+        branches.add(branch);
+        continue;
+      }
+      for (Effect effect : open) {
+        if (effect.startNanos < ending.endNanos()
+            && !branch.counts.containsKey(effect.exchange.number())) {
+          after(branch, effect, ending.endNanos()).filter(seen::add).forEach(unexplored::add);
+        }
+      }
+    }
+    return branches.stream().map(branch -> countOf(branch, ending)).collect(Collectors.toSet());
+  }
+
+  /** Closes the call, and keeps the branches whose count fits its answer. */
+  void end(Exchange ended, Predicate<Long> fits) {
+    open.removeIf(effect -> effect.exchange.number() == ended.number());
+    Set<Branch> kept = new LinkedHashSet<>();
+    for (Branch branch : branches) {
+      if (fits.test(countOf(branch, ended))) {
+        Map<Integer, Long> counts = new HashMap<>(branch.counts);
+        counts.remove(ended.number());
+        kept.add(new Branch(branch.state, counts));
+      }
+    }
+    branches = kept;
+  }
+
+  private Stream<Branch> after(Branch branch, Effect effect, long nowNanos) {
+    return life.pass(branch.state, timeline.between(effect.startNanos, nowNanos))
+        .flatMap(effect.rule)
+        .map(next -> {
+          Map<Integer, Long> counts = new HashMap<>(branch.counts);
+          counts.put(effect.exchange.number(), next.count());
+          return new Branch(next.state(), counts);
+        });
+  }
+
+  private static long countOf(Branch branch, Exchange exchange) {
+    return Objects.requireNonNull(branch.counts.get(exchange.number()));
+  }
+}

@@ -1,0 +1,215 @@
+package io.tidewater.model.rules;
+
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Answer.Offer;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Call.Action;
+import io.tidewater.model.history.Call.Field;
+import io.tidewater.model.history.Call.Upset;
+import io.tidewater.model.history.Exchange;
+import io.tidewater.model.history.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The rules that span IDs, which are those of limits. They need only what workers saw. */
+final class Slots {
+  /** A lease was open at most during {@code maybe}, and at least during {@code surely}. */
+  private record Slot(Exchange poll, Offer offer, Span granted, Span maybe, Span surely) {
+    String queue() {
+      return offer.name().queue();
+    }
+  }
+
+  private final List<Exchange> history;
+  private final Timeline timeline;
+  private final Policies policies;
+  private final Map<String, List<Exchange>> reports = new HashMap<>();
+  private final List<Slot> slots = new ArrayList<>();
+
+  Slots(List<Exchange> history, Timeline timeline, Policies policies) {
+    this.history = history;
+    this.timeline = timeline;
+    this.policies = policies;
+    for (Exchange each : history) {
+      if (each.call() instanceof Call.Report report) {
+        reports.computeIfAbsent(report.offer().token(), _ -> new ArrayList<>()).add(each);
+      }
+    }
+    for (Exchange each : history) {
+      if (each.answer() instanceof Answer.Offers(var offers)) {
+        offers.forEach(offer -> slots.add(slotOf(each, offer)));
+      }
+    }
+  }
+
+  List<Exchange> reportsOn(String token) {
+    return reports.getOrDefault(token, List.of());
+  }
+
+  /** Whether jobs may have been leased to this poll that its caller never got. */
+  boolean mayHaveLostJobs(Exchange poll) {
+    return poll.isUnknown() || timeline.has(_ -> true, timeline.of(poll));
+  }
+
+  /** Whether another lease may have been open, and so may have been lost along with this one. */
+  boolean mayHaveCompany(String token, Span open) {
+    return hasUnseenLeases(open)
+        || slots.stream()
+            .anyMatch(slot -> !slot.offer.token().equals(token) && slot.maybe.overlaps(open));
+  }
+
+  /** Whether a limit may be why no job of the type starts. */
+  boolean mayHoldBack(String queue, String type, Span when) {
+    List<Slot> open =
+        slots.stream()
+            .filter(slot -> slot.queue().equals(queue) && slot.maybe.overlaps(when))
+            .toList();
+    long unseen = hasUnseenLeases(when) ? Integer.MAX_VALUE : 0;
+    long own = unseen + open.stream().filter(slot -> slot.offer.type().equals(type)).count();
+    long sharing =
+        unseen + open.stream().filter(slot -> mayShare(queue, slot.offer.type(), when)).count();
+    Span lastSecond = new Span(when.from() - 1_000, when.to());
+    return (own > 0 && mayKeepPollForOthers(queue, type, when))
+        || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
+        || (mayShare(queue, type, when)
+            && policies.sharedConcurrency(when).anyMatch(n -> sharing >= n))
+        || (policies.numbers(queue, type, Field.RATE, when).anyMatch(n -> n > 0)
+            && slots.stream().anyMatch(slot -> slot.granted.overlaps(lastSecond)));
+  }
+
+  /** Polls that have waited side by side are a pool, which keeps slots free for its other types. */
+  private boolean mayKeepPollForOthers(String queue, String type, Span when) {
+    List<Exchange> past = history.stream().filter(each -> timeline.of(each).mayBeBy(when)).toList();
+    List<Exchange> polls =
+        past.stream()
+            .filter(each -> each.call() instanceof Call.Poll poll && poll.queue().equals(queue))
+            .toList();
+    return IntStream.range(1, polls.size()).anyMatch(i -> !polls.get(i - 1).precedes(polls.get(i)))
+        && past.stream()
+            .anyMatch(each ->
+                each.call() instanceof Call.Enqueue job
+                    && job.name().queue().equals(queue)
+                    && !job.type().equals(type));
+  }
+
+  /** Fails if one of the poll's jobs started beyond a limit. */
+  void check(Exchange poll) {
+    for (Slot slot : slots) {
+      if (slot.poll.number() != poll.number()) {
+        continue;
+      }
+      Predicate<Slot> sameType = other -> other.offer.type().equals(slot.offer.type());
+      Predicate<Slot> shares = other -> least(other, Field.LIMIT, slot.granted) > 0;
+      Predicate<Slot> open = other -> isCountedAtStartOf(slot, other);
+      require(
+          slot, "concurrency", numbers(slot, Field.CONCURRENCY, slot.granted), sameType.and(open));
+      if (shares.test(slot)) {
+        require(slot, "shared limit", policies.sharedConcurrency(slot.granted), shares.and(open));
+      }
+      Span second = new Span(slot.granted.to() - 999, slot.granted.to());
+      if (!timeline.has(Upset.RESTORE::equals, second)) {
+        require(
+            slot,
+            "rate",
+            numbers(slot, Field.RATE, second),
+            sameType.and(other ->
+                other.granted.from() >= second.from() && other.granted.to() <= second.to()));
+      }
+    }
+  }
+
+  private void require(Slot slot, String what, Stream<Long> limits, Predicate<Slot> counted) {
+    long limit = limits.mapToLong(n -> n == 0 ? Long.MAX_VALUE : n).max().orElseThrow();
+    if (limit == Long.MAX_VALUE) {
+      return;
+    }
+    List<Offer> offers =
+        slots.stream()
+            .filter(other -> other.queue().equals(slot.queue()) && counted.test(other))
+            .map(Slot::offer)
+            .toList();
+    if (offers.size() > limit && offers.contains(slot.offer)) {
+      throw new Mismatch(slot.poll, "a " + what + " of " + limit + " is passed by " + offers);
+    }
+  }
+
+  private boolean isCountedAtStartOf(Slot slot, Slot other) {
+    long now = slot.granted.to();
+    if (other.surely.from() > now || other.surely.to() <= now) {
+      return false;
+    }
+    if (least(other, Field.CONCURRENCY, other.granted) + least(other, Field.LIMIT, other.granted)
+        > 0) {
+      return true;
+    }
+    // A lease from before the limit is not on record in its first second.
+    Span young = new Span(other.granted.from(), timeline.doneBy(other.granted.to()));
+    return other.poll.precedes(slot.poll)
+        && !timeline.has(Upset::losesDispatcher, young)
+        && history.stream()
+            .noneMatch(each -> removes(each.call()) && timeline.of(each).overlaps(young));
+  }
+
+  private static boolean removes(Call call) {
+    return call instanceof Call.Cancel
+        || (call instanceof Call.Bulk bulk && bulk.sweep() == Call.Sweep.PURGE)
+        || (call instanceof Call.Report report && report.action() == Action.COMPLETE);
+  }
+
+  private boolean hasUnseenLeases(Span when) {
+    return history.stream()
+        .anyMatch(each ->
+            each.call() instanceof Call.Poll
+                && timeline.of(each).mayBeBy(when)
+                && mayHaveLostJobs(each));
+  }
+
+  private boolean mayShare(String queue, String type, Span when) {
+    return policies.numbers(queue, type, Field.LIMIT, when).anyMatch(flag -> flag > 0);
+  }
+
+  private long least(Slot slot, Field field, Span when) {
+    return numbers(slot, field, when).min(Long::compare).orElseThrow();
+  }
+
+  private Stream<Long> numbers(Slot slot, Field field, Span when) {
+    return policies.numbers(slot.queue(), slot.offer.type(), field, when);
+  }
+
+  private Slot slotOf(Exchange poll, Offer offer) {
+    Span granted = timeline.of(poll);
+    List<Exchange> extensions = new ArrayList<>();
+    long mayEnd = Span.NEVER;
+    long hasEnded = Span.NEVER;
+    for (Exchange each : reportsOn(offer.token())) {
+      if (((Call.Report) each.call()).action() != Action.EXTEND) {
+        mayEnd = Math.min(mayEnd, timeline.of(each).from());
+        hasEnded = each.isUnknown() ? hasEnded : Math.min(hasEnded, timeline.of(each).to());
+      } else if (each.allows(new Answer.Ok())) {
+        extensions.add(each);
+      }
+    }
+    long runsOut = 0;
+    for (Exchange grant : State.plus(extensions, poll)) {
+      if (extensions.stream().noneMatch(later -> !later.isUnknown() && grant.precedes(later))) {
+        Long asked = grant.call() instanceof Call.Report report ? report.millis() : null;
+        Span ends = timeline.of(grant).plus(Objects.requireNonNullElse(asked, offer.leaseMillis()));
+        mayEnd = Math.min(mayEnd, ends.from());
+        runsOut = Math.max(runsOut, timeline.doneBy(ends.to()));
+      }
+    }
+    for (Exchange each : history) {
+      if (each.call().equals(new Call.Disturb(Upset.RESTORE)) && poll.precedes(each)) {
+        mayEnd = Math.min(mayEnd, timeline.of(each).from());
+      }
+    }
+    Span maybe = new Span(granted.from(), Math.min(hasEnded, runsOut));
+    return new Slot(poll, offer, granted, maybe, new Span(granted.to(), mayEnd));
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidewater.model.rules;
+
+import io.tidewater.model.history.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way that things may stand with an ID.
+ *
+ * @param live its unfinished job
+ * @param dead its dead letters, in the order of their deaths
+ * @param heldUntil until when {@code remember_ms} holds it for jobs that are gone
+ */
+record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
+  static final State FREE = new State(null, List.of(), Span.LONG_AGO);
+
+  /** The key is null until an answer has shown it. */
+  record Job(String type, @Nullable String key, Payload payload, Tries tries, Phase phase) {
+    Job in(Phase next) {
+      return new Job(type, key, payload, tries, next);
+    }
+
+    Job with(Payload next) {
+      return new Job(type, key, next, tries, phase);
+    }
+
+    Job with(Tries next) {
+      return new Job(type, key, payload, next, phase);
+    }
+
+    Job keyed(@Nullable String next) {
+      return new Job(type, next, payload, tries, phase);
+    }
+  }
+
+  /**
+   * What a {@code run_again} replaces.
+   *
+   * @param leases the tokens under which it has been handed out
+   */
+  record Payload(
+      String text, Span enqueued, Span due, @Nullable Long expiresIn, List<String> leases) {
+    Payload leasedAs(String token) {
+      return new Payload(text, enqueued, due, expiresIn, plus(leases, token));
+    }
+  }
+
+  /**
+   * @param used the attempts that have been charged
+   * @param losses the leases that ran out
+   * @param expiresFrom null once the job has begun, and so cannot expire
+   */
+  record Tries(int used, int losses, String error, @Nullable Span expiresFrom) {
+    static Tries none(Span due) {
+      return new Tries(0, 0, "", due);
+    }
+
+    Tries charged(String why) {
+      return new Tries(used + 1, losses, why, null);
+    }
+
+    Tries lost() {
+      return new Tries(used, losses + 1, error, expiresFrom);
+    }
+
+    Tries fromFirst() {
+      return new Tries(0, losses, error, expiresFrom);
+    }
+
+    Tries expiringFrom(@Nullable Span time) {
+      return new Tries(used, losses, error, time);
+    }
+  }
+
+  sealed interface Phase {}
+
+  /** It is due at the later of {@code until} and its payload's time. */
+  record Waiting(Span since, Hold hold, Span until) implements Phase {
+    static Waiting from(Span now) {
+      return new Waiting(now, Hold.NONE, Span.LONG_AGO);
+    }
+  }
+
+  enum Hold {
+    NONE,
+    BACKOFF,
+    SNOOZE,
+    /** It was running when its backup was taken. */
+    OLD_LEASE
+  }
+
+  record Running(Lease lease, Span ends, boolean renewed) implements Phase {}
+
+  /** It was freed when a later job with its ID was last cancelled. */
+  record Dead(Span since, @Nullable Span freed) implements Phase {}
+
+  /** A receive is a lease that was taken through SQS. */
+  record Lease(String token, Span since, long millis, boolean receive, Tries before) {}
+
+  State with(@Nullable Job job) {
+    return new State(job, dead, heldUntil);
+  }
+
+  State withDead(List<Job> letters) {
+    return new State(live, letters, heldUntil);
+  }
+
+  State without(Job letter) {
+    List<Job> rest = new ArrayList<>(dead);
+    rest.remove(letter);
+    return withDead(rest);
+  }
+
+  State heldUntil(Span time) {
+    return new State(live, dead, time);
+  }
+
+  State replacing(Job old, Job next) {
+    return old.equals(live)
+        ? with(next)
+        : withDead(dead.stream().map(letter -> letter.equals(old) ? next : letter).toList());
+  }
+
+  List<Job> unfinished() {
+    return live == null ? List.of() : List.of(live);
+  }
+
+  Stream<Job> jobs() {
+    return Stream.concat(unfinished().stream(), dead.stream());
+  }
+
+  static <T> List<T> plus(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidewater.model.rules;
+
+import static io.tidewater.model.rules.Life.when;
+
+import io.tidewater.model.history.Answer.Shown;
+import io.tidewater.model.history.Answer.View;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Span;
+import io.tidewater.model.rules.State.Dead;
+import io.tidewater.model.rules.State.Job;
+import io.tidewater.model.rules.State.Running;
+import io.tidewater.model.rules.State.Waiting;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What look-ups, listings and statistics may show of one ID. Seeing a job settles its key. */
+final class Views {
+  private final Timeline timeline;
+
+  Views(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  /** The unfinished job, else the latest dead one. */
+  Stream<State> lookUp(State state, List<View> shown, Span now) {
+    Job job =
+        state.live() != null || state.dead().isEmpty() ? state.live() : state.dead().getLast();
+    return job == null || shown.isEmpty()
+        ? when(job == null && shown.isEmpty(), state)
+        : see(state, job, shown.getFirst(), now);
+  }
+
+  Stream<State> list(State state, Call.Listing call, List<View> shown, Span now) {
+    Stream<State> states = Stream.of(state);
+    int found = 0;
+    for (Job job : call.dead() ? state.dead() : state.unfinished()) {
+      List<Boolean> selected = Operations.selects(call.filter(), job).toList();
+      View view =
+          shown.stream()
+              .filter(any -> any.payload().equals(job.payload().text()))
+              .findAny()
+              .orElse(null);
+      if (view != null && selected.contains(true) && view.state() != Shown.LEASED) {
+        found++;
+        states = states.flatMap(each -> see(each, job, view, now));
+      } else if (!selected.contains(false) && !(job.phase() instanceof Running)) {
+        return Stream.of();
+      }
+    }
+    return found == shown.size() ? states : Stream.of();
+  }
+
+  static long count(State state, Call.Statistic call) {
+    return state
+        .jobs()
+        .filter(job -> job.type().equals(call.type()))
+        .filter(job -> (job.phase() instanceof Dead) == (call.figure() == Call.Figure.DEAD))
+        .count();
+  }
+
+  static boolean mayHaveKey(State state, Job job, String key) {
+    return job.key() == null
+        ? state.jobs().noneMatch(other -> key.equals(other.key()))
+        : job.key().equals(key);
+  }
+
+  private Stream<State> see(State state, Job job, View view, Span now) {
+    return when(
+        view.type().equals(job.type())
+            && view.payload().equals(job.payload().text())
+            && mayHaveKey(state, job, view.key())
+            && mayShow(job, view, now),
+        state.replacing(job, job.keyed(view.key())));
+  }
+
+  private boolean mayShow(Job job, View view, Span now) {
+    int used = job.tries().used();
+    boolean outdated = job.phase() instanceof Running run && Life.isOutdated(job, run);
+    if (!outdated && !view.error().equals(job.tries().error())) {
+      return false;
+    }
+    return switch (job.phase()) {
+      case Dead _ -> view.state() == Shown.DEAD && view.attempts() == used;
+      case Waiting waiting ->
+          view.attempts() == used
+              && switch (view.state()) {
+                case DELAYED -> Life.due(job, waiting).mayBeAfter(now);
+                case WAITING -> Life.due(job, waiting).mayBeBy(now);
+                // Its dispatcher has it until the change that takes it back is confirmed.
+                case DISPATCHED ->
+                    Life.due(job, waiting).mayBeBy(now) || waiting.since().mayBeAfter(now);
+                case LEASED, DEAD -> false;
+              };
+      case Running run -> {
+        boolean mayBeYoung =
+            !run.renewed() && now.from() <= timeline.doneBy(run.lease().since().to());
+
+        yield switch (view.state()) {
+          case LEASED -> outdated || view.attempts() == used + 1;
+          case DISPATCHED -> mayBeYoung && (outdated || view.attempts() == used);
+          case WAITING, DELAYED, DEAD -> false;
+        };
+      }
+    };
+  }
+}

@@ -1,0 +1,25 @@
+package io.tidewater.model.script;
+
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Call;
+import java.util.concurrent.CompletableFuture;
+
+/** One way into a cluster, for one script. Its queues start empty, and with no policies. */
+public interface Door {
+  /** Starts the call. The future may complete on any thread, and fails only if the run should. */
+  CompletableFuture<Answer> send(Call call);
+
+  /** Returns once the future is done, and throws if that takes too long. */
+  void await(CompletableFuture<?> future);
+
+  void sleep(long millis);
+
+  /** Since 1970. It never goes back. */
+  long nowNanos();
+
+  /** How far that may be from any node's time. */
+  long skewMillis();
+
+  /** For how long after an unknown answer the call may still take effect. */
+  long lateMillis();
+}

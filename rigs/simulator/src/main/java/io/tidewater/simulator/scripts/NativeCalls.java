@@ -1,0 +1,235 @@
+package io.tidewater.simulator.scripts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Demand;
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Sweep;
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Name;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobPage;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the model's calls with the Java client's core, and puts the replies in its terms. */
+final class NativeCalls {
+  private static final String SHARED_LIMIT = "shared";
+
+  private NativeCalls() {}
+
+  static CompletableFuture<Answer> send(ClientCore core, Call any) {
+    return switch (any) {
+      case Call.Enqueue call -> enqueue(core, call);
+      case Call.Poll call ->
+          core.poll(demandOf(call), call.waitMillis())
+              .jobs()
+              .thenApply(
+                  jobs -> new Answer.Offers(jobs.stream().map(NativeCalls::offerOf).toList()));
+      case Call.Report call ->
+          core.report(outcomeOf(call))
+              .thenApply(
+                  status -> status == Outcome.Status.OK ? new Answer.Ok() : new Answer.Stale());
+      case Call.LookUp(Name name) ->
+          core.lookUp(name.queue(), name.id()).thenApply(job -> jobsOf(job.stream()));
+      case Call.Cancel(Name name) ->
+          core.cancel(name.queue(), name.id())
+              .thenApply(job -> new Answer.Count(job.stream().count()));
+      case Call.Bulk call ->
+          sweep(
+                  core,
+                  sweepOf(Operation.valueOf(call.sweep().name()), call.filter(), call.dryRun()),
+                  null)
+              .thenApply(page -> new Answer.Count(page.count()));
+      case Call.Listing call -> {
+        Operation list = call.dead() ? Operation.LIST_DEAD : Operation.LIST_WAITING;
+        yield sweep(core, sweepOf(list, call.filter(), false), null)
+            .thenApply(page -> jobsOf(page.jobs().stream()));
+      }
+      case Call.Statistic call ->
+          core.control(id -> new ControlRequest.GetStats(id, true, true))
+              .thenApply(reply -> figureOf(call, (ControlReply.Stats) reply));
+      case Call.SetPolicy call -> {
+        TypeName name = new TypeName(call.queue(), call.type());
+        yield core.control(id -> new ControlRequest.ChangePolicy(id, name, changeOf(call)))
+            .thenApply(_ -> new Answer.Ok());
+      }
+      case Call.SetLimit(int concurrency) ->
+          core.control(
+                  id -> new ControlRequest.PutLimit(id, SHARED_LIMIT, new Limit(0, concurrency)))
+              .thenApply(_ -> new Answer.Ok());
+      case Call.Disturb _, Call.SlowReads _ ->
+          throw new IllegalArgumentException("no request: " + any);
+    };
+  }
+
+  /** All pages as one. They are short, so that cursors come into play. */
+  static CompletableFuture<JobPage> sweep(ClientCore core, Sweep sweep, @Nullable String cursor) {
+    int limit = sweep.selection().queue().equals(WorldDoor.FILLER) ? 1_000 : 2;
+    return core.sweep(sweep, limit, cursor)
+        .thenCompose(page ->
+            page.cursor() == null
+                ? CompletableFuture.completedFuture(page)
+                : sweep(core, sweep, page.cursor()).thenApply(rest -> join(page, rest)));
+  }
+
+  private static JobPage join(JobPage first, JobPage rest) {
+    List<JobView> jobs = Stream.concat(first.jobs().stream(), rest.jobs().stream()).toList();
+    return new JobPage(first.count() + rest.count(), jobs, null);
+  }
+
+  private static CompletableFuture<Answer> enqueue(ClientCore core, Call.Enqueue call) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    core.enqueue(
+        new NewJob(
+                call.name().id(),
+                call.name().queue(),
+                call.type(),
+                call.delayMillis(),
+                0,
+                headersOf(call.payload()),
+                call.payload().getBytes(UTF_8))
+            .withOptions(requireNonNullElse(call.expiresInMillis(), 0L), call.runAgain()),
+        new ClientCore.EnqueueListener() {
+          @Override
+          public void saved(String id, EnqueueResult result) {
+            boolean saved = result.status() == EnqueueResult.Status.SAVED;
+            answer.complete(saved ? new Answer.Saved() : new Answer.Duplicate(result.type()));
+          }
+
+          @Override
+          public void failed(String id, Failure failure) {
+            if (failure.code().equals(Failure.INVALID)) {
+              answer.complete(new Answer.Invalid());
+            } else {
+              answer.completeExceptionally(failure);
+            }
+          }
+        });
+    return answer;
+  }
+
+  private static Demand demandOf(Call.Poll call) {
+    return new Demand(
+        call.queue(),
+        call.type() == null ? List.of() : List.of(call.type()),
+        call.max(),
+        requireNonNullElse(call.leaseMillis(), 0L),
+        call.receive(),
+        call.worker() == null
+            ? null
+            : WorkerTag.ofPoller(call.queue(), call.worker(), "", call.max()));
+  }
+
+  private static Outcome outcomeOf(Call.Report call) {
+    return new Outcome(
+        LeaseToken.parse(call.offer().token()),
+        call.action() == Call.Action.BURY
+            ? Outcome.Action.FAIL_PERMANENTLY
+            : Outcome.Action.valueOf(call.action().name()),
+        call.error(),
+        requireNonNullElse(call.millis(), Outcome.BY_POLICY));
+  }
+
+  private static Sweep sweepOf(Operation operation, Call.Filter filter, boolean dryRun) {
+    List<String> keys = requireNonNullElse(filter.keys(), List.of());
+    Selection selection =
+        new Selection(
+            requireNonNullElse(filter.queue(), ""),
+            requireNonNullElse(filter.type(), ""),
+            filter.fromMillis(),
+            filter.toMillis(),
+            keys.stream().map(JobKey::parse).toList());
+    return new Sweep(operation, selection, dryRun);
+  }
+
+  private static PolicyChange changeOf(Call.SetPolicy call) {
+    List<Long> value = requireNonNullElse(call.value(), List.of());
+    long number = value.isEmpty() ? 0 : value.getFirst();
+    Policy none = Policy.EMPTY;
+    Map.Entry<PolicyChange.Field, Policy> set =
+        switch (call.field()) {
+          case RETRY -> Map.entry(PolicyChange.Field.RETRY_MS, none.withRetries(value));
+          case LEASE -> Map.entry(PolicyChange.Field.LEASE_MS, none.withLease(number));
+          case REMEMBER -> Map.entry(PolicyChange.Field.REMEMBER_MS, none.withRemember(number));
+          case EXPIRES -> Map.entry(PolicyChange.Field.EXPIRES_IN_MS, none.withExpiry(number));
+          case PAUSED -> Map.entry(PolicyChange.Field.PAUSED, none.withPaused(number > 0));
+          case CONCURRENCY ->
+              Map.entry(PolicyChange.Field.CONCURRENCY, none.withConcurrency((int) number));
+          case RATE -> Map.entry(PolicyChange.Field.RATE_PER_S, none.withRate((double) number));
+          case LIMIT -> Map.entry(PolicyChange.Field.LIMIT, none.withLimit(SHARED_LIMIT));
+        };
+    return new PolicyChange(call.value() == null ? none : set.getValue(), List.of(set.getKey()));
+  }
+
+  private static Answer figureOf(Call.Statistic call, ControlReply.Stats reply) {
+    if (!reply.stats().shardsMissing().isEmpty()) {
+      return new Answer.Unknown();
+    }
+    return new Answer.Count(
+        reply.stats().logTypes().stream()
+            .filter(type -> type.name().equals(new TypeName(call.queue(), call.type())))
+            .mapToLong(type -> call.figure() == Call.Figure.DEAD ? type.dead() : type.unfinished())
+            .sum());
+  }
+
+  private static Answer.Offer offerOf(Delivery delivery) {
+    Job job = delivery.job();
+    LeaseToken lease = delivery.lease();
+    return new Answer.Offer(
+        new Name(job.queue(), job.id()),
+        job.type(),
+        payloadOf(job),
+        lease.attempt(),
+        lease.key().toString(),
+        delivery.leaseMillis(),
+        lease.toString());
+  }
+
+  private static Answer jobsOf(Stream<JobView> views) {
+    return new Answer.Jobs(
+        views
+            .map(view ->
+                new Answer.View(
+                    new Name(view.job().queue(), view.job().id()),
+                    view.job().type(),
+                    payloadOf(view.job()),
+                    view.key().toString(),
+                    Answer.Shown.valueOf(view.state().name()),
+                    view.attempts(),
+                    view.lastError()))
+            .toList());
+  }
+
+  /** The model has no headers, so wrong ones show as a wrong payload. */
+  private static String payloadOf(Job job) {
+    String text = new String(job.payload(), UTF_8);
+    return job.headers().equals(headersOf(text)) ? text : text + job.headers();
+  }
+
+  private static Map<String, String> headersOf(String payload) {
+    return Map.of("of", Integer.toString(payload.hashCode()));
+  }
+}

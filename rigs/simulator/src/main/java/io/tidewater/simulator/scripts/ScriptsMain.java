@@ -1,0 +1,110 @@
+package io.tidewater.simulator.scripts;
+
+import io.tidewater.model.script.Grammar;
+import io.tidewater.model.script.Pairs;
+import io.tidewater.model.script.Script;
+import io.tidewater.model.script.Shrinker;
+import io.tidewater.model.script.Trial;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Draws and plays scripts on every core, or replays one. */
+@Command(
+    name = "model",
+    mixinStandardHelpOptions = true,
+    description =
+        "Plays scripts on real nodes. Exit 0 if the model allows every answer, and every pair of features met.")
+public final class ScriptsMain implements Callable<Integer> {
+  @Option(names = "--seed", description = "That of the first script. Default: a fresh one.")
+  private long first = ThreadLocalRandom.current().nextLong(1L << 40);
+
+  @Option(names = "--count", description = "How many scripts to draw. Default: ${DEFAULT-VALUE}.")
+  private long count = 1_500;
+
+  @Option(names = "--failures", description = "Stop after this many. Default: ${DEFAULT-VALUE}.")
+  private int failuresMax = 3;
+
+  @Option(names = "--without", split = ",", description = "Verbs and options to leave out.")
+  private Set<String> without = Set.of();
+
+  @Option(names = "--replay", description = "Play the script in this file, and show its answers.")
+  private @Nullable Path file;
+
+  @Option(names = "--trace", description = "With --replay, also print each message and log line.")
+  private boolean trace;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new ScriptsMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    return (file == null ? drawAndPlay() : replay(file)) ? 0 : 1;
+  }
+
+  private boolean replay(Path script) throws IOException {
+    Trial trial =
+        WorldDoor.play(Script.parse(Files.readString(script)), trace ? System.out::println : null);
+    System.out.println(trial);
+    return trial.failure() == null;
+  }
+
+  private boolean drawAndPlay() {
+    long startNanos = System.nanoTime();
+    Pairs pairs = new Pairs(this::allows);
+    ConcurrentSkipListMap<Long, Trial> failed = new ConcurrentSkipListMap<>();
+    AtomicLong drawn = new AtomicLong();
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(_ -> {
+          for (long n; failed.size() < failuresMax && (n = drawn.getAndIncrement()) < count; ) {
+            Trial trial = play(Grammar.draw(first + n, this::allows));
+            pairs.add(trial);
+            if (trial.failure() != null) {
+              failed.put(first + n, trial);
+            }
+          }
+        });
+    List.copyOf(failed.values()).parallelStream().limit(failuresMax).forEach(ScriptsMain::show);
+    List<String> unmet = pairs.unmet();
+    if (failed.isEmpty()) {
+      unmet.forEach(pair -> System.out.println("NEVER MET: " + pair));
+    }
+    System.out.printf(
+        "%d scripts from seed %d, %d failed, %d of %d pairs met, in %d s%n",
+        Math.min(count, drawn.get()),
+        first,
+        failed.size(),
+        pairs.count() - unmet.size(),
+        pairs.count(),
+        (System.nanoTime() - startNanos) / 1_000_000_000);
+    return failed.isEmpty() && unmet.isEmpty();
+  }
+
+  private boolean allows(String feature) {
+    return Stream.of(feature.split(" ")).noneMatch(without::contains);
+  }
+
+  private static void show(Trial failed) {
+    Trial shrunk = Shrinker.shrink(failed, ScriptsMain::play);
+    System.out.printf(
+        "# FAILED at seed %d: %s%n%s%n%n", failed.script().seed(), failed.verdict(), shrunk);
+  }
+
+  private static Trial play(Script script) {
+    return WorldDoor.play(script, null);
+  }
+}

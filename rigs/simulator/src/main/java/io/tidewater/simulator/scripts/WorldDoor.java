@@ -1,0 +1,175 @@
+package io.tidewater.simulator.scripts;
+
+import io.tidewater.client.Selections;
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Sweep;
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Name;
+import io.tidewater.model.script.Door;
+import io.tidewater.model.script.Script;
+import io.tidewater.model.script.Trial;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.node.Node;
+import io.tidewater.simulator.LogTap;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Real nodes and the Java client's core, in simulated time. It has every feature of a script. */
+public final class WorldDoor implements Door {
+  /** The queue of the jobs that push the script's out of memory. */
+  static final String FILLER = "filler";
+
+  private static final long PATIENCE_MILLIS = 90_000;
+
+  private final World world;
+  private Nodes nodes;
+  private CompletableFuture<?> lastUpset;
+  private boolean lostNode;
+  private int fillers;
+
+  private WorldDoor(World world, long shape) {
+    this.world = world;
+    if (shape == 0) {
+      world.network().useCodec(Node.codec());
+    }
+    // One node is quicker, and has all IDs in one shard.
+    nodes = new Nodes(world, 1, shape % 2 == 0 ? 3 : 1);
+    lastUpset = nodes.found();
+    await(lastUpset);
+  }
+
+  /** The result depends on the script alone, whether it is traced or not. */
+  public static Trial play(Script script, @Nullable Consumer<String> tracer) {
+    World world = new World(script.seed());
+    if (tracer != null) {
+      world.traceTo(tracer);
+    }
+    return ScopedValue.where(LogTap.WORLD, world)
+        .call(() -> Trial.of(script, new WorldDoor(world, script.seed() % Script.SHAPES)));
+  }
+
+  @Override
+  public CompletableFuture<Answer> send(Call call) {
+    return switch (call) {
+      case Call.SlowReads(long millis) -> {
+        nodes.delayReads(millis);
+        yield CompletableFuture.completedFuture(new Answer.Ok());
+      }
+      case Call.Disturb(var upset) -> {
+        await(lastUpset);
+        lostNode |= upset.losesDispatcher() || upset == Call.Upset.RESTART;
+        lastUpset = begin(upset);
+        yield lastUpset.thenApply(_ -> new Answer.Ok());
+      }
+      default ->
+          nodes
+              .call(core -> NativeCalls.send(core, call))
+              .exceptionallyCompose(thrown ->
+                  isUnknown(thrown) && lostNode
+                      ? CompletableFuture.completedFuture(new Answer.Unknown())
+                      : CompletableFuture.failedFuture(thrown));
+    };
+  }
+
+  @Override
+  public void await(CompletableFuture<?> future) {
+    world.await("a step ends", future::isDone, PATIENCE_MILLIS);
+    future.join();
+  }
+
+  @Override
+  public void sleep(long millis) {
+    world.runFor(millis);
+  }
+
+  @Override
+  public long nowNanos() {
+    return Host.EPOCH_MILLIS * 1_000_000 + world.nowNanos();
+  }
+
+  @Override
+  public long skewMillis() {
+    return 3;
+  }
+
+  @Override
+  public long lateMillis() {
+    return 5_000;
+  }
+
+  private static boolean isUnknown(Throwable thrown) {
+    Failure failure = Failure.of(thrown);
+    return failure != null && failure.code().equals(Failure.UNAVAILABLE);
+  }
+
+  private CompletableFuture<?> begin(Call.Upset upset) {
+    return switch (upset) {
+      case SPILL -> fillUntil(nodes.watchSpills());
+      case RESTART -> nodes.restartEach();
+      case FAILOVER -> nodes.killOne();
+      case POWER_CUT -> nodes.cutPower();
+      case SPLIT -> nodes.split();
+      case MOVE -> nodes.move();
+      case RESTORE -> restore();
+    };
+  }
+
+  private CompletableFuture<?> fillUntil(BooleanSupplier spilled) {
+    if (spilled.getAsBoolean()) {
+      long bound = nowNanos() / 1_000_000 + skewMillis();
+      Call purge =
+          new Call.Bulk(Call.Sweep.PURGE, new Call.Filter(FILLER, null, null, 0, bound), false);
+      return nodes.call(core -> NativeCalls.send(core, purge));
+    }
+    return nodes
+        .call(core ->
+            CompletableFuture.allOf(
+                IntStream.range(0, 100)
+                    .mapToObj(_ -> new Name(FILLER, "f" + fillers++))
+                    .map(name ->
+                        NativeCalls.send(
+                            core, new Call.Enqueue(name, "f", "", 600_000, null, false)))
+                    .toArray(CompletableFuture<?>[]::new)))
+        .thenCompose(_ -> nodes.until(() -> true))
+        .thenCompose(_ -> fillUntil(spilled));
+  }
+
+  /** As {@code Backups} does it, but with no file, as that class needs threads. */
+  private CompletableFuture<?> restore() {
+    ClusterMap map = get(ClientCore::presentTopology).map();
+    Sweep export = new Sweep(Operation.EXPORT, Selections.all(), false);
+    List<JobView> jobs = get(core -> NativeCalls.sweep(core, export, null)).jobs();
+    nodes.stop();
+    nodes = nodes.successor();
+    await(nodes.found());
+    map.defined()
+        .limits()
+        .forEach((name, limit) ->
+            get(core -> core.control(id -> new ControlRequest.PutLimit(id, name, limit))));
+    map.policies()
+        .forEach((name, policy) -> {
+          PolicyChange change = PolicyChange.restoring(policy);
+          get(core -> core.control(id -> new ControlRequest.ChangePolicy(id, name, change)));
+        });
+    return nodes.call(core -> core.restore(world.random().nextLong()).save(jobs, null));
+  }
+
+  private <T> T get(Function<ClientCore, CompletableFuture<T>> call) {
+    CompletableFuture<T> result = nodes.call(call);
+    await(result);
+    return result.join();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidewater.simulator.scripts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.model.script.Grammar;
+import io.tidewater.model.script.Script;
+import io.tidewater.model.script.Trial;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+class ScriptsTest {
+  @SuppressWarnings("StreamResourceLeak") // JUnit closes it.
+  static Stream<Path> scripts() throws IOException {
+    return Files.list(Path.of("../model/scripts")).sorted();
+  }
+
+  /** A seed's timing changes with the code, so a race gets many. */
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("scripts")
+  void aScriptThatOnceFailedPasses(Path file) throws IOException {
+    Script script = Script.parse(Files.readString(file));
+    for (int i = 0; i < 24; i++) {
+      Trial trial = WorldDoor.play(new Script(script.seed() + i, script.steps()), null);
+      assertThat(trial.failure()).as(trial::toString).isNull();
+    }
+  }
+
+  @Test
+  void drawnScriptsPassAndEveryPairOfFeaturesMeets() {
+    assertThat(new CommandLine(new ScriptsMain()).execute("--seed", "0")).isZero();
+  }
+
+  @Test
+  void aScriptReplaysExactlyFromItsPrintedTrial() {
+    Trial first = WorldDoor.play(Grammar.draw(2, _ -> true), _ -> {});
+    Trial again = WorldDoor.play(Script.parse(first.toString()), null);
+
+    assertThat(again.history()).isNotEmpty().isEqualTo(first.history());
+  }
+}
