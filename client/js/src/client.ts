@@ -2,6 +2,7 @@ import { randomUUID } from 'node:crypto';
 import { Batcher } from './batcher.js';
 import { NotDone, TidewaterError } from './errors.js';
 import { type Access, Nodes } from './nodes.js';
+import { Removals, refuseUnknown, type Selection, type StoredJob } from './removals.js';
 import type { Handler } from './run.js';
 import { withTrace } from './trace.js';
 import { Worker, type WorkerOptions } from './worker.js';
@@ -35,6 +36,7 @@ export class Tidewater {
   readonly #nodes: Nodes;
   readonly #jobs: Batcher;
   readonly #outcomes: Batcher;
+  readonly #removals: Removals;
   readonly #workers = new Set<Worker>();
   #closed = false;
 
@@ -44,6 +46,7 @@ export class Tidewater {
     this.#nodes = new Nodes(typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : servers, options);
     this.#jobs = new Batcher(this.#nodes, 'jobs', timeoutMs);
     this.#outcomes = new Batcher(this.#nodes, 'outcomes', timeoutMs);
+    this.#removals = new Removals(this.#nodes, timeoutMs);
   }
 
   /** Resolves once the job is saved, and rejects with `NotDone` or `Unknown`. */
@@ -68,6 +71,32 @@ export class Tidewater {
     return worker;
   }
 
+  /** The queue's unfinished job with this ID, or else its latest dead one. */
+  async lookUp(id: string, { queue = 'default', ...unknown }: { queue?: string } = {}): Promise<StoredJob | undefined> {
+    this.#checkOpen();
+    refuseUnknown(unknown);
+    return await this.#removals.lookUp(id, queue);
+  }
+
+  /** Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none. */
+  async cancel(id: string, { queue = 'default', key, ...unknown }: { queue?: string; key?: string } = {}): Promise<boolean> {
+    this.#checkOpen();
+    refuseUnknown(unknown);
+    return await this.#removals.cancel(id, queue, key);
+  }
+
+  /** Removes the unfinished jobs that are there now, and gives their number. */
+  async purge(selection: Selection): Promise<number> {
+    this.#checkOpen();
+    return await this.#removals.removeAll('/v1/purge', 'purged', selection);
+  }
+
+  /** Likewise, for dead letters. */
+  async deleteDead(selection: Selection): Promise<number> {
+    this.#checkOpen();
+    return await this.#removals.removeAll('/v1/dead/delete', 'deleted', selection);
+  }
+
   /** Closes the workers, and waits for the results of all enqueues. */
   async close(): Promise<void> {
     await Promise.allSettled([...this.#workers].map((worker) => worker.close()));
@@ -84,8 +113,7 @@ export class Tidewater {
 
 function formOf(id: string, job: NewJob): object {
   const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, headers, ...unknown } = job;
-  const [misspelt] = Object.keys(unknown);
-  if (misspelt) throw new NotDone('invalid', `unknown field ${misspelt}`);
+  refuseUnknown(unknown);
   const numbers = {
     delay_ms: wholeMs('delay_ms', delayMs),
     due_at_ms: wholeMs('due_at_ms', dueAt?.getTime()),

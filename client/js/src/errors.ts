@@ -14,6 +14,16 @@ export class TidewaterError extends Error {
 /** The call had no effect. */
 export class NotDone extends TidewaterError {}
 
+/** The refusal of a bulk removal that has no end, with the one to use. */
+export class BoundRequired extends NotDone {
+  constructor(
+    message: string,
+    readonly toMs: number,
+  ) {
+    super('bound_required', message);
+  }
+}
+
 /** The call may have taken effect. Enqueue again with `jobId`. */
 export class Unknown extends TidewaterError {}
 

@@ -1,6 +1,6 @@
 import http from 'node:http';
 import https from 'node:https';
-import { NotDone, Unknown } from './errors.js';
+import { BoundRequired, NotDone, Unknown } from './errors.js';
 
 const PROBE_MS = 1000;
 const POLL_PROBE_MS = 5000;
@@ -11,7 +11,7 @@ const REPLY_MS_MAX = 30_000;
 export interface Reply {
   results?: Result[];
   jobs?: unknown[];
-  error?: { code: string; message: string };
+  error?: { code: string; message: string; to_ms?: number };
 }
 
 export interface Result {
@@ -28,6 +28,9 @@ export interface Access {
 }
 
 interface Extras {
+  method?: string;
+  /** Whether a reply is what was asked for, if that is neither jobs nor results. */
+  isAnswer?: (reply: object) => boolean;
   headers?: Record<string, string>;
   heard?: (headers: http.IncomingHttpHeaders) => void;
   written?: () => void;
@@ -53,10 +56,11 @@ export class Nodes {
    * Makes one try. It throws `NotDone` with the code `unreachable` if nothing was sent.
    * `endWait` asks a poll to reply now: hanging up instead could lose jobs that are already on their way.
    */
-  async post(path: string, body: string, endWait?: AbortSignal, { headers, heard, written }: Extras = {}): Promise<Reply> {
+  async post(path: string, body: string, endWait?: AbortSignal, extras: Extras = {}): Promise<Reply> {
+    const { method = 'POST', isAnswer, headers, heard, written } = extras;
     const turn = this.#turn;
     const node = this.#urls[turn % this.#urls.length] as URL;
-    const request = this.#open(new URL(path, node), 'POST', REPLY_MS_MAX, headers);
+    const request = this.#open(new URL(path, node), method, REPLY_MS_MAX, headers);
     if (written) request.once('finish', written);
     const halfClose = () => request.end(() => request.socket?.end());
     endWait?.addEventListener('abort', halfClose);
@@ -70,9 +74,12 @@ export class Nodes {
       heard?.(response.headers);
       const reply: Reply | null = JSON.parse(text);
       if (status === 503) this.#turn = turn + 1;
+      if (reply && status === 200 && isAnswer?.(reply)) return reply;
       if (reply && Array.isArray(path === '/v1/leases' ? reply.jobs : reply.results)) return reply;
       if (typeof reply?.error?.code !== 'string') throw new Error(`a reply with status ${status} is not a node's`);
-      throw new (status === 408 || status >= 500 ? Unknown : NotDone)(reply.error.code, reply.error.message);
+      const { code, message, to_ms } = reply.error;
+      if (code === 'bound_required' && to_ms) throw new BoundRequired(message, to_ms);
+      throw new (status === 408 || status >= 500 ? Unknown : NotDone)(code, message);
     } catch (cause) {
       if (cause instanceof NotDone) throw cause;
       this.#turn = turn + 1;

@@ -7,7 +7,9 @@ assert.match(base ?? '', /^http:\/\/127\.0\.0\.1:\d+$/, 'TIDEWATER_HTTP must be 
 
 export async function call(method, path, body) {
   const response = await fetch(`${base}/v1/${path}`, { method, body: JSON.stringify(body) });
-  return { status: response.status, ...(await response.json()) };
+  const reply = await response.json();
+  if (reply.error?.code === 'bound_required') return call(method, path, { ...body, to_ms: reply.error.to_ms });
+  return { status: response.status, ...reply };
 }
 
 /** A browser that can reach nothing but loopback. */

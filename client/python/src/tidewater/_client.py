@@ -16,6 +16,7 @@ from ._batcher import Batcher
 from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
 from ._nodes import Nodes
+from ._removals import Removals
 from ._run import Handler
 from ._trace import with_trace
 from ._worker import Worker
@@ -37,6 +38,7 @@ class _Parts:
         self.nodes = nodes
         self.jobs = Batcher(nodes, "jobs", timeout)
         self.outcomes = Batcher(nodes, "outcomes", timeout)
+        self.removals = Removals(nodes, timeout)
         self.callbacks = Callbacks()
         self.workers: list[Worker] = []
 
@@ -149,6 +151,28 @@ class Tidewater:
         worker = Worker(parts.nodes, parts.outcomes, handlers, demand, slots, grace)
         parts.workers.append(worker)
         return worker
+
+    def look_up(self, id: str, *, queue: str = "default") -> Json | None:
+        """The queue's unfinished job with this ID, or else its latest dead one, as the HTTP API gives it."""
+        return self._own_parts().removals.look_up(id, queue)
+
+    def cancel(self, id: str, *, queue: str = "default", key: str | None = None) -> bool:
+        """Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none."""
+        return self._own_parts().removals.cancel(id, queue, key)
+
+    def purge(
+        self, queue: str, *, type: str | None = None, since: datetime | None = None, before: datetime | None = None
+    ) -> int:
+        """Removes the unfinished jobs that are there now, and gives their number. The times are those of enqueue."""
+        names = {"queue": queue, "type": type}
+        return self._own_parts().removals.remove_all("/v1/purge", "purged", names, since, before)
+
+    def delete_dead(
+        self, queue: str, *, type: str | None = None, since: datetime | None = None, before: datetime | None = None
+    ) -> int:
+        """Likewise, for dead letters, by their times of death."""
+        names = {"queue": queue, "type": type}
+        return self._own_parts().removals.remove_all("/v1/dead/delete", "deleted", names, since, before)
 
     def close(self) -> None:
         """Closes the workers, and waits for the results of all enqueues."""

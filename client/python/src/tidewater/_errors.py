@@ -26,6 +26,14 @@ class NotDone(TidewaterError):
     """The call had no effect."""
 
 
+class BoundRequired(NotDone):
+    """The refusal of a bulk removal that has no end, with the one to use."""
+
+    def __init__(self, message: str, to_ms: int) -> None:
+        super().__init__("bound_required", message)
+        self.to_ms = to_ms
+
+
 class Unknown(TidewaterError):
     """The call may have taken effect. Enqueue again with `job_id`."""
 

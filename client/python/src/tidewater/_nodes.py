@@ -13,7 +13,7 @@ from email.message import Message
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import SplitResult, urlsplit
 
-from ._errors import Json, NotDone, Unknown
+from ._errors import BoundRequired, Json, NotDone, Unknown
 
 PROBE_S = 1.0
 POLL_PROBE_S = 5.0
@@ -63,6 +63,8 @@ class Nodes:
         body: bytes,
         end_wait: threading.Event | None = None,
         *,
+        method: str = "POST",
+        answer_has: str | None = None,
         headers: Mapping[str, str] | None = None,
         heard: Callable[[Message], None] | None = None,
         written: Callable[[], None] | None = None,
@@ -76,7 +78,7 @@ class Nodes:
             self._turn = turn + 1
             raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
         try:
-            response, reply = self._exchange(node, connection, path, body, headers or {}, end_wait, written)
+            response, reply = self._exchange(node, connection, (method, path), body, headers or {}, end_wait, written)
         except (OSError, HTTPException, ValueError) as cause:
             connection.close()
             self._turn = turn + 1
@@ -89,6 +91,10 @@ class Nodes:
         if isinstance(reply, dict) and isinstance(reply.get("jobs" if path == "/v1/leases" else "results"), list):
             return reply
         match reply:
+            case dict() if response.status == 200 and answer_has in reply:
+                return reply
+            case {"error": {"code": "bound_required", "message": str(message), "to_ms": int(to_ms)}}:
+                raise BoundRequired(message, to_ms)
             case {"error": {"code": str(code), "message": str(message)}}:
                 raise (Unknown if undecided else NotDone)(code, message)
         self._turn = turn + 1
@@ -111,7 +117,7 @@ class Nodes:
         self,
         node: SplitResult,
         connection: HTTPConnection,
-        path: str,
+        target: tuple[str, str],
         body: bytes,
         headers: Mapping[str, str],
         end_wait: threading.Event | None,
@@ -122,7 +128,7 @@ class Nodes:
         with self._lock:
             self._open.add(exchange)
         try:
-            connection.request("POST", path, body, {**self._headers, **headers})
+            connection.request(*target, body, {**self._headers, **headers})
             if written:
                 written()
             if end_wait and end_wait.is_set():

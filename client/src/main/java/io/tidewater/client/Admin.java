@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
@@ -58,6 +59,22 @@ public final class Admin {
    */
   public Optional<JobView> cancel(@Nullable String queue, String id) {
     return engine.await(() -> async.cancel(queue, id));
+  }
+
+  /**
+   * Likewise, but only if the job has this key. Give it if the ID may be used again, so that a
+   * repeat of this call spares the later job. Null is any key.
+   */
+  public Optional<JobView> cancel(@Nullable String queue, String id, @Nullable JobKey key) {
+    return engine.await(() -> async.cancel(queue, id, key));
+  }
+
+  /**
+   * A time that is later than every enqueue and death so far, by the cluster's clocks. An empty
+   * queue stands for all.
+   */
+  public Instant bound(String queue) {
+    return engine.await(() -> async.bound(queue));
   }
 
   /** A page of dead letters. Pass null at first, then each page's cursor until that is null. */

@@ -7,6 +7,7 @@ import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
@@ -23,6 +24,7 @@ import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.Done;
 import io.tidewater.protocol.message.ControlRequest;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,9 +71,14 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
+    return cancel(queue, id, null);
+  }
+
+  public CompletableFuture<Optional<JobView>> cancel(
+      @Nullable String queue, String id, @Nullable JobKey key) {
     Objects.requireNonNull(id, "id");
     return engine.call(
-        core -> core.cancel(queue, id, caller).thenApply(job -> job.map(Compression::expand)));
+        core -> core.cancel(queue, id, key, caller).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<JobPage> listDead(
@@ -94,6 +101,11 @@ public final class AsyncAdmin {
     return engine.call(core ->
         core.sweep(new Sweep(operation, selection, dryRun, caller), limit, cursor)
             .thenApply(AsyncAdmin::expand));
+  }
+
+  public CompletableFuture<Instant> bound(String queue) {
+    Objects.requireNonNull(queue, "queue");
+    return engine.call(core -> core.bound(queue).thenApply(Instant::ofEpochMilli));
   }
 
   public BulkOperation bulk(Operation operation, Selection selection) {

@@ -4,6 +4,7 @@ import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operation on many jobs. Set its options, then {@link #run} or {@link #start} it, once. It goes
- * in durable steps, so one that stops or fails leaves the rest untouched and can be repeated.
+ * in durable steps, so one that stops or fails leaves the rest untouched and can be repeated. It
+ * changes no job that was enqueued, or died, after it began.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the caller through the result.
 public final class BulkOperation {
@@ -26,6 +28,7 @@ public final class BulkOperation {
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final AtomicBoolean started = new AtomicBoolean();
   private final AtomicLong count = new AtomicLong();
+  private @Nullable Instant bound;
   private boolean dryRun;
   private double ratePerSecond = Double.POSITIVE_INFINITY;
   private LongConsumer progress = total -> {};
@@ -52,6 +55,15 @@ public final class BulkOperation {
       throw new IllegalArgumentException("rate must be above 0, got " + jobsPerSecond);
     }
     ratePerSecond = jobsPerSecond;
+    return this;
+  }
+
+  /**
+   * Ends at this time, in place of asking the cluster for its own. Give an {@link Admin#bound}, so
+   * that a second run spares what has come since the first.
+   */
+  public BulkOperation boundedAt(Instant time) {
+    bound = time;
     return this;
   }
 
@@ -108,9 +120,10 @@ public final class BulkOperation {
     double rate = dryRun ? Double.POSITIVE_INFINITY : ratePerSecond;
     int limit = (int) Math.max(1, Math.min(STEP_JOBS_MAX, rate / STEPS_PER_SECOND));
     long startNanos = System.nanoTime();
+    Sweep sweep = new Sweep(operation, selection, dryRun, caller);
     engine
         .core()
-        .sweep(new Sweep(operation, selection, dryRun, caller), limit, cursor)
+        .sweep(bound == null ? sweep : sweep.boundedAt(bound.toEpochMilli()), limit, cursor)
         .thenAccept(page -> {
           cursor = page.cursor();
           progress.accept(count.addAndGet(page.count()));

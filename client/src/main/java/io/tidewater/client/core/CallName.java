@@ -1,10 +1,9 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.message.ShardRequest;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the tries of a sweep's requests. They take turns at a name, as a shard keeps a mark for
+ * Numbers the tries of a sweep's requests. They take turns at a name, as a shard keeps a record for
  * each.
  */
 public final class CallName {
@@ -12,12 +11,20 @@ public final class CallName {
   private static final int TRIES_BITS = 24;
 
   private final long call;
-  private final boolean repeats;
+  private final boolean isShared;
+
+  /**
+   * Every try of a repeat has this number, and so shuts out earlier gateways but not its equals.
+   */
+  private final long repeatNumber;
+
   private long tries;
   private long first;
 
   CallName(long call) {
-    this(call, 0);
+    this.call = call;
+    isShared = false;
+    repeatNumber = 0;
   }
 
   /**
@@ -25,17 +32,17 @@ public final class CallName {
    */
   public CallName(long call, int timesBefore) {
     this.call = call;
-    repeats = timesBefore > 0;
+    isShared = true;
     tries = (long) timesBefore << TRIES_BITS;
+    repeatNumber = timesBefore == 0 ? 0 : tries + (1 << TRIES_BITS) - 1;
   }
 
   void startRequest() {
     first = tries + 1;
-    // Only a try that is not a request's first makes a shard turn away earlier ones.
-    tries += repeats ? 1 : 0;
   }
 
-  ShardRequest.Attempt nextTry(@Nullable Long deadlineMillis) {
-    return new ShardRequest.Attempt(call, ++tries, first == 1 ? null : first, deadlineMillis);
+  ShardRequest.Attempt nextTry() {
+    return new ShardRequest.Attempt(
+        call, Math.max(++tries, repeatNumber), first == 1 ? null : first, isShared ? true : null);
   }
 }

@@ -12,11 +12,6 @@ public interface Caller {
   /** Asked before each try, on the client's thread. Once false, it stays so. */
   boolean waits();
 
-  /** The cluster time by which a sweep's try that is sent now must arrive, or null for any. */
-  default @Nullable Long deadlineMillis() {
-    return null;
-  }
-
   /**
    * The name under which it would repeat its one sweep elsewhere, if any. Always the same object.
    */

@@ -2,6 +2,7 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -57,6 +58,7 @@ public final class ClientCore {
   private final ControlCalls controlCalls;
   private final MapWatch mapWatch;
   private final Polls polls;
+  private final Bounds bounds;
   private final Sweeps sweeps;
 
   /** Those that give rise to outcomes come before those that send them. */
@@ -83,7 +85,8 @@ public final class ClientCore {
     controlCalls = new ControlCalls(cluster, timeoutMillis);
     mapWatch = new MapWatch(cluster, timeoutMillis);
     polls = new Polls(cluster, timedOutcomes);
-    sweeps = new Sweeps(cluster, shardCalls);
+    bounds = new Bounds(this, cluster, shardCalls);
+    sweeps = new Sweeps(cluster, shardCalls, bounds);
     parts.addAll(
         List.of(
             polls, enqueues, workerOutcomes, timedOutcomes, shardCalls, controlCalls, mapWatch));
@@ -173,12 +176,17 @@ public final class ClientCore {
 
   /** Gives the job that was removed, or nothing if no unfinished job has the ID. */
   public CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
-    return cancel(queue, id, Caller.PATIENT);
+    return cancel(queue, id, null, Caller.PATIENT);
   }
 
   public CompletableFuture<Optional<JobView>> cancel(
-      @Nullable String queue, String id, Caller caller) {
-    return shardCalls.cancel(queue, id, caller);
+      @Nullable String queue, String id, @Nullable JobKey only, Caller caller) {
+    return shardCalls.cancel(queue, id, only, caller);
+  }
+
+  /** A time that is later than that of every job so far, for a sweep of this queue or of all. */
+  public CompletableFuture<Long> bound(String queue) {
+    return bounds.of(queue);
   }
 
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */

@@ -26,7 +26,7 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
     private final long hash;
     private final Question question;
     private final boolean repeatable;
-    private final CompletableFuture<ShardReply.Page> result = new CompletableFuture<>();
+    private final CompletableFuture<ShardReply> result = new CompletableFuture<>();
 
     private Pending(long hash, Question question, boolean repeatable) {
       this.hash = hash;
@@ -46,11 +46,12 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
 
   /** Asks the shard that owns the hash, as often as it takes. */
   CompletableFuture<ShardReply.Page> ask(long hash, Question question) {
-    return ask(hash, Caller.PATIENT, question);
+    return ask(ShardReply.Page.class, hash, Caller.PATIENT, question);
   }
 
-  CompletableFuture<ShardReply.Page> ask(long hash, Caller caller, Question question) {
-    return start(new Pending(hash, question, true), caller);
+  <R extends ShardReply> CompletableFuture<R> ask(
+      Class<R> replyType, long hash, Caller caller, Question question) {
+    return start(new Pending(hash, question, true), caller).thenApply(replyType::cast);
   }
 
   CompletableFuture<Boolean> move(LeaseToken lease, String queue, Map<String, String> headers) {
@@ -78,27 +79,34 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
   /**
    * A blind repeat could deny that the first try worked, so each try follows a look-up that finds
    * the same job. It names that job, as it may arrive after a later one has taken the ID.
+   *
+   * @param only the job that is meant, or null for whichever has the ID
    */
-  CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id, Caller caller) {
+  CompletableFuture<Optional<JobView>> cancel(
+      @Nullable String queue, String id, @Nullable JobKey only, Caller caller) {
     return lookUp(queue, id, false)
         .thenCompose(found ->
             found
-                .map(job -> cancelOrItsSuccessor(job.job().queue(), id, job.key(), caller))
+                .filter(job -> only == null || job.key().equals(only))
+                .map(job -> cancelOrLookAgain(job, id, only, caller))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
   }
 
-  private CompletableFuture<Optional<JobView>> cancelOrItsSuccessor(
-      String queue, String id, JobKey key, Caller caller) {
-    return cancel(queue, id, key, caller)
+  private CompletableFuture<Optional<JobView>> cancelOrLookAgain(
+      JobView job, String id, @Nullable JobKey only, Caller caller) {
+    String queue = job.job().queue();
+    return remove(queue, id, job.key(), caller)
         .thenCompose(gone ->
-            gone.isPresent() ? CompletableFuture.completedFuture(gone) : cancel(queue, id, caller));
+            gone.isPresent()
+                ? CompletableFuture.completedFuture(gone)
+                : cancel(queue, id, only, caller));
   }
 
-  private CompletableFuture<Optional<JobView>> cancel(
+  private CompletableFuture<Optional<JobView>> remove(
       String queue, String id, JobKey key, Caller caller) {
     Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, queue, id, key);
     return start(new Pending(key.hash(), question, false), caller)
-        .thenApply(ShardCalls::firstJob)
+        .thenApply(reply -> firstJob((ShardReply.Page) reply))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return failure == null || !failure.mayBeDone()
@@ -107,7 +115,7 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
                   .exceptionally(unanswered -> Optional.empty())
                   .thenCompose(found ->
                       found.filter(job -> job.key().equals(key)).isPresent()
-                          ? cancel(queue, id, key, caller)
+                          ? remove(queue, id, key, caller)
                           : CompletableFuture.failedFuture(failure));
         });
   }
@@ -135,8 +143,8 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
 
   @Override
   void unpack(Reply reply, List<Pending> items) {
-    if (reply instanceof ShardReply.Page page && inFlight.finish(items.get(0))) {
-      cluster.scheduler.complete(items.get(0).result, page);
+    if (reply instanceof ShardReply answer && inFlight.finish(items.get(0))) {
+      cluster.scheduler.complete(items.get(0).result, answer);
     }
   }
 
@@ -147,7 +155,7 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
     }
   }
 
-  private CompletableFuture<ShardReply.Page> start(Pending pending, Caller caller) {
+  private CompletableFuture<ShardReply> start(Pending pending, Caller caller) {
     pending.sendFor(caller);
     inFlight.add(pending);
     carry(pending);

@@ -6,13 +6,29 @@ import io.tidewater.protocol.Selection;
 /**
  * An operation on many jobs, taken through the shards in the order of their hashes. A split only
  * ever hands the top of a range to a new shard, so that order misses nothing.
+ *
+ * @param isBounded whether the selection ends at a time that has come
  */
-public record Sweep(Operation operation, Selection selection, boolean dryRun, Caller caller) {
+public record Sweep(
+    Operation operation, Selection selection, boolean dryRun, Caller caller, boolean isBounded) {
+  public Sweep(Operation operation, Selection selection, boolean dryRun, Caller caller) {
+    this(operation, selection, dryRun, caller, false);
+  }
+
   public Sweep(Operation operation, Selection selection, boolean dryRun) {
     this(operation, selection, dryRun, Caller.PATIENT);
   }
 
+  public Sweep boundedAt(long millis) {
+    return new Sweep(operation, selection.before(millis), dryRun, caller, true);
+  }
+
   boolean changesJobs() {
     return !dryRun && !operation.lists();
+  }
+
+  /** Whether a late copy of a step could touch jobs that came after the sweep had ended. */
+  boolean needsBound() {
+    return changesJobs() && !isBounded && selection.keys().isEmpty();
   }
 }

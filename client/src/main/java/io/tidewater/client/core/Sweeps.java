@@ -7,6 +7,7 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,14 +31,25 @@ final class Sweeps {
   /**
    * From {@code hash} up to the next position's, jobs are done as far as a shard's own {@code
    * cursor}. Jobs keep their numbers in a split, so a child goes on where its parent had got to.
+   *
+   * @param boundMillis the sweep's, if it took one from the cluster
    */
-  private record Position(long hash, byte[] cursor) {}
+  private record Position(
+      long hash,
+      byte[] cursor,
+      @Extension(value = 471, advisory = true) @Nullable Long boundMillis) {
+    Position(long hash, byte[] cursor) {
+      this(hash, cursor, null);
+    }
+  }
 
   private final ArrayDeque<CallName> freeNames = new ArrayDeque<>();
   private final Cluster cluster;
   private final ShardCalls shards;
+  private final Bounds bounds;
 
-  Sweeps(Cluster cluster, ShardCalls shards) {
+  Sweeps(Cluster cluster, ShardCalls shards, Bounds bounds) {
+    this.bounds = bounds;
     this.cluster = cluster;
     this.shards = shards;
   }
@@ -52,16 +64,22 @@ final class Sweeps {
               : "cursor is not from an earlier page";
       return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
     }
-    return new Step(sweep, limit).fromHash(left.get(0).hash, left);
+    Position first = left.get(0);
+    return sweep.needsBound() && first.boundMillis == null
+        ? bounds
+            .of(sweep.selection().queue())
+            .thenCompose(bound -> new Step(sweep, bound, limit).fromHash(first.hash, left))
+        : new Step(sweep, first.boundMillis, limit).fromHash(first.hash, left);
   }
 
   private CallName freeName() {
     return freeNames.isEmpty() ? new CallName(cluster.random.nextLong()) : freeNames.pop();
   }
 
-  private static String print(List<Position> left) {
+  private static String print(List<Position> left, @Nullable Long boundMillis) {
     Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
     return left.stream()
+        .map(position -> new Position(position.hash, position.cursor, boundMillis))
         .map(position -> encoder.encodeToString(POSITIONS.encode(position)))
         .collect(Collectors.joining(".", PREFIX, ""));
   }
@@ -90,6 +108,7 @@ final class Sweeps {
 
   private final class Step {
     private final Sweep sweep;
+    private final @Nullable Long boundMillis;
     private final int limit;
     private final List<JobKey> keys;
     private final List<JobView> jobs = new ArrayList<>();
@@ -102,8 +121,9 @@ final class Sweeps {
 
     private int jobsPerRequestMax = Integer.MAX_VALUE;
 
-    Step(Sweep sweep, int limit) {
-      this.sweep = sweep;
+    Step(Sweep sweep, @Nullable Long boundMillis, int limit) {
+      this.sweep = boundMillis == null ? sweep : sweep.boundedAt(boundMillis);
+      this.boundMillis = boundMillis;
       this.limit = limit;
       keys =
           sweep.selection().keys().stream().sorted(Comparator.comparingLong(JobKey::hash)).toList();
@@ -122,7 +142,7 @@ final class Sweeps {
 
     private CompletableFuture<JobPage> from(List<Position> left) {
       if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= REQUESTS_PER_STEP_MAX) {
-        return page(print(left));
+        return page(print(left, boundMillis));
       }
       Position position = left.get(0);
       CallName given = sweep.caller().name();
@@ -130,6 +150,7 @@ final class Sweeps {
       name.startRequest();
       return shards
           .ask(
+              ShardReply.Page.class,
               position.hash,
               sweep.changesJobs() ? sweep.caller() : Caller.PATIENT,
               (requestId, shard) -> request(requestId, shard, position, name))
@@ -165,7 +186,7 @@ final class Sweeps {
           Math.min(limit - count, jobsPerRequestMax),
           position.cursor,
           lastHash,
-          sweep.changesJobs() ? name.nextTry(sweep.caller().deadlineMillis()) : null);
+          sweep.changesJobs() ? name.nextTry() : null);
     }
 
     private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {

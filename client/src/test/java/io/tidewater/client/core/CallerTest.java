@@ -48,7 +48,7 @@ final class CallerTest {
 
   @Test
   void aCancelSparesTheJobThatItsLookUpFindsLater() {
-    var done = cluster.core.cancel(null, "a", caller);
+    var done = cluster.core.cancel(null, "a", null, caller);
     JobKey key = new JobKey(JobKey.hashOf("a"), 1);
     JobView job =
         new JobView(key, FakeCluster.delivery(1, 1).job(), JobView.State.WAITING, 0, 0, "");

@@ -17,6 +17,8 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,8 +31,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three nodes on fake links and a fake clock. They answer map fetches by themselves, and keep every
- * other message for the test to answer.
+ * Three nodes on fake links and a fake clock. They answer map fetches and give bounds by
+ * themselves, and keep every other message for the test to answer.
  */
 final class FakeCluster implements Dialer, Clock {
   static final String QUEUE = "default";
@@ -98,6 +100,10 @@ final class FakeCluster implements Dialer, Clock {
 
   final Map<Integer, Integer> leaders = new TreeMap<>();
   @Nullable String denial;
+
+  /** Each shard's bound is later than this by its number. */
+  long boundMillis = 1_000;
+
   int probes;
   int checks;
   int dials;
@@ -251,6 +257,8 @@ final class FakeCluster implements Dialer, Clock {
       checks++;
       boolean failed = dead.contains(check.node()) || paused.contains(check.node());
       link.toClient.add(new Routing.NodeChecked(check.requestId(), !failed));
+    } else if (message instanceof ShardRequest.GetBound get) {
+      link.toClient.add(new ShardReply.Bound(get.requestId(), boundMillis + get.shard()));
     } else if (message instanceof ControlRequest.AnnounceWorker worker) {
       read(link, new ControlRequest.FetchMap(worker.requestId(), 0, 0));
     } else if (!(message instanceof ControlRequest.FetchMap fetch)) {

@@ -48,6 +48,36 @@ final class LateCopiesTest {
   }
 
   @Test
+  void aSweepEndsAtTheLatestShardsBoundInEveryTryAndStep() {
+    cluster.publish(3, Map.of());
+    var purge =
+        new Sweep(Operation.PURGE, new Selection("", "", 0, Long.MAX_VALUE, List.of()), false);
+    CompletableFuture<JobPage> done = cluster.core.sweep(purge, 10, null);
+    Arrival<ShardRequest.Sweep> first = cluster.expect(ShardRequest.Sweep.class, 10);
+    cluster.boundMillis = 2_000;
+    first.link().breakOff();
+    Arrival<ShardRequest.Sweep> resend = cluster.expect(ShardRequest.Sweep.class, 200);
+    resend.answer(new ShardReply.Page(resend.message().requestId(), 10, List.of(), new byte[] {1}));
+    cluster.run(5);
+    assertThat(cluster.core.sweep(purge, 10, done.join().cursor())).isNotDone();
+    assertThat(List.of(first, resend, cluster.expect(ShardRequest.Sweep.class, 10)))
+        .extracting(step -> step.message().selection().toMillis())
+        .containsOnly(1_003L);
+  }
+
+  @Test
+  void aProxysRepeatOfAnSdksRetryNeedNotCountPastTheFirstGatewaysTries() {
+    CallName first = new CallName(7, 1);
+    long highest = 0;
+    for (int request = 0; request < 300; request++) {
+      first.startRequest();
+      highest = first.nextTry().number();
+    }
+    assertThat(new CallName(7, 1).nextTry().number()).isEqualTo(highest);
+    assertThat(new CallName(7, 2).nextTry().number()).isGreaterThan(highest);
+  }
+
+  @Test
   void aCancelNamesItsJobAndLooksAgainIfThatHasGone() {
     CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel(null, "a");
     for (long sequence = 1; sequence <= 2; sequence++) {

@@ -17,6 +17,9 @@ public final class Limits {
   public static final long DELAY_MILLIS_MAX = 10 * 366 * 86_400_000L;
   public static final long LEASE_MILLIS_MAX = 12 * 3_600_000L;
 
+  /** A bulk change waits for the end of its selection, if that is no further ahead than this. */
+  public static final long BOUND_AHEAD_MILLIS_MAX = 10_000;
+
   private static final long CENTURY_START_SECONDS = 946_684_800L;
   private static final long CENTURY_END_SECONDS = 4_102_444_800L;
   private static final List<String> TIME_UNITS =

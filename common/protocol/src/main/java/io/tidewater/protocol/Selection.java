@@ -7,4 +7,9 @@ import java.util.List;
  * that of death for a dead job and of enqueue for any other, from inclusive and to exclusive.
  */
 public record Selection(
-    String queue, String type, long fromMillis, long toMillis, List<JobKey> keys) {}
+    String queue, String type, long fromMillis, long toMillis, List<JobKey> keys) {
+  /** Those of its jobs whose time is earlier than this. */
+  public Selection before(long millis) {
+    return new Selection(queue, type, fromMillis, Math.min(toMillis, millis), keys);
+  }
+}

@@ -31,12 +31,21 @@ class LateRemovalTest {
 
   /** As from a gateway that was cut off, whose caller has had another one purge. */
   @Test
-  void norDoesAPurgeThatIsOverdue() {
+  void norDoesAPurgeWhoseTriesHaveDifferentNames() {
     cluster.enqueue("a");
-    long deadline = cluster.host(1).wallMillis() + 1_000;
+    long bound = cluster.host(1).wallMillis() + 1;
     removesOnce(
-        purge(new ShardRequest.Attempt(9, 1, null, deadline - 2_000)),
-        purge(new ShardRequest.Attempt(10, 1, null, deadline)));
+        purge(new ShardRequest.Attempt(9, 1)).before(bound),
+        purge(new ShardRequest.Attempt(10, 1)).before(bound));
+  }
+
+  /** The gateway that gets the late copy takes a later bound. */
+  @Test
+  void norDoesAnSqsPurgeThatAProxyRepeats() {
+    cluster.enqueue("a");
+    ShardRequest.Sweep purge = purge(new ShardRequest.Attempt(9, 1, null, true));
+    long now = cluster.host(1).wallMillis();
+    removesOnce(purge.before(now + 3_000), purge.before(now + 1));
   }
 
   private void removesOnce(ShardRequest first, ShardRequest resend) {
@@ -58,7 +67,7 @@ class LateRemovalTest {
     return purge(new ShardRequest.Attempt(9, attempt));
   }
 
-  private static ShardRequest purge(ShardRequest.Attempt attempt) {
+  private static ShardRequest.Sweep purge(ShardRequest.Attempt attempt) {
     Selection all = new Selection("q", "", 0, Long.MAX_VALUE, List.of());
     return new ShardRequest.Sweep(
         attempt.number(),

@@ -117,7 +117,7 @@ class ResentEnqueueTest {
   }
 
   private int marks() {
-    return requireNonNull(cluster.host(1).program().leader).store().marks().size();
+    return requireNonNull(cluster.host(1).program().leader).store().notes().marks().size();
   }
 
   /** One job from each of so many clients, through one gateway. */

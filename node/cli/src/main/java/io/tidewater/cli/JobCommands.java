@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Text;
@@ -100,12 +101,19 @@ final class JobCommands {
   static final class Cancel extends ClientCommand {
     @Mixin private Target target = new Target();
 
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description =
+            "Only if the job has this key, so that a repeat spares a later job with the ID.")
+    private @Nullable String key;
+
     @Override
     boolean run(Tidewater client) {
       JobView view =
           client
               .admin()
-              .cancel(target.queue, target.id)
+              .cancel(target.queue, target.id, key == null ? null : JobKey.parse(key))
               .orElseThrow(
                   () -> new UserError("no unfinished job has the ID " + Text.printable(target.id)));
       output.print(JobForms.ofCancelled(view), "Cancelled " + Text.printable(target.id) + ".");

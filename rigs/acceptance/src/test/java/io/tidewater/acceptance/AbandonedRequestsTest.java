@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -27,7 +29,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A change whose caller may have given up, and made it elsewhere, undoes nothing that followed. */
@@ -63,8 +65,6 @@ class AbandonedRequestsTest {
 
       List<String> requests =
           List.of(
-              http("POST /v1/purge", "{'queue':'q'}"),
-              http("POST /v1/dead/delete", "{'queue':'q'}"),
               http("POST /v1/dead/redrive", "{'queue':'q'}"),
               http("POST /v1/retry-now", "{'queue':'q'}"),
               http("DELETE /v1/jobs/a", ""),
@@ -124,7 +124,7 @@ class AbandonedRequestsTest {
           http(
               "POST /v1/purge",
               "Authorization: Bearer " + cluster.access().token(),
-              "{'queue':'q'}");
+              "{'queue':'q','to_ms':1}");
       send(caller, purge);
       assertThat(statusAt(caller)).isEqualTo(200);
       stop(cluster);
@@ -154,24 +154,68 @@ class AbandonedRequestsTest {
       purge.apply(2).ok();
       api.enqueue(queue, "t", 30);
       assertThat(purge.apply(1).status()).isEqualTo(503);
-      assertThat(api.post("/v1/purge", "{'queue':%s}", queue).ok().get("purged").asInt())
+      // As a proxy would repeat it.
+      purge.apply(2).ok();
+      assertThat(api.remove("/v1/purge", "{'queue':%s}", queue).ok().get("purged").asInt())
           .isEqualTo(30);
     }
   }
 
-  @Test
-  @ExpectedToFail(value = "delayed-http-copy-looks-new", withExceptions = AssertionError.class)
-  void aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob(LocalCluster cluster) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/purge", "/v1/dead/delete"})
+  void aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob(String path, LocalCluster cluster) {
     Api api = new Api(cluster);
     String queue = UUID.randomUUID().toString();
-    try (Socket firstTry = connect(cluster)) {
-      String heldOnItsWay = http("POST /v1/purge", "{'queue':'" + queue + "'}");
-      api.post("/v1/purge", "{'queue':%s}", queue).ok();
-      api.enqueue(queue, "t", 1);
-      send(firstTry, heldOnItsWay);
-      statusAt(firstTry);
-    }
-    assertThat(api.post("/v1/purge", "{'queue':%s}", queue).ok().get("purged").asInt()).isOne();
+    IntConsumer save =
+        count -> {
+          if (path.contains("dead")) {
+            api.bury(queue, "t", count);
+          } else {
+            api.enqueue(queue, "t", count);
+          }
+        };
+    save.accept(20);
+    Api.Reply refusal = api.post(path, "{'queue':%s}", queue);
+    assertThat(refusal.error(400)).contains("to_ms");
+    Supplier<Api.Reply> copy =
+        () -> api.post(path, "{'queue':%s,'to_ms':%s}", queue, refusal.json().at("/error/to_ms"));
+    assertThat(countOf(copy.get())).isEqualTo(20);
+
+    save.accept(30);
+    assertThat(countOf(copy.get())).isZero();
+    assertThat(countOf(api.remove(path, "{'queue':%s}", queue))).isEqualTo(30);
+  }
+
+  @Test
+  void aBoundThatIsSlightlyAheadIsWaitedOutAndOneFarAheadIsRefused(LocalCluster cluster) {
+    Api api = new Api(cluster);
+    String queue = UUID.randomUUID().toString();
+    String purge = "{'queue':%s,'to_ms':%s}";
+    long soon = System.currentTimeMillis() + 1_500;
+    api.post("/v1/purge", purge, queue, soon).ok();
+    api.enqueue(queue, "t", 30);
+    assertThat(countOf(api.post("/v1/purge", purge, queue, soon))).isZero();
+    assertThat(api.post("/v1/purge", purge, queue, soon + 3_600_000).error(400)).contains("to_ms");
+    assertThat(countOf(api.remove("/v1/purge", "{'queue':%s}", queue))).isEqualTo(30);
+  }
+
+  @Test
+  void aCancelThatNamesAKeySparesALaterJobWithTheId(LocalCluster cluster) {
+    Api api = new Api(cluster);
+    String id = UUID.randomUUID().toString();
+    String job = "{'jobs':[{'id':%s,'queue':%s,'type':'t'}]}";
+    api.post("/v1/jobs", job, id, id).ok();
+    String byKey =
+        "/v1/jobs/" + id + "?key=" + api.get("/v1/jobs/" + id).ok().get("key").asString();
+    api.send("DELETE", byKey, "").ok();
+    api.post("/v1/jobs", job, id, id).ok();
+    api.send("DELETE", byKey, "").error(404);
+    assertThat(api.send("DELETE", "/v1/jobs/" + id + "?key=", "").error(400)).contains("key");
+    api.send("DELETE", "/v1/jobs/" + id, "").ok();
+  }
+
+  private static int countOf(Api.Reply reply) {
+    return reply.ok().iterator().next().asInt();
   }
 
   private static List<JsonNode> stateOf(Api api) {

@@ -90,6 +90,13 @@ final class Api {
     return call("POST", path, template, values);
   }
 
+  /** A bulk removal, which is sent again with the bound that its refusal gives. */
+  Reply remove(String path, String template, Object... values) {
+    JsonNode error = post(path, template, values).json().get("error");
+    assertThat(error.get("code").asString()).isEqualTo("bound_required");
+    return post(path, "{'to_ms':" + error.get("to_ms") + "," + template.substring(1), values);
+  }
+
   /** The template is JSON with single quotes. Each {@code %s} takes a value, written as JSON. */
   Reply call(String method, String path, String template, Object... values) {
     return send(

@@ -129,7 +129,7 @@ class HttpControlsTest {
                 .asInt())
         .isEqualTo(24);
     assertThat(
-            api.post("/v1/dead/delete", "{'queue':%s,'type':'t'}", queue)
+            api.remove("/v1/dead/delete", "{'queue':%s,'type':'t'}", queue)
                 .ok()
                 .get("deleted")
                 .asInt())
@@ -160,7 +160,10 @@ class HttpControlsTest {
             api.post("/v1/purge", "{'queue':%s,'dry_run':true}", queue).ok().get("purged").asInt())
         .isEqualTo(32);
     assertThat(
-            api.post("/v1/purge", "{'queue':%s,'type':'doomed'}", queue).ok().get("purged").asInt())
+            api.remove("/v1/purge", "{'queue':%s,'type':'doomed'}", queue)
+                .ok()
+                .get("purged")
+                .asInt())
         .isEqualTo(30);
     assertThat(
             api.post("/v1/purge", "{'queue':%s,'dry_run':true}", queue).ok().get("purged").asInt())

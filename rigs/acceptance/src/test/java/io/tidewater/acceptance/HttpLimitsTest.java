@@ -152,7 +152,7 @@ class HttpLimitsTest {
               api.post("/v1/purge", "{'queue':'moved','dry_run':true}").ok().get("purged").asInt())
           .isEqualTo(300);
     });
-    api.post("/v1/purge", "{'queue':'moved'}").ok();
+    api.remove("/v1/purge", "{'queue':'moved'}").ok();
   }
 
   private static String jobOf(String queue, String payload) {

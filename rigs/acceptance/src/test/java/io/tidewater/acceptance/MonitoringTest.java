@@ -108,6 +108,6 @@ class MonitoringTest {
           scrapes.getFirst().lines().filter(line -> !line.startsWith("#")).toList();
       assertThat(samples).hasSizeLessThan(1_800).allMatch(line -> line.startsWith("tidewater_"));
     });
-    api.post("/v1/purge", "{'all':true}").ok();
+    api.remove("/v1/purge", "{'all':true}").ok();
   }
 }

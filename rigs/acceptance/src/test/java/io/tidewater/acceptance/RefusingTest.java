@@ -28,7 +28,7 @@ class RefusingTest {
         assertThat(send(api, "small", 1).status()).isEqualTo(507);
         assertRefusing(api, "their own quota: small");
       });
-      api.post("/v1/purge", "{'queue':'small'}").ok();
+      api.remove("/v1/purge", "{'queue':'small'}").ok();
       Api.eventually(() -> assertThat(stats(api).get("refusing").asBoolean()).isFalse());
 
       long roomBytes = stats(api).at("/nodes/0/disk_room_bytes").asLong();
@@ -43,7 +43,7 @@ class RefusingTest {
         assertRefusing(api, "Type t in queue big takes 100% of the bytes, mostly in waiting jobs");
         assertThat(stats(api).at("/nodes/0/disk_room_bytes").asLong(-1)).isZero();
       });
-      api.post("/v1/purge", "{'queue':'big'}").ok();
+      api.remove("/v1/purge", "{'queue':'big'}").ok();
       Api.eventually(() -> assertThat(api.get("/metrics").text()).contains("tidewater_refusing 0"));
       send(api, "big", 1).ok();
     }

@@ -35,6 +35,6 @@ class SqsLargeReplyTest {
         received++;
       }
     }
-    api.post("/v1/purge", "{'queue':%s}", queue).ok();
+    api.remove("/v1/purge", "{'queue':%s}", queue).ok();
   }
 }

@@ -153,7 +153,7 @@ class TokensTest {
   @Test
   void theLogSaysWhoPurgedRedroveOrChangedAPolicy() throws IOException {
     Api admin = as(cluster.access().token());
-    admin.post("/v1/purge", "{'queue':%s}", "odd\nname").ok();
+    admin.remove("/v1/purge", "{'queue':%s}", "odd\nname").ok();
     admin.post("/v1/dead/redrive", "{'queue':'audited','type':'t'}").ok();
     admin.call("PUT", "/v1/policies/audited/t", "{'concurrency':7}").ok();
     as(WORKER).post("/v1/purge", "{'queue':'refused'}").error(403);

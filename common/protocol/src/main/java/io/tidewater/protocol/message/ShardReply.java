@@ -18,4 +18,8 @@ public sealed interface ShardReply extends Reply {
    */
   @Tag(21)
   record Page(long requestId, int count, List<JobView> jobs, byte[] cursor) implements ShardReply {}
+
+  /** Every job that was enqueued or died before the request has an earlier time. */
+  @Tag(471)
+  record Bound(long requestId, long millis) implements ShardReply {}
 }

@@ -47,6 +47,10 @@ public sealed interface ShardRequest extends Request {
       this(requestId, shard, sender, floor, serials, jobs, null);
     }
 
+    public Origin originOf(int job) {
+      return origins == null ? Origin.NONE : origins.get(job);
+    }
+
     /** About the heap that it takes until it is answered. */
     public long heapBytes() {
       long bytes = 256;
@@ -131,7 +135,29 @@ public sealed interface ShardRequest extends Request {
         long lastHash) {
       this(requestId, shard, operation, selection, dryRun, limit, cursor, lastHash, null);
     }
+
+    public Sweep before(long millis) {
+      return new Sweep(
+          requestId,
+          shard,
+          operation,
+          selection.before(millis),
+          dryRun,
+          limit,
+          cursor,
+          lastHash,
+          attempt);
+    }
   }
+
+  /**
+   * Asks for a time that is later than that of every job so far, for a {@link Sweep} of this queue
+   * to end at. Answered by {@link ShardReply.Bound}. From cluster format 5.
+   *
+   * @param lastHash as in a sweep
+   */
+  @Tag(470)
+  record GetBound(long requestId, int shard, String queue, long lastHash) implements ShardRequest {}
 
   /**
    * Completes a leased job, and in the same log entry adds one with its type and payload to a
@@ -148,24 +174,20 @@ public sealed interface ShardRequest extends Request {
    * name over, and number on.
    *
    * @param first the number of this call's first try, if that is not 1
-   * @param deadlineMillis a try that arrives after this cluster time is turned away, as its caller
-   *     may have gone to another gateway. From cluster format 4
+   * @param isOneSweep set if all tries under this name belong to one sweep, whichever gateway makes
+   *     them, so that the earliest end that any of them names holds for all
    */
   record Attempt(
       long call,
       long number,
       @Extension(value = 264, advisory = true) @Nullable Long first,
-      @Extension(value = 325, advisory = true) @Nullable Long deadlineMillis) {
+      @Extension(value = 470, advisory = true) @Nullable Boolean isOneSweep) {
     public Attempt(long call, long number, @Nullable Long first) {
       this(call, number, first, null);
     }
 
     public Attempt(long call, long number) {
       this(call, number, null);
-    }
-
-    public boolean isOverdueAt(long nowMillis) {
-      return deadlineMillis != null && nowMillis > deadlineMillis;
     }
   }
 

@@ -84,6 +84,7 @@ public final class CatchUp {
       hasAllJobs &= !checkpointer.isOutOfSpace();
       if ((hasMemory.getAsBoolean()
               && !store.isBehindOnErrors()
+              && !store.sqsCalls().isBehind()
               && !checkpointer.isBehindOnStatuses())
           || !hasAllJobs) {
         pass.ask(source, shard, shard, hasAllJobs, 0, false);
@@ -116,6 +117,7 @@ public final class CatchUp {
                 ending == null ? List.of() : replacing(ending.holders()),
                 ending == null || !hasAllJobs ? null : page.range(),
                 page.to())
+            .withNotes(page.notes())
             .with(ending == null ? List.of() : ending.outcomes())
             .withFences(ending == null ? List.of() : ending.fences());
     store.applyFromPeer(entry.finish(changes), group.applied().index() + 1, page.newestIndex());

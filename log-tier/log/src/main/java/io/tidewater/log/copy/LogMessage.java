@@ -4,6 +4,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
@@ -55,6 +56,7 @@ public sealed interface LogMessage extends Message {
    * @param records those that the asker lacks
    * @param range the source's hashes at {@code place}
    * @param ending only with the page that reaches the source's last job
+   * @param notes the SQS sends of the numbers that the asker lacks, and with the ending all others
    */
   @Tag(161)
   record Page(
@@ -68,7 +70,8 @@ public sealed interface LogMessage extends Message {
       List<byte[]> records,
       List<JobRef> statuses,
       Changes.@Nullable Range range,
-      @Nullable Ending ending)
+      @Nullable Ending ending,
+      @Extension(474) @Nullable List<Note> notes)
       implements LogMessage {}
 
   record Ending(

@@ -10,7 +10,9 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.index.Bitmaps;
+import io.tidewater.log.store.resend.Notes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Answers a {@link PageRequest} from a store that keeps changing meanwhile. */
 public final class PageSource {
   private static final int JOBS_PER_PAGE = 4_096;
+
+  /** Keeps SQS calls to a small part of a page. */
+  private static final int BYTES_PER_CALL = 128;
 
   private final ShardStore store;
   private final Group group;
@@ -42,13 +47,14 @@ public final class PageSource {
         request.wantJobs()
             ? store.nextSequence()
             : Math.min(store.nextSequence(), request.haveBelow());
-    long to = Math.max(from, Math.min(end, sequences.endOfStretch(from)));
+    long lacksFrom = Math.max(from, request.haveBelow());
+    long callsEnd = store.sqsCalls().endOfSpan(lacksFrom, Math.ceilDiv(pageBytes, BYTES_PER_CALL));
+    long to = Math.max(from, Math.min(Math.min(end, callsEnd), sequences.endOfStretch(from)));
     long[] changed =
         sequences.changedSince(
             request.sinceIndex(), from, Math.min(to, request.haveBelow()), JOBS_PER_PAGE);
     to = endAfter(changed, to);
-    long[] lacking =
-        sequences.list(Sequences.Kind.ALL, Math.max(from, request.haveBelow()), to, JOBS_PER_PAGE);
+    long[] lacking = sequences.list(Sequences.Kind.ALL, lacksFrom, to, JOBS_PER_PAGE);
     Draft draft = new Draft(request, group.applied(), store.range(), end, endAfter(lacking, to));
     long[] wanted = LongStream.concat(Arrays.stream(changed), Arrays.stream(lacking)).toArray();
     reads.find(
@@ -57,7 +63,13 @@ public final class PageSource {
           List<JobRef> jobs = draft.fit(wanted, found, pageBytes);
           reads.loadRecords(
               jobs.stream().filter(job -> job.sequence() >= request.haveBelow()).toList(),
-              records -> reply.accept(draft.finish(jobs, records)));
+              records ->
+                  store
+                      .sqsCalls()
+                      .read(
+                          lacksFrom,
+                          draft.to,
+                          sends -> reply.accept(draft.finish(jobs, records, sends))));
         });
   }
 
@@ -100,7 +112,7 @@ public final class PageSource {
       return jobs;
     }
 
-    Page finish(List<JobRef> jobs, Map<Long, byte[]> loaded) {
+    Page finish(List<JobRef> jobs, Map<Long, byte[]> loaded, List<Note.SqsSend> sends) {
       List<byte[]> records = new ArrayList<>();
       List<JobRef> statuses = new ArrayList<>();
       for (JobRef job : jobs) {
@@ -120,14 +132,19 @@ public final class PageSource {
         }
       }
       byte[] present = Bitmaps.toBytes(sequences.bitmap(request.from(), to));
-      LogMessage.Ending ending =
-          to >= end
-              ? new LogMessage.Ending(
-                  store.marks().all(),
-                  store.recentOutcomes().all(),
-                  store.holders(),
-                  store.fences().all())
-              : null;
+      List<Note> notes =
+          new ArrayList<>(sends.stream().filter(send -> send.sequence() < to).toList());
+      LogMessage.Ending ending = null;
+      if (to >= end) {
+        Notes.Stored stored = store.notes().stored();
+        notes.addAll(stored.notes());
+        ending =
+            new LogMessage.Ending(
+                stored.marks(),
+                store.recentOutcomes().all(),
+                store.holders(),
+                store.fences().all());
+      }
       return new Page(
           request.asker(),
           request.id(),
@@ -139,7 +156,8 @@ public final class PageSource {
           records,
           statuses,
           range,
-          ending);
+          ending,
+          notes.isEmpty() ? null : notes);
     }
   }
 }

@@ -102,6 +102,7 @@ public final class SplitImport {
                 List.of(),
                 opens ? rangeAfter(page) : null,
                 page.to())
+            .withNotes(page.notes())
             .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of())
             .withFences(opens ? Objects.requireNonNull(ending).fences() : List.of());
     // The parent may still have jobs that an earlier split took.

@@ -5,6 +5,7 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Histogram;
@@ -51,12 +52,22 @@ final class Admission {
       EnqueueResult.failed(
           Status.INVALID, "id belongs to a job whose only copy is damaged; cancel that job first");
 
-  private record Waiting(Call call, Enqueue request, List<ScopedId> ids, long sinceMillis) {}
+  private record Waiting(
+      Call call,
+      Enqueue request,
+      List<ScopedId> ids,
+      SqsCalls.@Nullable Lookup sqsCalls,
+      long sinceMillis) {
+    boolean isReady() {
+      return sqsCalls == null || sqsCalls.isReady();
+    }
+  }
 
   private final ShardLeader leader;
   private final Proposals proposals;
   private final QueueQuotas queueQuotas;
   private final Resends resends;
+  private final SqsRetries sqsRetries;
   private final Histogram times;
   private final int batchBytes;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -71,6 +82,7 @@ final class Admission {
     proposals = leader.proposals;
     queueQuotas = new QueueQuotas(leader);
     resends = leader.resends;
+    sqsRetries = leader.sqsRetries;
   }
 
   boolean isRefusing() {
@@ -90,16 +102,22 @@ final class Admission {
   void receive(Call call, Enqueue request) {
     List<ScopedId> ids = new ArrayList<>(request.jobs().size());
     request.jobs().forEach(job -> ids.add(ScopedId.of(job.queue(), job.id())));
-    waiting.add(new Waiting(call, request, ids, leader.clock.monotonicMillis()));
+    waiting.add(
+        new Waiting(
+            call, request, ids, sqsRetries.lookUp(request), leader.clock.monotonicMillis()));
   }
 
   /** Requests that must wait stay here, and the server then stops reading their sockets. */
   void flush() {
-    while (!waiting.isEmpty()
+    while (hasReady()
         && (lookups == 0 || (lookups < LOOKUPS_MAX && waiting.size() > JOBS_PER_LOOKUP / 8))
         && mayDecide()) {
       lookUpNextBatch(leader.majorityHasRoom());
     }
+  }
+
+  private boolean hasReady() {
+    return !waiting.isEmpty() && waiting.element().isReady();
   }
 
   /** Whether a new job can be taken or refused now. */
@@ -125,7 +143,7 @@ final class Admission {
         && now >= warnAtMillis) {
       warnAtMillis = now + WARN_EVERY_MILLIS;
       String cause =
-          lookups > 0
+          lookups > 0 || !hasReady()
               ? "ID look-ups are slow"
               : leader.group.majorityRoom() == Room.RECLAIMING
                   ? "a majority is spilling or reclaiming space"
@@ -138,8 +156,7 @@ final class Admission {
     List<Waiting> batch = new ArrayList<>();
 
     List<ScopedId> ids = new ArrayList<>();
-    for (long bytes = 0;
-        !waiting.isEmpty() && bytes < batchBytes && ids.size() < JOBS_PER_LOOKUP; ) {
+    for (long bytes = 0; hasReady() && bytes < batchBytes && ids.size() < JOBS_PER_LOOKUP; ) {
       Waiting next = waiting.remove();
       batch.add(next);
       ids.addAll(next.ids());
@@ -194,6 +211,9 @@ final class Admission {
       return EnqueueResult.failed(Status.INVALID, problem);
     }
 
+    if (next.sqsCalls() != null && sqsRetries.isSaved(request.originOf(i), next.sqsCalls())) {
+      return EnqueueResult.SAVED;
+    }
     EnqueueResult earlier = resends.recognise(request, i);
     if (earlier != null) {
       LOG.debug("shard {} recognised a resend", leader.shard());
@@ -246,6 +266,7 @@ final class Admission {
     if (job.runsAgain()) {
       answerAfterDrops(next);
     }
+    sqsRetries.saved(request.originOf(i));
     return resends.stored(
         request,
         i,

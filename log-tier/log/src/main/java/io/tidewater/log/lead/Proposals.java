@@ -6,9 +6,11 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.StandInMark;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.platform.Activity;
@@ -60,6 +62,7 @@ public final class Proposals {
     final List<JobRef> statuses = new ArrayList<>();
     final LongArrayList finished = new LongArrayList();
     final List<Changes.Mark> marks = new ArrayList<>();
+    final List<Note> notes = new ArrayList<>();
     final List<Changes.OutcomeBlock> outcomes = new ArrayList<>();
     final List<Changes.Holders> holders = new ArrayList<>();
     final List<Fence> fences = new ArrayList<>();
@@ -86,7 +89,7 @@ public final class Proposals {
   private final Map<Name, Added> addedById = new HashMap<>();
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
   private final LongHashSet finishing = new LongHashSet();
-  private final SenderMarks marks;
+  private final Notes notes;
   private final RecentOutcomes outcomes;
 
   private @Nullable Proposal open;
@@ -109,7 +112,7 @@ public final class Proposals {
     nextSequence = store.nextSequence();
     forgetWhoSucceedsWhom();
     range = store.range();
-    marks = store.marks().copy(clock.monotonicMillis());
+    notes = store.notes().copy(clock.monotonicMillis());
     outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
   }
 
@@ -270,7 +273,13 @@ public final class Proposals {
   void mark(Changes.Mark mark) {
     open().marks.add(mark);
     crowd.heard(mark.sender());
-    marks.apply(mark, clock.monotonicMillis());
+    notes.apply(mark, clock.monotonicMillis());
+  }
+
+  /** For the {@link Notebook}. */
+  void note(Note note) {
+    open().notes.add(note);
+    notes.apply(note, clock.monotonicMillis());
   }
 
   void recordOutcome(Changes.OutcomeBlock block) {
@@ -323,7 +332,8 @@ public final class Proposals {
     forgetWhoSucceedsWhom();
     long now = clock.monotonicMillis();
     changes.forEachResendRecord(
-        mark -> marks.apply(mark, now), block -> outcomes.apply(block, now));
+        mark -> notes.apply(mark, now), block -> outcomes.apply(block, now));
+    changes.notesOrNone().forEach(note -> notes.apply(note, now));
     range = changes.range();
   }
 
@@ -397,7 +407,11 @@ public final class Proposals {
   }
 
   SenderMarks marks() {
-    return marks;
+    return notes.marks();
+  }
+
+  Notes notes() {
+    return notes;
   }
 
   Changes.@Nullable Range range() {
@@ -477,7 +491,7 @@ public final class Proposals {
       changed.remove((Object) job.sequence(), job);
     }
     proposal.finished.forEachOrderedLong(finishing::remove);
-    marks.forgetOld(clock.monotonicMillis());
+    notes.forgetOld(clock.monotonicMillis());
     outcomes.forgetOld(clock.monotonicMillis());
     proposal.afterCommit.forEach(Runnable::run);
   }
@@ -511,6 +525,7 @@ public final class Proposals {
                       open.holders,
                       open.range,
                       0)
+                  .withNotes(open.notes)
                   .with(open.outcomes)
                   .withFences(open.fences));
       unsent.add(open);

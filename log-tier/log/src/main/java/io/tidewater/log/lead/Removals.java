@@ -1,8 +1,10 @@
 package io.tidewater.log.lead;
 
+import static io.tidewater.log.store.entry.Note.Cancelled.bitsOf;
+
 import io.tidewater.log.lead.Calls.Call;
-import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,15 +12,9 @@ import java.util.Map;
  * The IDs of cancelled jobs that a dispatcher may still start. An answer about such an ID shows
  * that its job is gone, and so waits as the cancellation's does.
  *
- * <p>A mark keeps them for the next leader. Each of its serials is a round above the low bits of a
- * hash, so that raising its floor ends a round.
+ * <p>Notes keep them for the next leader. They are forgotten in rounds.
  */
 final class Removals {
-  /** Follows the marks of SQS sends. */
-  private static final long MARK = Long.MIN_VALUE + 17;
-
-  /** An ID that shares them with a removed one only waits without need. */
-  private static final int HASH_BITS = 20;
 
   private final ShardLeader leader;
   private final Map<Long, Long> roundsByHash = new HashMap<>();
@@ -35,9 +31,9 @@ final class Removals {
       return;
     }
     hasInherited = true;
-    for (long serial : leader.proposals.marks().serialsOf(MARK)) {
-      round = Math.max(round, serial >> HASH_BITS);
-      roundsByHash.put(bitsOf(serial), serial >> HASH_BITS);
+    for (Note.Cancelled job : leader.notebook.read().cancelled()) {
+      round = Math.max(round, job.round());
+      roundsByHash.merge(job.hashBits(), job.round(), Math::max);
     }
     if (!roundsByHash.isEmpty()) {
       endRound();
@@ -53,10 +49,13 @@ final class Removals {
     boolean isFirst = roundsByHash.isEmpty();
     if (isFirst) {
       // The time keeps it above a floor that only followers still have.
-      round = Math.max(leader.clock.wallMillis(), Math.max(round, floorRound()));
+      round =
+          Math.max(
+              leader.clock.wallMillis(),
+              Math.max(round, leader.notebook.read().droppedBelowRound()));
     }
     roundsByHash.put(bitsOf(job.hash()), round);
-    log(0, (round << HASH_BITS) | bitsOf(job.hash()));
+    leader.notebook.write(new Note.Cancelled(round, bitsOf(job.hash())));
     if (isFirst) {
       endRound();
     }
@@ -84,21 +83,9 @@ final class Removals {
 
   private void forget(long ended) {
     roundsByHash.values().removeIf(each -> each <= ended);
-    log((ended + 1) << HASH_BITS);
+    leader.notebook.write(new Note.CancelsDropped(ended + 1));
     if (!roundsByHash.isEmpty()) {
       endRound();
     }
-  }
-
-  private long floorRound() {
-    return leader.proposals.marks().floorOf(MARK) >> HASH_BITS;
-  }
-
-  private void log(long floor, long... serials) {
-    leader.proposals.mark(new Changes.Mark(MARK, floor, 0, serials));
-  }
-
-  private static long bitsOf(long hash) {
-    return hash & ((1L << HASH_BITS) - 1);
   }
 }

@@ -1,13 +1,12 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.resend.RecentCalls;
 import io.tidewater.log.store.resend.SenderMarks;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
-import io.tidewater.protocol.message.ShardRequest.Attempt;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,38 +40,27 @@ final class Resends {
   /** Stands for the origins that got no mark, and is kept, copied and forgotten like any other. */
   private static final long UNMARKED = Long.MIN_VALUE;
 
-  /**
-   * A call's fence, which only grows, has its count in these bits, below its first try's number.
-   */
-  private static final int COUNT_BITS = 24;
-
-  /** Each checkpoint writes them all. */
-  private static final int CALLS_MAX = 65_536;
-
-  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final SenderMarks marks;
+  private final Clock clock;
   private final int senders;
-  private final RecentCalls calls;
 
-  Resends(ShardLeader leader, int senders) {
-    this.leader = leader;
+  Resends(Proposals proposals, Clock clock, int senders) {
+    this.proposals = proposals;
+    this.clock = clock;
     this.senders = senders;
-    calls = new RecentCalls(leader.proposals.marks(), Math.min(4 * senders, CALLS_MAX));
+    marks = proposals.marks();
   }
 
   /** The answer for a copy that must have no effect, or null if this one is to be decided. */
   @Nullable EnqueueResult recognise(Enqueue request, int i) {
-    SenderMarks marks = leader.proposals.marks();
     long serial = request.serials()[i];
     Origin origin = originOf(request, i);
     EnqueueResult earlier = marks.answerTo(request.sender(), serial);
     if (earlier == null && origin != null) {
       earlier = marks.answerTo(origin.sender(), origin.serial());
     }
-    if (earlier == null
-        && givenOrigin(request, i).isOfCall()
-        && calls.has(givenOrigin(request, i).serial())) {
-      return EnqueueResult.SAVED;
-    }
+
     if (earlier != null) {
       return earlier.equals(DUPLICATE_OF_ITS_KIND) ? duplicateOf(request.jobs().get(i)) : earlier;
     }
@@ -83,7 +71,7 @@ final class Resends {
       return OVERTAKEN;
     }
     // Commits do this too, but there are none while every sender waits.
-    marks.forgetOld(leader.clock.monotonicMillis());
+    marks.forgetOld(clock.monotonicMillis());
     boolean isGateway = request.origins() != null;
     if (!hasRoomFor(request.sender(), isGateway ? 3 : 2)
         || (origin != null && needsMark(origin) && !hasRoomFor(origin.sender(), 2))) {
@@ -108,39 +96,6 @@ final class Resends {
     return result;
   }
 
-  /** Whether no later try at the same call has been heard. From now on no earlier one will be. */
-  boolean isLatest(Attempt attempt) {
-    if (leader.proposals.marks().isOvertaken(attempt.call(), Long.MAX_VALUE, attempt.number())) {
-      return false;
-    }
-    if (attempt.number() > firstOf(attempt)) {
-      mark(attempt.call(), attempt.number(), 0, 0, null);
-    }
-    return true;
-  }
-
-  /** Adds to what a call has done, straight after the jobs' own change so as to commit with it. */
-  void count(@Nullable Attempt attempt, int jobs) {
-    if (attempt != null && jobs > 0 && hasRoomFor(attempt.call(), 2)) {
-
-      long fence = (firstOf(attempt) << COUNT_BITS) + countOf(attempt) + jobs;
-      mark(attempt.call(), attempt.number(), fence, 0, null);
-    }
-  }
-
-  /** What all tries at the call have done so far. */
-  int countOf(@Nullable Attempt attempt) {
-    if (attempt == null) {
-      return 0;
-    }
-    long fence = leader.proposals.marks().fenceOf(attempt.call());
-    return fence >> COUNT_BITS == firstOf(attempt) ? (int) (fence & ((1 << COUNT_BITS) - 1)) : 0;
-  }
-
-  private static long firstOf(Attempt attempt) {
-    return attempt.first() == null ? 1 : attempt.first();
-  }
-
   private void remember(Enqueue request, int i, EnqueueResult result, boolean tookEffect) {
     EnqueueResult kept;
     if (result.status() == Status.UNKNOWN) {
@@ -157,19 +112,14 @@ final class Resends {
       mark(origin.sender(), origin.floor(), 0, origin.serial(), kept);
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
-    } else if (tookEffect && givenOrigin(request, i).isOfCall()) {
-      leader.proposals.mark(
-          calls.adding(givenOrigin(request, i).serial(), leader.clock.wallMillis()));
     }
   }
 
   private boolean hasRoomFor(long sender, int timesTheCount) {
-    SenderMarks marks = leader.proposals.marks();
     return marks.size() < timesTheCount * senders || marks.knows(sender);
   }
 
   private boolean needsMark(Origin origin) {
-    SenderMarks marks = leader.proposals.marks();
     return marks.size() < senders
         || origin.doubt() != Origin.Doubt.NOTHING
         || marks.knows(origin.sender());
@@ -182,20 +132,16 @@ final class Resends {
         kept == null || kept.status() == Status.SAVED
             ? null
             : List.of(new Changes.Answer(kept, serials));
-    leader.proposals.mark(new Changes.Mark(sender, Math.max(0, floor), fence, serials, answers));
+    proposals.mark(new Changes.Mark(sender, Math.max(0, floor), fence, serials, answers));
   }
 
   private static EnqueueResult duplicateOf(NewJob job) {
     return EnqueueResult.duplicateOf(job.queue(), job.type());
   }
 
-  private static Origin givenOrigin(Enqueue request, int i) {
-    return request.origins() == null ? Origin.NONE : request.origins().get(i);
-  }
-
   /** Null unless it is a sender with serials. */
   private static @Nullable Origin originOf(Enqueue request, int i) {
-    Origin origin = givenOrigin(request, i);
+    Origin origin = request.originOf(i);
     return origin.equals(Origin.NONE) || origin.isOfCall() ? null : origin;
   }
 }

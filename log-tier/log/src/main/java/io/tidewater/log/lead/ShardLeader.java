@@ -99,7 +99,10 @@ public final class ShardLeader implements Issuer.Host {
   final Fences fences;
   private final LoggedStarts loggedStarts;
   final IdHolders idHolders;
+  final Notebook notebook;
   final Resends resends;
+  final SqsRetries sqsRetries;
+  final BulkCalls bulkCalls;
 
   private final int shard;
   private final long term;
@@ -110,6 +113,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Settlement settlement;
   private final Moves moves;
   private final Lookups lookups;
+  private final Bounds bounds;
   private final Sweeps sweeps;
   private final HashRange hashRange;
   private final Survivals survivals;
@@ -143,13 +147,18 @@ public final class ShardLeader implements Issuer.Host {
     this.store = store;
     this.policies = policies;
     term = group.term();
-    clock = platform.clock();
+    ShardClock ownClock = new ShardClock(platform.clock());
+    clock = ownClock;
     random = platform.random();
     reads = new StoreReads(store);
     Deadlines deadlines = new Deadlines(policies);
     proposals = new Proposals(group, store, platform, entryBytes, deadlines);
+    notebook = new Notebook(proposals, policies);
     idHolders = new IdHolders(this);
-    resends = new Resends(this, senders);
+    resends = new Resends(proposals, clock, senders);
+    sqsRetries = new SqsRetries(store.sqsCalls(), proposals, notebook);
+    bulkCalls = new BulkCalls(notebook);
+    bounds = new Bounds(proposals, notebook, ownClock, platform.background());
     expiry = new Expiry(this, deadlines);
     calls =
         new Calls(
@@ -181,6 +190,7 @@ public final class ShardLeader implements Issuer.Host {
    */
   public void attachIfOpen(Function<ShardLeader, Listener> relays) {
     if (relay == null && store.range() != null) {
+      bounds.open();
       relay = relays.apply(this);
       store.listen(relay);
     }
@@ -212,9 +222,14 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Restore restore ->
           new Restores(this, client instanceof SalvagerLink salvager ? salvager : null)
               .receive(call, restore);
-      case ShardRequest.Sweep sweep when sweep.operation() == Operation.PURGE ->
-          sweeps.step(call.answeredThrough(relay::afterDrops), sweep);
-      case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
+      case ShardRequest.GetBound bound -> bounds.give(call, bound);
+      case ShardRequest.Sweep asked -> {
+        ShardRequest.Sweep sweep = bulkCalls.withEarliestEnd(asked);
+        if (sweep.operation() == Operation.PURGE) {
+          call.answeredThrough(relay::afterDrops);
+        }
+        bounds.whenPassed(sweep, () -> sweeps.step(call, sweep));
+      }
     }
   }
 
@@ -257,6 +272,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public void flush() {
+    bounds.flush();
     settlement.flush();
     moves.flush();
     admission.flush();
@@ -378,7 +394,10 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public boolean canImport() {
-    return proposals.range() == null && hasAllCopies() && proposals.hasRoomForJobs();
+    return proposals.range() == null
+        && hasAllCopies()
+        && proposals.hasRoomForJobs()
+        && !store.sqsCalls().isBehind();
   }
 
   public boolean majorityHasRoom() {

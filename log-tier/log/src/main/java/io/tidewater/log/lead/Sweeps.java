@@ -44,7 +44,7 @@ final class Sweeps {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final Lookups lookups;
-  private final Resends resends;
+  private final BulkCalls bulkCalls;
   private final int stepBytes;
 
   Sweeps(ShardLeader leader, Lookups lookups, int stepBytes) {
@@ -52,14 +52,11 @@ final class Sweeps {
     this.lookups = lookups;
     this.stepBytes = stepBytes;
     proposals = leader.proposals;
-    resends = leader.resends;
+    bulkCalls = leader.bulkCalls;
   }
 
   void step(Call call, Sweep request) {
-    if (request.attempt() != null && request.attempt().isOverdueAt(leader.clock.wallMillis())) {
-      call.redirect();
-      return;
-    }
+
     Cursor cursor;
     try {
       cursor =
@@ -102,7 +99,7 @@ final class Sweeps {
 
   private boolean mayAct(Sweep request) {
     return endsAt(request.lastHash())
-        && (request.attempt() == null || resends.isLatest(request.attempt()));
+        && (request.attempt() == null || bulkCalls.isLatest(request.attempt()));
   }
 
   private boolean endsAt(long lastHash) {
@@ -142,7 +139,7 @@ final class Sweeps {
       Sweep request, Listed listed, Map<Long, JobRef> jobs, List<CurrentJob> chosen) {
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
-    int earlier = resends.countOf(request.attempt());
+    int earlier = bulkCalls.countOf(request.attempt());
     for (long sequence : listed.sequences()) {
       CurrentJob current = ifSelected(request, jobs, sequence);
       if (current != null && (keys.isEmpty() || keys.contains(current.job().key()))) {
@@ -228,7 +225,7 @@ final class Sweeps {
       leader.reads.load(records, loaded -> purge(call, request, chosen, loaded, cursor));
     } else {
       chosen.forEach(this::remove);
-      resends.count(request.attempt(), chosen.size());
+      bulkCalls.count(request.attempt(), chosen.size());
       reply(call, request, chosen.size(), cursor);
     }
   }
@@ -278,7 +275,7 @@ final class Sweeps {
         toLoad.add(job);
       } else if (Versions.endBackoff(leader, job.job(), 0, request.dryRun())) {
         count++;
-        resends.count(request.attempt(), 1);
+        bulkCalls.count(request.attempt(), 1);
       }
     }
     int soFar = count;
@@ -311,7 +308,7 @@ final class Sweeps {
                         && Versions.endBackoff(
                             leader, job, payload.dueAtMillis(), request.dryRun())) {
                       retried++;
-                      resends.count(request.attempt(), 1);
+                      bulkCalls.count(request.attempt(), 1);
                     }
                   }
                   retry(call, request, replaced, retried, cursor);
@@ -338,7 +335,7 @@ final class Sweeps {
                   && cancelled.add(sequence)) {
                 leader.counters.of(job.name()).countRemoved();
                 leader.idHolders.cancel(job, id.id(), sameId);
-                resends.count(request.attempt(), 1);
+                bulkCalls.count(request.attempt(), 1);
               }
             }
           });
@@ -348,7 +345,7 @@ final class Sweeps {
               chosen.stream().filter(job -> !cancelled.contains(job.sequence())),
               rest -> {
                 rest.forEach(job -> remove(job.job()));
-                resends.count(request.attempt(), rest.size());
+                bulkCalls.count(request.attempt(), rest.size());
                 reply(call, request, cancelled.size() + rest.size(), cursor);
               });
         });
@@ -382,7 +379,7 @@ final class Sweeps {
               }
               leader.counters.of(dead.name()).countRemoved();
               deleted++;
-              resends.count(request.attempt(), 1);
+              bulkCalls.count(request.attempt(), 1);
             }
           }
           reply(call, request, deleted, cursor);
@@ -429,7 +426,7 @@ final class Sweeps {
               proposals.replace(
                   chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()).redrivenFrom(origin));
               leader.idHolders.forgetStandIns(sameId);
-              resends.count(request.attempt(), 1);
+              bulkCalls.count(request.attempt(), 1);
             }
           }
           reply(call, request, redriven.size(), cursor);
@@ -452,7 +449,7 @@ final class Sweeps {
   }
 
   private void reply(Call call, Sweep request, int own, byte[] cursor) {
-    int count = Math.max(own, resends.countOf(request.attempt()));
+    int count = Math.max(own, bulkCalls.countOf(request.attempt()));
     proposals.afterCommit(
         () -> call.reply(new ShardReply.Page(call.id(), count, List.of(), cursor)));
   }

@@ -13,6 +13,7 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.files.LooseRecords;
@@ -27,8 +28,9 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.SharedScan;
+import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
-import io.tidewater.log.store.resend.SenderMarks;
+import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.TypeName;
@@ -90,6 +92,7 @@ public final class ShardStore {
           null,
           null,
           null,
+          null,
           null);
 
   private volatile @Nullable StoreListener listener;
@@ -98,7 +101,8 @@ public final class ShardStore {
   private long writingBytes;
   private long deletingBytes;
 
-  private final SenderMarks marks = new SenderMarks();
+  private final Notes notes = new Notes();
+  private final SqsCalls sqsCalls;
   private final RecentOutcomes outcomes;
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
   private final FenceTable fences;
@@ -123,6 +127,8 @@ public final class ShardStore {
     IdRows idRows = new IdRows(platform.index(), new Keys(shard));
     IdFilters filters = new IdFilters(idRows, storage.filterBudget(), platform.background());
     ids = new ColdIds(idRows, filters, cold, storage.space(), storage.fileBytesMax());
+    sqsCalls =
+        new SqsCalls(platform.index(), shard, gate, platform.clock(), storage.names()::shareBytes);
     fences = new FenceTable(platform.clock());
     due = new DueCounts(index, cold, platform.clock());
     sharedScan =
@@ -196,7 +202,8 @@ public final class ShardStore {
             durable.range(),
             durable.coldBelow(),
             durable.outcomes(),
-            durable.fences()),
+            durable.fences(),
+            durable.notes()),
         0);
     committed = new Committed(Epochs.of(durable.checkpoint().term()), durable.coldBelow());
     lead = durable.lead();
@@ -208,6 +215,7 @@ public final class ShardStore {
     }
     new FormatOne(this).upgrade();
     ids.recover();
+    sqsCalls.recover();
   }
 
   /** Only a store with a listener, which is the leader's, finds hot jobs by ID. */
@@ -269,8 +277,14 @@ public final class ShardStore {
     }
     long now = nowMillis();
     changes.forEachResendRecord(
-        mark -> marks.apply(mark, now), block -> outcomes.apply(block, now));
-    marks.forgetOld(now);
+        mark -> notes.apply(mark, now), block -> outcomes.apply(block, now));
+    for (Note note : changes.notesOrNone()) {
+      notes.apply(note, now);
+      if (note instanceof Note.SqsSend send) {
+        sqsCalls.add(send, now);
+      }
+    }
+    notes.forgetOld(now);
     outcomes.forgetOld(now);
     for (Changes.Holders queue : changes.holders()) {
       holders.compute(queue.queue(), (_, _) -> queue.holders().isEmpty() ? null : queue);
@@ -432,8 +446,12 @@ public final class ShardStore {
     return outcomes;
   }
 
-  public SenderMarks marks() {
-    return marks;
+  public Notes notes() {
+    return notes;
+  }
+
+  public SqsCalls sqsCalls() {
+    return sqsCalls;
   }
 
   public List<Changes.Holders> holders() {

@@ -3,13 +3,17 @@ package io.tidewater.gateway.api;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.BulkOperation;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonInput;
+import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,18 +51,52 @@ enum BulkApi {
 
   CompletableFuture<Response> run(Call call) {
     Order order = call.request().json(this::read);
-    if (order.selection() == null) {
+    Selection selection = order.selection();
+    if (selection == null) {
       return completedFuture(reply(order, 0, null));
     }
+    if (!removes || order.dryRun()) {
+      return carryOut(call, order, call.cluster().admin().bulk(operation, selection));
+    }
+    AsyncAdmin admin = call.cluster().adminUntilHangUp(call.request());
+    BulkOperation removal = admin.bulk(operation, selection);
+    if (!selection.keys().isEmpty()) {
+      return carryOut(call, order, removal);
+    }
+    if (selection.toMillis() == Long.MAX_VALUE) {
+      return admin.bound(selection.queue()).thenApply(BulkApi::boundRequired);
+    }
+    Instant bound = Instant.ofEpochMilli(selection.toMillis());
+    return waitOut(selection.toMillis() - call.cluster().clock().getAsLong())
+        .thenCompose(_ -> carryOut(call, order, removal.boundedAt(bound)));
+  }
+
+  /** Only the caller can tell a copy that was held up on its way from a new request. */
+  private static Response boundRequired(Instant bound) {
+    String message =
+        "to_ms or keys is required, so that a late copy of this request removes no later job;"
+            + " \"to_ms\": %d covers every job so far".formatted(bound.toEpochMilli());
+    JsonObject value = out -> out.writeNumberProperty("to_ms", bound.toEpochMilli());
+    return new HttpError(400, "bound_required", message, value).toResponse();
+  }
+
+  /** Shards wait too, but a request that waits there holds up this node's other requests. */
+  private static CompletableFuture<Boolean> waitOut(long aheadMillis) {
+    if (aheadMillis > Limits.BOUND_AHEAD_MILLIS_MAX) {
+      throw HttpError.invalid(
+          "to_ms is %d ms ahead of the cluster's time, and may be %d at most; leave it out to be given one"
+              .formatted(aheadMillis, Limits.BOUND_AHEAD_MILLIS_MAX));
+    }
+    return aheadMillis <= 0
+        ? completedFuture(true)
+        : new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, aheadMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<Response> carryOut(Call call, Order order, BulkOperation bulk) {
     long startNanos = System.nanoTime();
-    BulkOperation bulk =
-        call.cluster()
-            .admin()
-            .bulk(operation, order.selection())
-            .dryRun(order.dryRun())
-            .rate(order.ratePerSecond())
-            .from(order.cursor());
-    CompletableFuture<Long> counted = bulk.start();
+    CompletableFuture<Long> counted =
+        bulk.dryRun(order.dryRun()).rate(order.ratePerSecond()).from(order.cursor()).start();
     var _ =
         counted
             .copy()

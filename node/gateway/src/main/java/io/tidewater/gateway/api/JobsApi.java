@@ -10,6 +10,7 @@ import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -70,12 +71,22 @@ final class JobsApi {
   }
 
   static CompletableFuture<Response> cancel(Call call) {
-    return call.cluster()
-        .admin()
-        .cancel(queueOf(call), idOf(call))
-        .thenApply(
-            found -> found.orElseThrow(() -> HttpError.notFound("no unfinished job has this ID")))
+    JobKey key = keyOf(call);
+    Cluster cluster = call.cluster();
+    String missing = "no unfinished job has this ID" + (key == null ? "" : " and key");
+    return (key == null ? cluster.admin() : cluster.adminUntilHangUp(call.request()))
+        .cancel(queueOf(call), idOf(call), key)
+        .thenApply(found -> found.orElseThrow(() -> HttpError.notFound(missing)))
         .thenApply(view -> Response.json(JobForms.ofCancelled(view)));
+  }
+
+  /** An empty one, as from an unset variable, must not stand for any key. */
+  private static @Nullable JobKey keyOf(Call call) {
+    try {
+      return call.parameters().containsKey("key") ? JobKey.parse(call.text("key")) : null;
+    } catch (IllegalArgumentException e) {
+      throw HttpError.invalid("key is not a key: " + e.getMessage());
+    }
   }
 
   /** Null for any queue. */

@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token null if none is needed
  * @param caller of the request, whose changes are sent only while it waits
+ * @param clock gives cluster time
  * @param moveBytes the memory for messages on their way to dead-letter queues
  */
 public record Cluster(
     Tidewater client,
     @Nullable Token token,
     Caller caller,
+    LongSupplier clock,
     TypeLists typeLists,
     Semaphore moveBytes) {
   /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
@@ -74,6 +77,13 @@ public record Cluster(
 
   public AsyncAdmin admin() {
     return client.admin().async().onBehalfOf(caller);
+  }
+
+  /**
+   * For a change that names its jobs, and so does no harm if it is late. Only a hang-up stops it.
+   */
+  public AsyncAdmin adminUntilHangUp(Request request) {
+    return client.admin().async().onBehalfOf(() -> !request.isAbandoned());
   }
 
   public Leases leases() {

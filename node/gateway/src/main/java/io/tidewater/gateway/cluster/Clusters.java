@@ -60,7 +60,8 @@ public final class Clusters implements AutoCloseable {
     return new Cluster(
         clients.computeIfAbsent(key, this::connect),
         token,
-        new HttpCaller(request, clock),
+        new HttpCaller(request),
+        clock,
         typeLists,
         moveBytes);
   }

@@ -8,9 +8,16 @@ import io.tidewater.gateway.json.JsonObject;
 public final class HttpError extends RuntimeException {
   private final int status;
   private final String code;
+  private final transient JsonObject details;
 
   public HttpError(int status, String code, String message) {
+    this(status, code, message, _ -> {});
+  }
+
+  /** The details are further fields of the reply's {@code error}. */
+  public HttpError(int status, String code, String message, JsonObject details) {
     super(message, null, false, false);
+    this.details = details;
     this.status = status;
     this.code = code;
   }
@@ -41,6 +48,7 @@ public final class HttpError extends RuntimeException {
       out.writeObjectPropertyStart("error");
       out.writeStringProperty("code", code);
       out.writeStringProperty("message", message());
+      details.writeFields(out);
       out.writeEndObject();
     };
   }

@@ -47,6 +47,8 @@ paths:
     delete:
       operationId: cancelJob
       summary: Cancel the unfinished job with this ID
+      parameters:
+        - {name: key, in: query, description: "Only if the job has this key, so that a repeat spares a later job with the ID", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/StoredJob"}
         default: {$ref: "#/components/responses/Error"}
@@ -397,14 +399,14 @@ components:
           schema:
             type: object
             additionalProperties: false
-            description: Give `queue`, `type`, both, `keys` with or without `queue`, or `all`. Purge and delete do not take `type` alone.
+            description: Give `queue`, `type`, both, `keys` with or without `queue`, or `all`. Purge and delete do not take `type` alone, and need `keys`, `to_ms` or `dry_run`. Otherwise they get `bound_required`.
             properties:
               queue: {type: string}
               type: {type: string}
               keys: {type: array, maxItems: 10000, items: {type: string}}
               all: {type: boolean}
               from_ms: {type: integer, format: int64, description: "Inclusive; the time of death for dead letters, else of enqueue"}
-              to_ms: {type: integer, format: int64, description: Exclusive}
+              to_ms: {type: integer, format: int64, description: "Exclusive. A purge or deletion waits for one that is up to 10 s ahead, and refuses a later one"}
               dry_run: {type: boolean, description: Count and change nothing}
               rate_per_s: {type: number}
               run_ms: {type: integer, minimum: 1, description: "Reply after about this long, with a cursor if more is left"}
@@ -503,6 +505,7 @@ components:
       properties:
         code: {type: string}
         message: {type: string}
+        to_ms: {type: integer, format: int64, description: "With `bound_required`: a `to_ms` that covers every job so far. Keep it through retries"}
     NewJob:
       type: object
       additionalProperties: false

@@ -41,10 +41,8 @@ final class Rules {
                   .findFirst()
                   .orElse(null);
       case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
-      case ShardRequest.Sweep sweep -> {
-        String queue = sweep.selection().queue();
-        yield need(token, Right.ADMIN, queue.isEmpty() ? Token.EVERY_QUEUE : queue);
-      }
+      case ShardRequest.Sweep sweep -> needToSweep(token, sweep.selection().queue());
+      case ShardRequest.GetBound bound -> needToSweep(token, bound.queue());
       case ControlRequest.GetPolicy get ->
           token.allowsAnything(get.name().queue())
               ? null
@@ -56,6 +54,10 @@ final class Rules {
               isBeyondAQueue(change) ? Token.EVERY_QUEUE : change.name().queue());
       default -> need(token, Right.ADMIN, Token.EVERY_QUEUE);
     };
+  }
+
+  private static @Nullable String needToSweep(Token token, String queue) {
+    return need(token, Right.ADMIN, queue.isEmpty() ? Token.EVERY_QUEUE : queue);
   }
 
   /**

@@ -31,6 +31,12 @@ final class HttpOperator implements Operator {
     body.put("rate_per_s", order.rate() > 0 ? (Integer) order.rate() : null);
     body.put("to_ms", order.untilMillis() > 0 ? (Long) order.untilMillis() : null);
     body.put("run_ms", order.stopAfterMillis() > 0 ? order.stopAfterMillis() : 2_000);
+    if ((order.bulk() == Bulk.PURGE || order.bulk() == Bulk.DELETE_DEAD)
+        && !order.dryRun()
+        && !body.hasNonNull("to_ms")) {
+      String refusal = send("POST", "/v1/" + order.bulk().path, body.toString()).body();
+      body.set("to_ms", JsonMapper.shared().readTree(refusal).at("/error/to_ms"));
+    }
     long count = 0;
     do {
       JsonNode reply = json("POST", "/v1/" + order.bulk().path, body.toString());

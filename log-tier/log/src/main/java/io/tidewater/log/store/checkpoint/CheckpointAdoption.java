@@ -45,6 +45,7 @@ final class CheckpointAdoption {
     store.noteDamaged(written.damaged());
     written.lanes().publish();
     plan.due().publish();
+    plan.sqsCalls().adopt();
     for (CheckpointPlan.Touched touched : plan.touched()) {
       cold.swept(touched.file(), touched.copy(), store.nowMillis());
     }

@@ -114,6 +114,7 @@ final class CheckpointWriter {
     }
     plan.slots().deleteReplaced(changes);
     plan.ids().write(spilledSlots, spilledIds, changes);
+    changes.addAll(plan.sqsCalls().changes());
     shardRow = shardRow.next(nextFile, lanes.nextNumber());
     lanes.write(shardRow, changes);
     shardRow =

@@ -15,6 +15,8 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SlotTables;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.log.store.resend.Notes;
+import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
@@ -168,6 +170,7 @@ public final class Checkpointer {
         !spill.isEmpty()
             || statusesWanted
             || store.fillsAWrite()
+            || store.sqsCalls().wantsWrite()
             || toInstall != null
             || (store.lead() == null && store.durable().lead() != null)
             || chooser.throughIndex() > releasedIndex;
@@ -188,15 +191,17 @@ public final class Checkpointer {
     SlotTables.Step slots = store.index().slots().nextStep();
     ColdIds.Step ids = store.ids().nextStep();
     DueCounts.Step due = store.due().nextStep();
+    SqsCalls.Step sqsCalls = store.sqsCalls().nextStep();
     if (wanted
         || !rewrite.isEmpty()
         || !store.cold().dirty().isEmpty()
         || store.cold().lanes().wantsStep()
         || !slots.isEmpty()
         || !ids.isEmpty()
-        || !due.isEmpty()) {
+        || !due.isEmpty()
+        || !sqsCalls.isEmpty()) {
       store.setWritingBytes(spillBytes + rewriteBytes);
-      start(spill, rewrite, slots, ids, due);
+      start(spill, rewrite, slots, ids, due, sqsCalls);
       pace.workedSince(startNanos);
     }
   }
@@ -214,15 +219,18 @@ public final class Checkpointer {
       List<SpillFile> rewrite,
       SlotTables.Step slots,
       ColdIds.Step ids,
-      DueCounts.Step due) {
+      DueCounts.Step due,
+      SqsCalls.Step sqsCalls) {
     HotJob staysHot = store.hot().firstFrom(spill.isEmpty() ? 0 : spill.lastSequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
     Checkpoint place =
         installing != null
             ? installing
             : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex() - 1);
+    Notes.Stored notes = store.notes().stored();
     Changes resends =
-        new Changes(List.of(), new long[0], store.marks().all(), List.of(), null, 0)
+        new Changes(List.of(), new long[0], notes.marks(), List.of(), null, 0)
+            .withNotes(notes.notes())
             .with(store.recentOutcomes().all())
             .withFences(store.fences().all());
     Rows.Shard row =
@@ -238,7 +246,8 @@ public final class Checkpointer {
                 null,
                 resends.outcomes(),
                 resends.fences(),
-                store.lead())
+                store.lead(),
+                resends.notes())
             .withFileSum(store.cold().fileSum());
     rewrite.forEach(store.cold()::markDirty);
     List<CheckpointPlan.Touched> touched =
@@ -257,6 +266,7 @@ public final class Checkpointer {
             slots,
             ids,
             due,
+            sqsCalls,
             group.voters().size() == 1);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;

@@ -24,7 +24,8 @@ public record Changes(
     @Nullable Range range,
     long nextSequence,
     @Extension(60) @Nullable List<OutcomeBlock> outcomes,
-    @Extension(106) @Nullable List<Fence> fences) {
+    @Extension(106) @Nullable List<Fence> fences,
+    @Extension(472) @Nullable List<Note> notes) {
   /** The floor of a mark that stands for an {@link OutcomeBlock}. No sender's is negative. */
   private static final long BLOCK_FLOOR = -1;
 
@@ -35,7 +36,7 @@ public record Changes(
       List<Holders> holders,
       @Nullable Range range,
       long nextSequence) {
-    this(statuses, finished, marks, holders, range, nextSequence, null, null);
+    this(statuses, finished, marks, holders, range, nextSequence, null, null, null);
   }
 
   public Changes with(List<OutcomeBlock> blocks) {
@@ -47,7 +48,8 @@ public record Changes(
         range,
         nextSequence,
         blocks.isEmpty() ? null : blocks,
-        fences);
+        fences,
+        notes);
   }
 
   public Changes withFences(List<Fence> written) {
@@ -59,7 +61,22 @@ public record Changes(
         range,
         nextSequence,
         outcomes,
-        written.isEmpty() ? null : written);
+        written.isEmpty() ? null : written,
+        notes);
+  }
+
+  /** With these too. */
+  public Changes withNotes(@Nullable List<Note> more) {
+    if (more == null || more.isEmpty()) {
+      return this;
+    }
+    List<Note> all = notes == null ? more : Stream.concat(notes.stream(), more.stream()).toList();
+    return new Changes(
+        statuses, finished, marks, holders, range, nextSequence, outcomes, fences, all);
+  }
+
+  public List<Note> notesOrNone() {
+    return notes == null ? List.of() : notes;
   }
 
   /** Visits the marks and the outcomes apart, in whichever form they were stored. */
@@ -86,7 +103,8 @@ public record Changes(
         range,
         Math.max(nextSequence, sequencesBelow),
         outcomes,
-        fences);
+        fences,
+        notes);
   }
 
   /**

@@ -20,6 +20,7 @@ public record Keys(int shard) {
   static final byte LANE_NAME = 30;
   static final byte ALARM = 31;
   static final byte LANE_STAMP = 32;
+  public static final byte SQS_CALLS = 47;
 
   public byte[] of(byte kind, long... parts) {
     ByteBuffer key =
@@ -31,7 +32,7 @@ public record Keys(int shard) {
   }
 
   /** The numbers that {@link #of} was given. */
-  static long[] partsOf(byte[] key) {
+  public static long[] partsOf(byte[] key) {
     long[] parts = new long[(key.length - Integer.BYTES - 1) / Long.BYTES];
     ByteBuffer.wrap(key).position(Integer.BYTES + 1).asLongBuffer().get(parts);
     return parts;

@@ -3,6 +3,7 @@ package io.tidewater.log.store.index;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.protocol.TypeName;
@@ -38,7 +39,8 @@ public final class Rows {
       @Extension(32) @Nullable Long fileSum,
       @Extension(61) @Nullable List<Changes.OutcomeBlock> outcomes,
       @Extension(107) @Nullable List<Fence> fences,
-      @Extension(340) @Nullable Lead lead) {
+      @Extension(340) @Nullable Lead lead,
+      @Extension(473) @Nullable List<Note> notes) {
     /** With these numbers yet to be used. */
     public Shard next(long file, int lane) {
       return new Shard(
@@ -53,7 +55,8 @@ public final class Rows {
           fileSum,
           outcomes,
           fences,
-          lead);
+          lead,
+          notes);
     }
 
     public Shard withFileSum(long sum) {
@@ -69,7 +72,8 @@ public final class Rows {
           format < FORMAT ? null : sum,
           outcomes,
           fences,
-          lead);
+          lead,
+          notes);
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SenderMarks {
   /** Well past the time for which a client resends. */
-  private static final long KEEP_MILLIS = 300_000;
+  static final long KEEP_MILLIS = 300_000;
 
   /** It is its serials, and does not hold them, which saves each job several cache misses. */
   private static final class Sender extends SortedLongs {
@@ -62,24 +62,11 @@ public final class SenderMarks {
 
   private long forgetAtMillis = Long.MIN_VALUE;
 
-  public SenderMarks copy(long nowMillis) {
-    SenderMarks copy = new SenderMarks();
-    all().forEach(mark -> copy.apply(mark, nowMillis));
-    return copy;
-  }
-
   public void apply(Changes.Mark mark, long nowMillis) {
 
     Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
     sender.seenMillis = nowMillis;
-    if (RecentCalls.isInRing(mark.sender())) {
-      if (mark.fence() < sender.fence) {
-        return;
-      }
-      if (mark.fence() > sender.fence) {
-        sender.removeThrough(Long.MAX_VALUE);
-      }
-    }
+
     sender.fence = Math.max(sender.fence, mark.fence());
     sender.raiseFloor(mark.floor());
     sender.addOpen(sender, mark.serials());
@@ -97,22 +84,12 @@ public final class SenderMarks {
     return senders.containsKey(senderId);
   }
 
-  int countOf(long senderId) {
-    Sender sender = senders.get(senderId);
-    return sender == null ? 0 : sender.size();
-  }
-
-  public long[] serialsOf(long senderId) {
-    Sender sender = senders.get(senderId);
-    return sender == null ? new long[0] : sender.toArray();
-  }
-
-  public long floorOf(long senderId) {
+  long floorOf(long senderId) {
     Sender sender = senders.get(senderId);
     return sender == null ? 0 : sender.floor;
   }
 
-  public long fenceOf(long senderId) {
+  long fenceOf(long senderId) {
     Sender sender = senders.get(senderId);
     return sender == null ? 0 : sender.fence;
   }

@@ -45,6 +45,7 @@ class ColdLanesTest {
           null,
           null,
           null,
+          null,
           null);
 
   @ParameterizedTest

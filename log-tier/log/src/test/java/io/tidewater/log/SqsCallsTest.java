@@ -2,29 +2,29 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.resend.RecentCalls;
-import io.tidewater.log.store.resend.SenderMarks;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.message.ShardRequest;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shard knows the retries of producers that have no serials, as SQS SDKs are. */
-class RecentCallsTest {
+class SqsCallsTest {
   private long gateways;
 
-  @Test
-  void aRetryOfAFinishedJobIsKnownAfterARestartAndASplit() {
+  @ParameterizedTest(name = "sent in format {0}, and retried in {1}")
+  @CsvSource({"4, 4", "4, 5", "5, 5"})
+  void aRetryOfAFinishedJobIsKnownAfterARestartAndASplit(int format, int laterFormat) {
     LogCluster cluster = new LogCluster(1, 64_000_000);
+    cluster.setFormat(format);
     IntStream.range(0, 20).forEach(call -> send(cluster, call));
     IntStream.range(0, 20).forEach(call -> cluster.complete("job" + call));
     cluster.world.runFor(5_000);
+    cluster.setFormat(laterFormat);
     cluster.hosts.forEach(host -> host.powerLoss());
     cluster.hosts.forEach(host -> host.start());
     cluster.lead(2);
@@ -38,17 +38,52 @@ class RecentCallsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sqs-retry-makes-second-message", withExceptions = AssertionError.class)
-  void aRetryOfAFinishedJobIsKnownAfterMoreCallsThanTheRingHolds() {
+  void aRetryOfAFinishedJobIsKnownAfterManyMoreCalls() {
     LogCluster cluster = new LogCluster(1, 64_000_000);
     send(cluster, 0);
     cluster.complete("job0");
-    // Nodes as small as these keep 4,096.
-    IntStream.range(0, 50).forEach(batch -> send(cluster, 1 + 100 * batch, 100));
+    sendAndPurge(cluster, 1, 80_000);
 
     send(cluster, 0);
 
     assertThat(cluster.lookUp("job0")).as("a second message").isEmpty();
+  }
+
+  @Test
+  void aReplicaThatCatchesUpAndTheChildOfItsSplitKnowThemAll() {
+    LogCluster cluster = new LogCluster(1, 16_000_000);
+    cluster.host(3).crash();
+    sendAndPurge(cluster, 0, 70_000);
+    cluster.host(3).start();
+    cluster.lead(3);
+    cluster.startSplit();
+    cluster.world.runFor(10_000);
+    cluster.hosts.forEach(host -> host.powerLoss());
+    cluster.hosts.forEach(host -> host.start());
+    cluster.lead(3);
+
+    for (int call = 0; call < 70_000; call += 97) {
+      send(cluster, call);
+      assertThat(cluster.lookUp("job" + call)).as("a second message of call %d", call).isEmpty();
+    }
+  }
+
+  @Test
+  void callsLeaveTheIndexAfterFiveMinutes() {
+    LogCluster cluster = new LogCluster(1, 64_000_000, List.of(1));
+    sendAndPurge(cluster, 0, 2_000);
+    cluster.world.runFor(290_000);
+    send(cluster, 0);
+    assertThat(cluster.lookUp("job0")).isEmpty();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.host(1).drive().index().rowCount()).isOne();
+  }
+
+  private void sendAndPurge(LogCluster cluster, int firstCall, int count) {
+    for (int sent = 0; sent < count; sent += 500) {
+      send(cluster, firstCall + sent, 500);
+      new ShardUser(cluster).sweep(Operation.PURGE, ShardUser.ALL);
+    }
   }
 
   private void send(LogCluster cluster, int call) {
@@ -70,21 +105,5 @@ class RecentCallsTest {
                 LongStream.rangeClosed(1, count).toArray(),
                 calls.stream().map(call -> ShardUser.job("job" + call, "x", 0)).toList(),
                 calls.stream().map(call -> Origin.ofCall(2L * call)).toList()));
-  }
-
-  @Test
-  void theLatestCallsAreKeptWithinABoundThoughTheLogIsReplayed() {
-    SenderMarks marks = new SenderMarks();
-    RecentCalls calls = new RecentCalls(marks, 1_600);
-    List<Long> numbers = new SplittableRandom(1).longs(10_000, 0, Long.MAX_VALUE).boxed().toList();
-    List<Changes.Mark> log = new ArrayList<>();
-    for (long number : numbers) {
-      log.add(calls.adding(number, 1));
-      marks.apply(log.getLast(), 0);
-    }
-    log.subList(0, 5_000).forEach(mark -> marks.apply(mark, 0));
-
-    assertThat(numbers.subList(8_500, 10_000)).allMatch(calls::has);
-    assertThat(numbers.subList(0, 8_400)).noneMatch(calls::has);
   }
 }

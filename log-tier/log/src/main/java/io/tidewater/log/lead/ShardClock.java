@@ -1,0 +1,38 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.protocol.Clock;
+
+/**
+ * Cluster time as a leader gives it to jobs. Where that would go back a little, after a clock's
+ * step or under a new leader, this stands still, so that no new job falls within an earlier purge.
+ */
+final class ShardClock implements Clock {
+  /** Two nodes that each agree with cluster time may differ by this much. */
+  static final long SKEW_MILLIS_MAX = 500;
+
+  private final Clock cluster;
+  private long latestMillis;
+
+  ShardClock(Clock cluster) {
+    this.cluster = cluster;
+  }
+
+  void startFrom(long passedMillis) {
+    latestMillis = passedMillis;
+  }
+
+  /** A longer way back is a correction, and to wait it out would stop every delay and lease. */
+  @Override
+  public long wallMillis() {
+    long now = cluster.wallMillis();
+    if (now > latestMillis || now < latestMillis - 2 * SKEW_MILLIS_MAX) {
+      latestMillis = now;
+    }
+    return latestMillis;
+  }
+
+  @Override
+  public long monotonicNanos() {
+    return cluster.monotonicNanos();
+  }
+}

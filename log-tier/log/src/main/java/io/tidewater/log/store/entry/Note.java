@@ -1,0 +1,53 @@
+package io.tidewater.log.store.entry;
+
+import io.tidewater.protocol.wire.Tag;
+
+/**
+ * What a shard keeps for a short while about requests other than a sender's enqueues. Each is a
+ * blind write. They are stored from cluster format 5, and before that in the shape of marks.
+ */
+public sealed interface Note {
+  /**
+   * How far the tries under one name of a bulk call have got.
+   *
+   * @param latestTry those with lower numbers are turned away
+   * @param step the number of the first try of the step that {@code jobs} counts
+   * @param toMillis no try touches a job from this time on
+   */
+  @Tag(472)
+  record BulkCall(long call, long latestTry, long step, int jobs, long toMillis) implements Note {
+    public BulkCall and(BulkCall other) {
+      BulkCall later =
+          step > other.step || (step == other.step && jobs > other.jobs) ? this : other;
+      return new BulkCall(
+          call,
+          Math.max(latestTry, other.latestTry),
+          later.step,
+          later.jobs,
+          Math.min(toMillis, other.toMillis));
+    }
+  }
+
+  /** A bulk change counts on no job getting an earlier time from now on. */
+  @Tag(473)
+  record TimePassed(long millis) implements Note {}
+
+  /** A dispatcher may still start the cancelled job whose hash has these low bits. */
+  @Tag(474)
+  record Cancelled(long round, long hashBits) implements Note {
+    /** An ID that shares them with a cancelled one only waits without need. */
+    public static final int HASH_BITS = 20;
+
+    public static long bitsOf(long hash) {
+      return hash & ((1L << HASH_BITS) - 1);
+    }
+  }
+
+  /** No dispatcher can start a job that was cancelled in a round below this. */
+  @Tag(475)
+  record CancelsDropped(long belowRound) implements Note {}
+
+  /** The SQS call with this random number saved the job with this sequence number. */
+  @Tag(476)
+  record SqsSend(long sequence, long call) implements Note {}
+}

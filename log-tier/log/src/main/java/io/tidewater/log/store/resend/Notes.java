@@ -1,0 +1,111 @@
+package io.tidewater.log.store.resend;
+
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Note;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What memory holds of a shard's marks and {@link Note}s. {@link SqsCalls} has the SQS sends. */
+public final class Notes {
+  /** All of it, for a checkpoint or a peer. */
+  public record Stored(List<Changes.Mark> marks, List<Note> notes) {}
+
+  private final SenderMarks marks = new SenderMarks();
+  private final FormatFourMarks formatFour = new FormatFourMarks(marks);
+  private final RecentBulkCalls bulkCalls = new RecentBulkCalls();
+  private final Set<Note.Cancelled> cancelled = new LinkedHashSet<>();
+  private long droppedBelowRound;
+  private long passedMillis;
+
+  /** A note that was stored as such shows that the cluster has format 5. */
+  private boolean storesNotes;
+
+  public Notes copy(long nowMillis) {
+    Notes copy = new Notes();
+    Stored all = stored();
+    all.marks.forEach(mark -> copy.apply(mark, nowMillis));
+    all.notes.forEach(note -> copy.apply(note, nowMillis));
+    return copy;
+  }
+
+  public void apply(Changes.Mark mark, long nowMillis) {
+    if (FormatFourMarks.standsForNotes(mark)) {
+      formatFour.read(mark, nowMillis).forEach(note -> take(note, nowMillis));
+    } else {
+      marks.apply(mark, nowMillis);
+    }
+  }
+
+  public void apply(Note note, long nowMillis) {
+    storesNotes = true;
+    take(note, nowMillis);
+  }
+
+  private void take(Note note, long nowMillis) {
+    switch (note) {
+      case Note.BulkCall call -> bulkCalls.apply(bulkCall(call.call()).and(call), nowMillis);
+      case Note.TimePassed(long millis) -> passedMillis = millis;
+      case Note.Cancelled job -> {
+        if (job.round() >= droppedBelowRound) {
+          cancelled.add(job);
+        }
+      }
+      case Note.CancelsDropped(long round) -> {
+        droppedBelowRound = Math.max(droppedBelowRound, round);
+        cancelled.removeIf(job -> job.round() < round);
+      }
+      case Note.SqsSend _ -> {}
+    }
+  }
+
+  public void forgetOld(long nowMillis) {
+    marks.forgetOld(nowMillis);
+    bulkCalls.forgetOld(nowMillis);
+    formatFour.forgetOld(nowMillis);
+  }
+
+  public SenderMarks marks() {
+    return marks;
+  }
+
+  public FormatFourMarks formatFour() {
+    return formatFour;
+  }
+
+  /** One that is not known has had no tries, and has no end. */
+  public Note.BulkCall bulkCall(long call) {
+    Note.BulkCall known = bulkCalls.get(call);
+    return known != null ? known : formatFour.bulkCall(call);
+  }
+
+  public List<Note.Cancelled> cancelled() {
+    return List.copyOf(cancelled);
+  }
+
+  public long droppedBelowRound() {
+    return droppedBelowRound;
+  }
+
+  public long passedMillis() {
+    return passedMillis;
+  }
+
+  public Stored stored() {
+    List<Note> notes = new ArrayList<>(bulkCalls.all());
+    notes.addAll(cancelled);
+    if (droppedBelowRound > 0) {
+      notes.add(new Note.CancelsDropped(droppedBelowRound));
+    }
+    if (passedMillis > 0) {
+      notes.add(new Note.TimePassed(passedMillis));
+    }
+    List<Changes.Mark> all = marks.all();
+    all.addAll(formatFour.ring());
+    if (!storesNotes) {
+      notes.forEach(note -> all.add(formatFour.markFor(note)));
+    }
+    return new Stored(all, storesNotes ? notes : List.of());
+  }
+}

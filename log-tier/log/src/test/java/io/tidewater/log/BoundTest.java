@@ -1,0 +1,97 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A removal's bound covers every job that came before it, and none that follows the removal. */
+class BoundTest {
+  private static final long SKEW_MILLIS = 450;
+
+  private final LogCluster cluster = new LogCluster(1, 64_000_000);
+  private final ShardUser user = new ShardUser(cluster);
+
+  @Test
+  void itCoversTheJobsOfALeaderWhoseClockWasAhead() {
+    cluster.host(1).jumpWallClock(SKEW_MILLIS);
+    user.enqueue("a", "old");
+    cluster.lead(2);
+    user.sweep(Operation.PURGE, soFar());
+    assertThat(user.contents()).isEmpty();
+  }
+
+  @Test
+  void andThoseFromBeforeAClockSteppedBack() {
+    cluster.world.runFor(1_000);
+    user.enqueue("a", "old");
+    cluster.host(1).jumpWallClock(-SKEW_MILLIS);
+    Selection seen = soFar();
+    user.enqueue("b", "new");
+    user.sweep(Operation.PURGE, seen);
+    assertThat(user.contents()).containsExactly("new WAITING");
+  }
+
+  @ParameterizedTest(name = "in format {0}")
+  @ValueSource(ints = {4, 5})
+  void aLateCopySparesTheJobsOfALeaderWhoseClockIsBehind(int format) {
+    cluster.setFormat(format);
+    cluster.host(2).jumpWallClock(-SKEW_MILLIS);
+    Selection seen = ShardUser.between(0, cluster.host(1).wallMillis());
+    user.sweep(Operation.PURGE, seen);
+    cluster.lead(2);
+    user.enqueue("a", "new");
+    user.sweep(Operation.PURGE, seen);
+    assertThat(user.contents()).containsExactly("new WAITING");
+  }
+
+  @Test
+  void oneThatIsAheadIsWaitedOut() {
+    Selection ahead = ShardUser.between(0, cluster.host(1).wallMillis() + SKEW_MILLIS);
+    user.sweep(Operation.PURGE, ahead);
+    user.enqueue("a", "new");
+    user.sweep(Operation.PURGE, ahead);
+    assertThat(user.contents()).containsExactly("new WAITING");
+  }
+
+  @Test
+  void aJobThatIsRedrivenDiesOrTakesANewPayloadAfterItIsSpared() {
+    user.enqueue("a", "redriven");
+    user.run("a", Action.FAIL_PERMANENTLY);
+    user.enqueue("b", "dying");
+    user.enqueue("c", "old");
+    Selection seen = soFar();
+
+    user.sweep(Operation.REDRIVE, seen);
+    user.run("b", Action.FAIL_PERMANENTLY);
+    user.edit("c", "new", 0);
+    user.sweep(Operation.REDRIVE, seen);
+    user.sweep(Operation.PURGE, seen);
+    user.sweep(Operation.DELETE_DEAD, seen);
+    assertThat(user.contents())
+        .containsExactlyInAnyOrder("redriven WAITING", "dying DEAD", "new WAITING");
+  }
+
+  @Test
+  void aClockThatIsPutRightByAnHourIsFollowed() {
+    user.sweep(Operation.PURGE, soFar());
+    cluster.hosts.forEach(host -> host.jumpWallClock(-ShardUser.HOUR));
+    user.enqueue("a", "new");
+    JobView job = user.show("a");
+    assertThat(job.job().enqueuedAtMillis()).isLessThanOrEqualTo(cluster.host(1).wallMillis());
+  }
+
+  private Selection soFar() {
+    var bound =
+        (ShardReply.Bound)
+            cluster.ask("", shard -> new ShardRequest.GetBound(1, shard, "q", Long.MAX_VALUE));
+    return ShardUser.between(0, bound.millis());
+  }
+}
