@@ -63,7 +63,8 @@ final class BackupFile {
       String lastError,
       @Extension(123) @Nullable Long heldUntilMillis,
       @Extension(204) @Nullable Long expiresFromMillis,
-      @Extension(263) @Nullable Boolean snoozed) {
+      @Extension(263) @Nullable Boolean snoozed,
+      @Extension(423) JobView.@Nullable Cause cause) {
     static Kept of(JobView view) {
       return new Kept(
           view.job(),
@@ -73,7 +74,8 @@ final class BackupFile {
           view.lastError(),
           view.heldUntilMillis(),
           view.expiresFromMillis(),
-          view.snoozed());
+          view.snoozed(),
+          view.cause());
     }
 
     JobView toView() {
@@ -89,7 +91,8 @@ final class BackupFile {
           lastError,
           heldUntilMillis,
           expiresFromMillis,
-          snoozed);
+          snoozed,
+          cause);
     }
   }
 

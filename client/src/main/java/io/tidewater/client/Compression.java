@@ -74,16 +74,7 @@ final class Compression {
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */
   static JobView expand(JobView view) {
     try {
-      return new JobView(
-          view.key(),
-          expand(view.job()),
-          view.state(),
-          view.attempts(),
-          view.atMillis(),
-          view.lastError(),
-          view.heldUntilMillis(),
-          view.expiresFromMillis(),
-          view.snoozed());
+      return view.withJob(expand(view.job()));
     } catch (JobFailure e) {
       return view;
     }

@@ -149,14 +149,14 @@ public record Job(
     return redrivenFromMillis != null ? redrivenFromMillis : enqueuedAtMillis;
   }
 
-  /** The same job, enqueued again and due at once. */
-  public Job enqueuedAt(long nowMillis) {
+  /** The same job, enqueued again. */
+  public Job enqueuedAt(long nowMillis, long dueMillis) {
     return new Job(
         id,
         queue,
         type,
         nowMillis,
-        nowMillis,
+        dueMillis,
         headers,
         payload,
         plainBytes,

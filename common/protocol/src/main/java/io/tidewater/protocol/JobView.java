@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param attempts how many have been charged, a recorded lease included
  * @param atMillis when it is due, its recorded lease ends, it died, or its ID is forgotten
  * @param heldUntilMillis only for a restore: the end of a snooze or a backoff, which the delay of a
- *     later payload may outlast
+ *     later payload may outlast; or when a salvaged dead letter was due
  * @param expiresFromMillis only for a restore: what its expiry counts from, if not {@code atMillis}
  * @param snoozed only for a restore: true if its wait is no backoff, though it may have failed
+ * @param cause why a dead letter died. Earlier releases and their backups do not say
  */
 public record JobView(
     JobKey key,
@@ -22,9 +23,10 @@ public record JobView(
     String lastError,
     @Extension(value = 122, advisory = true) @Nullable Long heldUntilMillis,
     @Extension(value = 203, advisory = true) @Nullable Long expiresFromMillis,
-    @Extension(value = 262, advisory = true) @Nullable Boolean snoozed) {
+    @Extension(value = 262, advisory = true) @Nullable Boolean snoozed,
+    @Extension(value = 422, advisory = true) @Nullable Cause cause) {
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
-    this(key, job, state, attempts, atMillis, lastError, null, null, null);
+    this(key, job, state, attempts, atMillis, lastError, null, null, null, null);
   }
 
   public JobView(
@@ -35,12 +37,75 @@ public record JobView(
       long atMillis,
       String lastError,
       @Nullable Long heldUntilMillis) {
-    this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null, null);
+    this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null, null, null);
   }
 
-  public JobView expiringFrom(@Nullable Long millis) {
+  public JobView withJob(Job changed) {
     return new JobView(
-        key, job, state, attempts, atMillis, lastError, heldUntilMillis, millis, snoozed);
+        key,
+        changed,
+        state,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        cause);
+  }
+
+  public JobView withState(State shown) {
+    return new JobView(
+        key,
+        job,
+        shown,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        cause);
+  }
+
+  public JobView withLastError(String error) {
+    return new JobView(
+        key,
+        job,
+        state,
+        attempts,
+        atMillis,
+        error,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        cause);
+  }
+
+  public JobView withCause(Cause why) {
+    return new JobView(
+        key,
+        job,
+        state,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        why);
+  }
+
+  /** Why a job became a dead letter. */
+  public enum Cause {
+    /** It used up its attempts, or failed permanently. */
+    FAILED,
+    /** It did not start in time. */
+    EXPIRED,
+    /** A restore or a salvage met a later job with its ID. */
+    DISPLACED,
+    /** It was read from files that had been given up, and may have finished since. */
+    SALVAGED
   }
 
   /** A job in its first second of running still shows as {@code DISPATCHED}. */

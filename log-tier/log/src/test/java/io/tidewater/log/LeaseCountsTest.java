@@ -2,7 +2,7 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.lead.Settlement;
+import io.tidewater.log.lead.Reporter;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
@@ -27,7 +27,7 @@ class LeaseCountsTest {
         .execute(node ->
             Objects.requireNonNull(node.leader)
                 .settlement()
-                .settle(extend, Settlement.Source.dispatcher(_ -> true), _ -> {}));
+                .settle(extend, Reporter.dispatcher(_ -> true), _ -> {}));
     for (int i = 0; i < 1_500; i++) {
       cluster.enqueue(new NewJob("job" + i, "q", "type" + i, 0, 0, Map.of(), new byte[1_000]));
     }

@@ -2,7 +2,7 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.lead.Settlement;
+import io.tidewater.log.lead.Reporter;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
@@ -321,7 +321,7 @@ final class LogCluster {
           .settlement()
           .settle(
               new Outcome(lease, Outcome.Action.FAIL, error, 3_600_000),
-              Settlement.Source.dispatcher(_ -> true),
+              Reporter.dispatcher(_ -> true),
               verdict -> {
                 if (verdict == Outcome.Status.OK) {
                   open.remove(key);

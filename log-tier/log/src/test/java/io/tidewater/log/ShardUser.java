@@ -1,7 +1,7 @@
 package io.tidewater.log;
 
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.lead.Settlement;
+import io.tidewater.log.lead.Reporter;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -85,7 +85,7 @@ final class ShardUser {
         .execute(node ->
             Objects.requireNonNull(node.leader)
                 .settlement()
-                .settle(outcome, Settlement.Source.dispatcher(_ -> true), verdicts::add));
+                .settle(outcome, Reporter.dispatcher(_ -> true), verdicts::add));
     cluster.world.await("an ok", () -> verdicts.contains(Outcome.Status.OK), 5_000);
     cluster.world.runFor(5);
   }

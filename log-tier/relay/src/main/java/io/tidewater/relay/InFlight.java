@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Invariant;
@@ -70,6 +71,18 @@ final class InFlight {
       remove(sequence, out, !out.isCompleting());
     }
     return out != null;
+  }
+
+  /**
+   * The job must not start as the session's dispatcher has it. One that is ending stays there until
+   * the shard knows whether it has started, and under what lease.
+   */
+  void withdraw(Session session, JobRef job) {
+    if (job.state() instanceof Ending ending && ending.lease() != null) {
+      finished(job.sequence());
+    } else {
+      session.jobReplaced(job.sequence());
+    }
   }
 
   /** Puts a job back among the waiting, if this session has it. Its dispatcher is not told. */

@@ -1,11 +1,11 @@
 package io.tidewater.relay;
 
+import io.tidewater.log.life.JobState;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Position;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.resend.SortedLongs;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
@@ -138,7 +138,7 @@ final class Lane {
 
   /** For a job with a status: whether it waits for its first attempt. */
   static boolean isDelayed(JobRef job) {
-    return job.statusOrInitial().attempts() == 0 && job.state() != Status.State.LEASED;
+    return job.state() instanceof JobState.Waiting waiting && waiting.past().attempts() == 0;
   }
 
   private Set<JobRef> residentLike(JobRef job) {

@@ -1,5 +1,7 @@
 package io.tidewater.relay;
 
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.log.life.Past;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.log.store.entry.JobRef;
@@ -263,11 +265,21 @@ final class Puller {
     if (inFlight.contains(job.sequence()) || !relay.leader().mayRelay(job)) {
       return false;
     }
-    if (job.state() == Status.State.LEASED) {
-      relay.leader().settlement().expire(job);
+    if (job.isLeased()) {
+      relay.leader().expiry().endLeaseIfOver(job);
       return false;
     }
     return true;
+  }
+
+  private static Relayed relayed(JobRef ref, Job job) {
+    if (ref.status() != null && ref.state() instanceof Whole state) {
+      Past past = state.past();
+      Long expiresFrom = Status.expiryClockOf(state.payload());
+      return new Relayed(
+          ref.key(), past.attempts(), past.losses(), ref.atMillis(), job, expiresFrom);
+    }
+    return new Relayed(ref.key(), 0, 0, ref.atMillis(), job);
   }
 
   /** Near {@link Job#weightBytes}, which is known only once the job is read. */
@@ -336,15 +348,7 @@ final class Puller {
       Job job = loaded.get(ref.newestSequence());
       if (job != null && job.weightBytes() <= bytesLeft && isUnchanged(to, ref)) {
         bytesLeft -= job.weightBytes();
-        var status = ref.statusOrInitial();
-        jobs.add(
-            new Relayed(
-                ref.key(),
-                status.attempts(),
-                status.losses(),
-                ref.atMillis(),
-                job,
-                status.fellDueAtMillis()));
+        jobs.add(relayed(ref, job));
       } else {
         nextBytes = job != null && jobs.isEmpty() && nextBytes == 0 ? job.weightBytes() : nextBytes;
         inFlight.takeBack(to, ref.sequence());

@@ -3,7 +3,6 @@ package io.tidewater.relay;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
@@ -111,11 +110,10 @@ final class Relay implements ShardLeader.Listener {
       JobRef sent = out.job();
       boolean replaced =
           after.version() != null && (sent == null || !after.version().equals(sent.version()));
-      // A restore can make a dead letter of a job that has not started.
-      if (replaced || !after.isUnfinished()) {
-        out.session().jobReplaced(after.sequence());
-      }
       out.changedTo(after);
+      if (replaced || !after.isUnfinished()) {
+        inFlight.withdraw(out.session(), after);
+      }
     } else {
       leftLane(before);
       lanes.add(after);
@@ -206,8 +204,7 @@ final class Relay implements ShardLeader.Listener {
         || inFlight.select(
                     out -> {
                       JobRef job = out.job();
-                      return job == null
-                          || (job.hash() >= hash && job.state() != Status.State.LEASED);
+                      return job == null || (job.hash() >= hash && !job.isLeased());
                     })
                 .length
             > 0;

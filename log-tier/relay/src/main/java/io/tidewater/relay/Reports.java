@@ -1,6 +1,6 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.lead.Settlement;
+import io.tidewater.log.lead.Reporter;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Outcome;
@@ -43,7 +43,7 @@ final class Reports {
           continue;
         }
       }
-      var source = Settlement.Source.dispatcher(holds, report);
+      var source = Reporter.dispatcher(holds, report);
       Executor wait = doubled ? sessions::afterDrops : Runnable::run;
       leader
           .settlement()

@@ -150,7 +150,7 @@ final class Session {
               }
               for (JobRef job : found.values()) {
                 if (job.version() != null || !job.isUnfinished()) {
-                  jobReplaced(job.sequence());
+                  inFlight.withdraw(this, job);
                 }
               }
               drops.checked(now());
@@ -266,7 +266,7 @@ final class Session {
     }
   }
 
-  /** The dispatcher is to give the job back, unless it has started. */
+  /** The dispatcher is to give the job back, or to record its lease if it has started. */
   void jobReplaced(long sequence) {
     oweDrop();
     if (phase == Phase.OPEN) {

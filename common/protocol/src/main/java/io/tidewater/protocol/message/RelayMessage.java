@@ -81,7 +81,8 @@ public sealed interface RelayMessage extends Message {
    *
    * @param dropped jobs to forget, leases included
    * @param fresh jobs sent against credit, each costing its {@link Job#weightBytes}
-   * @param replaced jobs that have a newer payload, to be returned unless they have started
+   * @param replaced jobs that have a newer payload or have been removed. Each is to be returned or,
+   *     if it has started, to have its lease recorded
    * @param emptied types that were waiting, and whose jobs have gone without a pull
    * @param waiting types that have due jobs in the log; said once, until a pull leaves no more
    * @param relist jobs may wait that no {@code waiting} of this round will name

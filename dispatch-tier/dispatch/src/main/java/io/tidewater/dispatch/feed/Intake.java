@@ -91,11 +91,7 @@ public final class Intake {
       }
     }
     for (long sequence : feed.replaced()) {
-      if (session.jobs().get(sequence) instanceof BufferedJob job) {
-        prefetcher.giveBack(job);
-        job.type().backlog().wantBack(session);
-        prefetcher.consider(job.type(), now);
-      }
+      withdraw(session.jobs().get(sequence), now);
     }
     for (TypeName name : feed.emptied()) {
       JobType type = catalog.find(name);
@@ -196,6 +192,19 @@ public final class Intake {
       case Lease lease -> drop(lease, now);
       case BufferedJob job -> {
         prefetcher.discard(job);
+        prefetcher.consider(job.type(), now);
+      }
+    }
+  }
+
+  /** Its shard has removed it or replaced its payload, and must learn whether it had started. */
+  private void withdraw(@Nullable HeldJob held, long now) {
+    switch (held) {
+      case null -> {}
+      case Lease lease -> leases.recordOrRelease(lease, now);
+      case BufferedJob job -> {
+        prefetcher.giveBack(job);
+        job.type().backlog().wantBack(job.session());
         prefetcher.consider(job.type(), now);
       }
     }

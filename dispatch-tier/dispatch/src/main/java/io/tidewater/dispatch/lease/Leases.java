@@ -271,6 +271,18 @@ public final class Leases {
     }
   }
 
+  /** Tells its shard whether the job has started. One with an epoch cannot until it is recorded. */
+  public void recordOrRelease(Lease lease, long now) {
+    if (!lease.running() || lease.recorded() || lease.extension() != null) {
+      return;
+    }
+    if (lease.token().epoch() == null) {
+      record(lease);
+    } else {
+      release(lease, now);
+    }
+  }
+
   public void releaseIf(Predicate<Lease> test, long now) {
     for (Lease lease :
         byId.values().stream().filter(any -> any.running() && test.test(any)).toList()) {

@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
@@ -127,12 +128,16 @@ final class Admission {
   }
 
   /** For a job that comes by no enqueue. Says which quota refuses it, or null. */
-  @Nullable String takeRoomFor(NewJob job) {
+  @Nullable String admitCopy(NewJob job) {
     if (leader.group.majorityRoom() == Room.EXHAUSTED) {
       return refuse().message();
     }
     queueQuotas.recountIfDue();
-    return queueQuotas.tryAdmit(job) ? null : NO_ROOM_IN_QUEUE.message();
+    if (!queueQuotas.tryAdmit(job)) {
+      return NO_ROOM_IN_QUEUE.message();
+    }
+    leader.counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
+    return null;
   }
 
   void tick() {
@@ -180,7 +185,7 @@ final class Admission {
         next.call().redirect();
         return;
       }
-      leader.idHolders.removals.guard(next.call(), id.hash());
+      leader.removals.guard(next.call(), id.hash());
     }
     queueQuotas.recountIfDue();
     List<EnqueueResult> results = new ArrayList<>(next.ids().size());
@@ -261,7 +266,8 @@ final class Admission {
     } else {
       // Salvage tells the newer of two records by this time.
       long enqueuedAt = Math.max(now, replaced.enqueuedAtMillis() + 1);
-      Versions.replace(leader, replaced, Job.of(job, enqueuedAt, dueAt));
+      Job payload = Job.of(job, enqueuedAt, dueAt);
+      leader.transitions.apply(replaced, new Replace(payload, proposals.nextSequence()));
     }
     if (job.runsAgain()) {
       answerAfterDrops(next);

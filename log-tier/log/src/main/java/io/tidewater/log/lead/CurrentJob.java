@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Job;
 import java.util.ArrayList;
@@ -42,18 +43,19 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
   }
 
   long enqueuedAtMillis() {
-    Long ofStandIn = job.isStandIn() ? job.statusOrInitial().fellDueAtMillis() : null;
+    Long ofStandIn = job.isStandIn() ? job.statusOrInitial().standInDueAtMillis() : null;
     return ofStandIn != null ? ofStandIn : (newest == null ? job : newest).enqueuedAtMillis();
   }
 
   /** Gives the newest versions by their jobs' numbers, but for damaged ones. */
-  static void load(ShardLeader leader, List<CurrentJob> jobs, Consumer<Map<Long, Job>> done) {
+  static void load(
+      Proposals proposals, StoreReads reads, List<CurrentJob> jobs, Consumer<Map<Long, Job>> done) {
     Map<Long, Job> loaded = new HashMap<>();
     Map<Long, Long> ownerByRecord = new HashMap<>();
     List<JobRef> records = new ArrayList<>();
     for (CurrentJob current : jobs) {
       JobRef record = current.newest;
-      Job unapplied = record == null ? null : leader.proposals.unapplied(record.sequence());
+      Job unapplied = record == null ? null : proposals.unapplied(record.sequence());
       if (unapplied != null) {
         loaded.put(current.job.sequence(), unapplied);
       } else if (record != null) {
@@ -61,7 +63,7 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
         ownerByRecord.put(record.sequence(), current.job.sequence());
       }
     }
-    leader.reads.load(
+    reads.load(
         records,
         read -> {
           read.forEach((record, job) -> loaded.put(ownerByRecord.get(record), job));

@@ -1,12 +1,18 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -31,15 +37,19 @@ final class Deadlines implements Proposals.Watcher {
     this.policies = policies;
   }
 
-  /** When the job expires unless it starts, or {@link #NEVER}. */
+  /** When the job expires unless it starts, or its ending is over. Else {@link #NEVER}. */
   long of(JobRef job) {
-    Status status = job.status();
-    if (status != null && !status.isUnstarted()) {
+    long policyMillis = policies.get().expiresInMillis(job.name());
+    if (policyMillis == 0 && !job.hasOwnDeadline()) {
       return NEVER;
     }
-    Long own = status == null ? null : status.expiresInMillis();
-    long millis = own != null ? own : policies.get().expiresInMillis(job.name());
-    return millis == 0 ? NEVER : job.statusOrInitial().expiresFromMillis() + millis;
+    return switch (job.state()) {
+      case Waiting waiting ->
+          Objects.requireNonNullElse(waiting.expiresAtMillis(policyMillis), NEVER);
+      case Ending ending -> ending.overAtMillis();
+      // A lane finds the first, and a janitor the stand-ins.
+      case Leased _, Dead _, StandIn _, LaterPayload _ -> NEVER;
+    };
   }
 
   @Override

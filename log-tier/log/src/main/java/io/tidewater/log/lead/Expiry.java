@@ -1,21 +1,26 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.store.FilteredScan;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Makes dead letters of the jobs that have not started in time. One that a dispatcher holds may be
- * starting, so it waits until the dispatcher has given it back.
+ * Tells jobs that their time is up: those that have not started in time, and those whose leases
+ * have run out unwatched. One that a dispatcher holds may be starting, or be renewed, so it waits
+ * until the dispatcher has given it back.
  */
 public final class Expiry {
-  private static final String ERROR = "expired";
+
   private static final int JOBS_PER_STEP = 4_096;
 
   /** A block is read whole, so it is not read for each of its jobs in turn. */
@@ -24,37 +29,66 @@ public final class Expiry {
   /** What is left of a pass over jobs whose deadlines this leader has not been told. */
   private record Walk(Sequences.Kind kind, Predicate<TypeName> types, long from, long to) {}
 
-  private final ShardLeader leader;
+  private final ShardStore store;
   private final Proposals proposals;
+  private final Transitions transitions;
+  private final HashRange hashRange;
+  private final Supplier<Policies> policies;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final Predicate<JobRef> mayRelay;
+  private final Clock clock;
   private final Deadlines deadlines;
   private final ArrayDeque<Walk> walks = new ArrayDeque<>();
   private Map<TypeName, Long> expiries = Map.of();
   private boolean started;
   private boolean reading;
 
-  Expiry(ShardLeader leader, Deadlines deadlines) {
-    this.leader = leader;
+  Expiry(
+      ShardStore store,
+      Proposals proposals,
+      Transitions transitions,
+      HashRange hashRange,
+      Supplier<Policies> policies,
+      Supplier<ShardLeader.Listener> relay,
+      Predicate<JobRef> mayRelay,
+      Clock clock,
+      Deadlines deadlines) {
+    this.store = store;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.hashRange = hashRange;
+    this.policies = policies;
+    this.relay = relay;
+    this.mayRelay = mayRelay;
+    this.clock = clock;
     this.deadlines = deadlines;
-    proposals = leader.proposals;
   }
 
   public boolean isOverdue(JobRef job) {
     long deadline = deadlines.of(job);
-    return deadline != Deadlines.NEVER && deadline <= leader.clock.wallMillis();
+    return deadline != Deadlines.NEVER && deadline <= clock.wallMillis();
   }
 
   /** For an overdue job. False if a dispatcher may hold it, or the log has no room for that now. */
   public boolean tryExpire(JobRef job) {
     // On a full disk, the drain of the jobs behind it goes first.
     if (!proposals.hasRoomForJobs()
-        || (outrunsCheckpoints() && !leader.store.storage().space().isFull())
-        || !leader.mayRelay(job)
-        || leader.relay().mayBeDispatched(job.sequence())) {
+        || (outrunsCheckpoints() && !store.storage().space().isFull())
+        || !mayRelay.test(job)
+        || relay.get().mayBeDispatched(job.sequence())) {
       return false;
     }
-    Status dead = job.statusOrInitial().next(Status.State.DEAD, 0, leader.clock.wallMillis(), 0);
-    proposals.setStatus(job.with(dead.withError(ERROR)));
-    return true;
+    return transitions.apply(job, new TimeUp());
+  }
+
+  /** For a job that {@linkplain JobRef#fillsSlot fills a slot}. */
+  public void endLeaseIfOver(JobRef job) {
+    long sequence = job.sequence();
+    boolean isWatched =
+        job.isLeased() ? relay.get().isDispatched(sequence) : relay.get().mayBeDispatched(sequence);
+    if (job.isDue(clock.wallMillis()) && mayRelay.test(job) && !isWatched) {
+      transitions.apply(job, new TimeUp());
+    }
   }
 
   void tick() {
@@ -62,16 +96,16 @@ public final class Expiry {
       return;
     }
     planWalks();
-    Sequences sequences = new Sequences(leader.store);
+    Sequences sequences = new Sequences(store);
     deadlines.prune(first ->
-        first + Deadlines.BLOCK_JOBS <= leader.store.nextSequence()
+        first + Deadlines.BLOCK_JOBS <= store.nextSequence()
             && blockFrom(first, sequences).length == 0);
     LongStream.Builder due = LongStream.builder();
     int jobs = 0;
-    long now = leader.clock.wallMillis();
+    long now = clock.wallMillis();
     for (long first; jobs < JOBS_PER_STEP && (first = deadlines.takeDue(now)) >= 0; ) {
-      if (first + Deadlines.BLOCK_JOBS > leader.store.nextSequence()
-          && proposals.nextSequence() > leader.store.nextSequence()) {
+      if (first + Deadlines.BLOCK_JOBS > store.nextSequence()
+          && proposals.nextSequence() > store.nextSequence()) {
         deadlines.note(first, now + REVISIT_MILLIS);
       }
       LongStream.of(blockFrom(first, sequences)).forEach(due);
@@ -87,37 +121,36 @@ public final class Expiry {
 
   /** No worker paces it, and memory holds each dead letter's status until the index has it. */
   private boolean outrunsCheckpoints() {
-    return leader.store.cold().unflushedMemoryBytes()
-        >= 2L * leader.store.storage().statusBytesPerWrite();
+    return store.cold().unflushedMemoryBytes() >= 2L * store.storage().statusBytesPerWrite();
   }
 
   private void planWalks() {
     if (!started) {
       started = true;
-      walks.add(new Walk(Sequences.Kind.EXPIRING, _ -> true, 0, leader.store.nextSequence()));
+      walks.add(new Walk(Sequences.Kind.EXPIRING, _ -> true, 0, store.nextSequence()));
     }
-    Policies policies = leader.policies();
-    if (!policies.expiries().equals(expiries)) {
+    Policies inForce = policies.get();
+    if (!inForce.expiries().equals(expiries)) {
       walks.removeIf(walk -> walk.kind() == Sequences.Kind.ALL);
-      if (!policies.expiries().isEmpty()) {
+      if (!inForce.expiries().isEmpty()) {
         walks.add(
             new Walk(
                 Sequences.Kind.ALL,
-                name -> policies.expiresInMillis(name) > 0,
+                name -> inForce.expiresInMillis(name) > 0,
                 0,
                 proposals.nextSequence()));
       }
     }
-    expiries = policies.expiries();
+    expiries = inForce.expiries();
   }
 
   private void walkOn(Walk walk) {
-    if (walk.to() > leader.store.nextSequence()) {
+    if (walk.to() > store.nextSequence()) {
       walks.add(walk);
       return;
     }
     reading = true;
-    new FilteredScan(leader.store, walk.kind(), walk.types(), JOBS_PER_STEP)
+    new FilteredScan(store, walk.kind(), walk.types(), JOBS_PER_STEP)
         .list(
             walk.from(),
             walk.to(),
@@ -131,18 +164,21 @@ public final class Expiry {
 
   private void examine(long[] sequences) {
     reading = true;
-    leader.reads.find(
-        sequences,
-        found -> {
-          reading = false;
-          long revisitAt = leader.clock.wallMillis() + REVISIT_MILLIS;
-          for (JobRef applied : found.values()) {
-            JobRef job = proposals.current(applied);
-            if (job != null && leader.owns(job.hash()) && !(isOverdue(job) && tryExpire(job))) {
-              deadlines.note(job.sequence(), Math.max(deadlines.of(job), revisitAt));
-            }
-          }
-        });
+    new StoreReads(store)
+        .find(
+            sequences,
+            found -> {
+              reading = false;
+              long revisitAt = clock.wallMillis() + REVISIT_MILLIS;
+              for (JobRef applied : found.values()) {
+                JobRef job = proposals.current(applied);
+                if (job != null
+                    && hashRange.serves(job.hash())
+                    && !(isOverdue(job) && tryExpire(job))) {
+                  deadlines.note(job.sequence(), Math.max(deadlines.of(job), revisitAt));
+                }
+              }
+            });
   }
 
   private static long[] blockFrom(long first, Sequences sequences) {

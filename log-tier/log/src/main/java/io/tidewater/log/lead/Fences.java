@@ -1,7 +1,9 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.platform.Network;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.message.IssuerSearch;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,10 @@ final class Fences {
     }
   }
 
-  private final ShardLeader leader;
+  private final ShardStore store;
+  private final Proposals proposals;
+  private final Supplier<Policies> policies;
+  private final Clock clock;
   private final Network network;
 
   /** Those of this term. */
@@ -63,19 +69,36 @@ final class Fences {
 
   private long tidiedAtMillis;
 
-  Fences(ShardLeader leader, Network network) {
-    this.leader = leader;
+  Fences(
+      ShardStore store,
+      Proposals proposals,
+      Supplier<Policies> policies,
+      Clock clock,
+      Network network) {
+    this.store = store;
+    this.proposals = proposals;
+    this.policies = policies;
+    this.clock = clock;
     this.network = network;
   }
 
   @Nullable Fence of(String queue) {
     Fence fence = written.get(queue);
-    return fence != null ? fence : leader.store.fences().of(queue);
+    return fence != null ? fence : store.fences().of(queue);
+  }
+
+  Fence orFirst(String queue, Epoch epoch) {
+    Fence fence = of(queue);
+    return fence != null ? fence : Fence.first(queue, epoch, clock.wallMillis());
+  }
+
+  Fence entering(String queue, Epoch epoch) {
+    return orFirst(queue, epoch).in(epoch, clock.wallMillis());
   }
 
   void put(Fence fence) {
     written.put(fence.queue(), fence);
-    leader.proposals.setFence(fence);
+    proposals.setFence(fence);
   }
 
   /** Whether a limited lease may be recorded with this end. If not, {@link #await} may follow. */
@@ -108,7 +131,7 @@ final class Fences {
     Long latestEnd = latestEnds.remove(queue);
     long inUseMillis =
         Math.max(
-            leader.clock.wallMillis() + LimitMessage.FAR_MILLIS,
+            clock.wallMillis() + LimitMessage.FAR_MILLIS,
             latestEnd == null ? 0 : latestEnd + 3 * AHEAD_MILLIS);
     Fence fence = of(queue);
     if (fence == null || fence.allowedUntilMillis() <= inUseMillis) {
@@ -116,7 +139,7 @@ final class Fences {
       return;
     }
     recorded.accept(lastEnd -> {
-      long meanwhile = latestEnds.getOrDefault(queue, leader.clock.wallMillis());
+      long meanwhile = latestEnds.getOrDefault(queue, clock.wallMillis());
       done.accept(Math.max(lastEnd, meanwhile) + AHEAD_MILLIS);
     });
   }
@@ -139,7 +162,7 @@ final class Fences {
         && wish != null
         && !Epoch.isLater(fence.reviewedIn(), granted.asOf())
         && granted.untilMillis() > fence.allowedUntilMillis()) {
-      put(fence.allowing(granted.untilMillis(), leader.clock.wallMillis()));
+      put(fence.allowing(granted.untilMillis(), clock.wallMillis()));
       wishes.remove(granted.queue());
       wish.wake();
     }
@@ -148,8 +171,8 @@ final class Fences {
   void tick() {
     uncoveredEnds
         .entrySet()
-        .removeIf(end ->
-            end.getValue() <= leader.clock.wallMillis() || allows(end.getKey(), end.getValue()));
+        .removeIf(
+            end -> end.getValue() <= clock.wallMillis() || allows(end.getKey(), end.getValue()));
     if (!wishes.isEmpty()) {
       wishes
           .values()
@@ -158,16 +181,16 @@ final class Fences {
     }
     if (now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
       tidiedAtMillis = now();
-      written.values().removeIf(fence -> fence.mayBeForgotten(leader.clock.wallMillis()));
-      latestEnds.values().removeIf(end -> end < leader.clock.wallMillis());
+      written.values().removeIf(fence -> fence.mayBeForgotten(clock.wallMillis()));
+      latestEnds.values().removeIf(end -> end < clock.wallMillis());
       askForReviews();
     }
   }
 
   /** An idle queue has no issuer that could think of it. */
   private void askForReviews() {
-    for (Fence fence : leader.store.fences().current()) {
-      if (fence.horizon().endMillis() > leader.clock.wallMillis() + LimitMessage.FAR_MILLIS) {
+    for (Fence fence : store.fences().current()) {
+      if (fence.horizon().endMillis() > clock.wallMillis() + LimitMessage.FAR_MILLIS) {
         ask(fence.queue(), 0, 0);
       }
     }
@@ -182,22 +205,22 @@ final class Fences {
   }
 
   private void ask(String queue, long untilMillis, long silentMillis) {
-    var range = leader.proposals.range();
+    var range = proposals.range();
     if (range == null) {
       return;
     }
     Fence fence = of(queue);
     var hashes = new Hashes(range.firstHash(), range.lastHash());
     int lastIssuer = fence == null ? 0 : fence.epoch().shard();
-    IssuerSearch.shardsToAsk(leader.topology(), queue, lastIssuer, silentMillis)
+    IssuerSearch.shardsToAsk(policies.get().topology(), queue, lastIssuer, silentMillis)
         .forEach((shard, standIn) -> {
           var wanted =
-              new HorizonWanted(shard.id(), queue, standIn, leader.shard(), hashes, untilMillis);
+              new HorizonWanted(shard.id(), queue, standIn, store.shard(), hashes, untilMillis);
           shard.replicas().forEach(node -> network.send(node, wanted));
         });
   }
 
   private long now() {
-    return leader.clock.monotonicMillis();
+    return clock.monotonicMillis();
   }
 }

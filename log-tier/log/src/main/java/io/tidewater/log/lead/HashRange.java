@@ -259,7 +259,14 @@ public final class HashRange {
   /** The walk is tied to one range: the next split's jobs must stay until its child has them. */
   private void removeStrays(Range range) {
     if (strays == null) {
-      strays = new Janitor(leader, Sequences.Kind.ALL, job -> !range.contains(job.hash()), false);
+      strays =
+          new Janitor(
+              leader.store,
+              proposals,
+              Sequences.Kind.ALL,
+              job -> !range.contains(job.hash()),
+              leader.transitions::discard,
+              false);
     }
     strays.tick(() -> {
       Range now = proposals.range();

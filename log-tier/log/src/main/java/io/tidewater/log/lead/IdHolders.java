@@ -1,8 +1,19 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.Decision;
+import io.tidewater.log.life.JobEvent;
+import io.tidewater.log.life.JobEvent.Cancel;
+import io.tidewater.log.life.JobEvent.Delete;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.Freed;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.Unfinished;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Clock;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,19 +21,33 @@ import org.jspecify.annotations.Nullable;
  * {@link Proposals#withId} gives for one ID.
  */
 final class IdHolders {
-  final Removals removals;
-  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final Transitions transitions;
+  private final Removals removals;
+  private final Supplier<Policies> policies;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final Clock clock;
 
-  IdHolders(ShardLeader leader) {
-    this.leader = leader;
-    removals = new Removals(leader);
+  IdHolders(
+      Proposals proposals,
+      Transitions transitions,
+      Removals removals,
+      Supplier<Policies> policies,
+      Supplier<ShardLeader.Listener> relay,
+      Clock clock) {
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.removals = removals;
+    this.policies = policies;
+    this.relay = relay;
+    this.clock = clock;
   }
 
   /** The record that keeps the ID from being used again, if there is one. */
   @Nullable JobRef among(List<JobRef> sameId) {
     JobRef holder = null;
     for (JobRef job : sameId) {
-      if (heldUntilMillis(job, sameId) > leader.clock.wallMillis()
+      if (heldUntilMillis(job, sameId) > clock.wallMillis()
           && (holder == null || JobRef.UNFINISHED_THEN_LATEST.compare(job, holder) > 0)) {
         holder = job;
       }
@@ -32,67 +57,72 @@ final class IdHolders {
 
   private long heldUntilMillis(JobRef job, List<JobRef> sameId) {
     return switch (job.state()) {
-      case WAITING, LEASED -> Long.MAX_VALUE;
-      case REMEMBERED -> job.isStandIn() && !job.statusOrInitial().freesId() ? job.atMillis() : 0;
-      case DEAD ->
-          sameId.stream().anyMatch(other -> other.statusOrInitial().freesId())
+      case Unfinished _ -> Long.MAX_VALUE;
+      case Remembered standIn -> standIn.untilMillis();
+      case Dead _ ->
+          sameId.stream().anyMatch(other -> other.state() instanceof Freed)
               ? 0
               : rememberedUntilMillis(job);
+      case Ending _, Freed _, LaterPayload _ -> 0;
     };
   }
 
-  /** For a dead letter. */
-  long rememberedUntilMillis(JobRef dead) {
-    long rememberMillis = leader.policies().rememberMillis(dead.name());
-    return rememberMillis > 0 ? dead.atMillis() + rememberMillis : 0;
+  /** Until when a dead letter holds its ID, unless a cancellation has freed it. Else 0. */
+  long rememberedUntilMillis(JobRef job) {
+    return job.state() instanceof Dead dead
+        ? dead.holdsIdUntilMillis(policies.get().rememberMillis(job.name()))
+        : 0;
   }
 
   /** For when a new job takes the ID. One that has expired would hold it if the clock went back. */
   void forgetStandIns(List<JobRef> sameId) {
     for (JobRef job : sameId) {
       if (job.isStandIn()) {
-        leader.proposals.finish(job);
+        transitions.discard(job);
       }
     }
   }
 
   /** Whether another record, of any type, may hold the job's ID once it is cancelled. */
   boolean mayShareId(JobRef job) {
-    return leader.policies().remembersAnyOf(job.name().queue());
+    return policies.get().remembersAnyOf(job.name().queue());
   }
 
-  /** A cancelled job never ran to its end, so nothing may remember its ID. */
   void cancel(JobRef job, String id, List<JobRef> sameId) {
-    leader.leaseCounts.kept.keep(job);
-    long untilMillis =
-        sameId.stream()
-            .filter(other -> other.state() == Status.State.DEAD)
-            .mapToLong(this::rememberedUntilMillis)
-            .max()
-            .orElse(0);
-    if (untilMillis > leader.clock.wallMillis()) {
-      leader.proposals.finishLeaving(
-          CurrentJob.among(leader.proposals, job, sameId), id, Status.freeing(untilMillis));
-    } else {
-      leader.proposals.finish(job);
-    }
+    long heldUntil = sameId.stream().mapToLong(this::rememberedUntilMillis).max().orElse(0);
+    propose(job, cancellationOf(job, heldUntil), id, sameId);
     removals.note(job);
     forgetStandIns(sameId);
   }
 
-  /** Deletes a dead letter, whose ID is then held for as long as it would have been. */
+  /** For a job whose ID no other record holds. */
+  void cancel(JobRef job) {
+    transitions.apply(job, cancellationOf(job, 0));
+    removals.note(job);
+  }
+
+  private Cancel cancellationOf(JobRef job, long idHeldUntilMillis) {
+    return new Cancel(relay.get().mayBeDispatched(job.sequence()), idHeldUntilMillis);
+  }
+
   void delete(JobRef dead, String id, List<JobRef> sameId) {
-    long untilMillis = heldUntilMillis(dead, sameId);
-    if (untilMillis > leader.clock.wallMillis()
-        && sameId.stream()
-            .noneMatch(other ->
-                other.state() != Status.State.DEAD
-                    && heldUntilMillis(other, sameId) >= untilMillis)) {
-      leader.proposals.finishLeaving(
-          CurrentJob.among(leader.proposals, dead, sameId), id, Status.remembering(untilMillis));
+    long heldUntil = heldUntilMillis(dead, sameId);
+    boolean isOutlasted =
+        sameId.stream()
+            .anyMatch(other -> !other.isDead() && heldUntilMillis(other, sameId) >= heldUntil);
+    if (propose(dead, new Delete(isOutlasted ? 0 : heldUntil), id, sameId).leavesStandIn()) {
       forgetStandIns(sameId);
-    } else {
-      leader.proposals.finish(dead);
     }
+  }
+
+  /** For a dead letter that holds no ID. */
+  void delete(JobRef dead) {
+    transitions.apply(dead, new Delete(0));
+  }
+
+  private Decision propose(JobRef job, JobEvent event, String id, List<JobRef> sameId) {
+    Decision decision = transitions.decide(job, event);
+    transitions.propose(CurrentJob.among(proposals, job, sameId), id, decision);
+    return decision;
   }
 }

@@ -1,10 +1,11 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.Sequences;
+import io.tidewater.log.life.Lease;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.KeptLeases;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
@@ -17,7 +18,6 @@ import io.tidewater.protocol.message.LimitMessage.CountRefused;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Raise;
 import io.tidewater.protocol.message.LimitMessage.Reviewed;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +36,27 @@ import org.jspecify.annotations.Nullable;
  * that runs is known either to that epoch's issuer or to one of its dispatchers.
  */
 final class LeaseCounts {
-  private static final int JOBS_PER_READ = 4_096;
 
   /** An epoch that is forgotten too soon costs a new count. */
   private static final long IDLE_MILLIS = 120_000;
 
+  /** One with no lease is that of a removed job, which may have started. */
+  private record Slot(@Nullable Long leaseId) {
+    static Slot of(JobRef job) {
+      Lease lease = job.state().lease();
+      return new Slot(lease == null ? null : lease.id());
+    }
+
+    boolean isFilledBy(JobRef job) {
+      return job.fillsSlot() && (leaseId == null || equals(of(job)));
+    }
+  }
+
   private static final class Watch {
     final Epoch epoch;
 
-    /** The IDs of the leases that were open when it was set, by job. */
-    final Map<Long, Long> open = new LinkedHashMap<>();
+    /** The jobs that filled slots when it was set, by number. */
+    final Map<Long, Slot> open = new LinkedHashMap<>();
 
     boolean reading = true;
 
@@ -62,10 +73,15 @@ final class LeaseCounts {
     }
   }
 
-  final KeptSlots kept;
-
-  private final ShardLeader leader;
+  private final long term;
+  private final ShardStore store;
+  private final Proposals proposals;
+  private final Fences fences;
+  private final FormatFourSlots formatFourSlots;
+  private final Expiry expiry;
+  private final Supplier<Policies> policies;
   private final Network network;
+  private final OpenLeases openLeases;
   private final Set<String> underReview = new HashSet<>();
 
   /** The one that has been idle longest comes first. */
@@ -76,10 +92,24 @@ final class LeaseCounts {
 
   private long coveredMapVersion = -1;
 
-  LeaseCounts(ShardLeader leader, Network network) {
-    this.leader = leader;
+  LeaseCounts(
+      long term,
+      ShardStore store,
+      Proposals proposals,
+      Fences fences,
+      FormatFourSlots formatFourSlots,
+      Expiry expiry,
+      Supplier<Policies> policies,
+      Network network) {
+    this.term = term;
+    this.store = store;
+    this.proposals = proposals;
+    this.fences = fences;
+    this.formatFourSlots = formatFourSlots;
+    this.expiry = expiry;
+    this.policies = policies;
     this.network = network;
-    kept = new KeptSlots(leader);
+    openLeases = new OpenLeases(store);
   }
 
   /** Whether a lease that was granted in this epoch may be recorded for the first time. */
@@ -91,10 +121,10 @@ final class LeaseCounts {
   void receive(int from, CountLeases request) {
     String queue = request.queue();
     Watch watch = watches.get(queue);
-    if (request.term() != leader.term()) {
-      network.send(
-          from, new LeasesCounted(leader.shard(), queue, request.epoch(), leader.term(), null));
-    } else if (leader.topology().map().version() < request.mapVersion() && !isFor(watch, request)) {
+    if (request.term() != term) {
+      network.send(from, new LeasesCounted(store.shard(), queue, request.epoch(), term, null));
+    } else if (policies.get().topology().map().version() < request.mapVersion()
+        && !isFor(watch, request)) {
       // It may not know yet which types have limits.
       return;
     } else if (watch != null && isFor(watch, request)) {
@@ -108,7 +138,7 @@ final class LeaseCounts {
   /** The epoch that this shard takes part in, or last did. */
   @Nullable Epoch epochOf(String queue) {
     Watch watch = watches.get(queue);
-    Fence fence = leader.fences.of(queue);
+    Fence fence = fences.of(queue);
     return watch != null ? watch.epoch : fence != null ? fence.epoch() : null;
   }
 
@@ -123,12 +153,12 @@ final class LeaseCounts {
     Watch watch = new Watch(epoch);
     touch(queue, watch);
     log(
-        fenceOf(queue, epoch).in(epoch, leader.clock.wallMillis()),
+        fences.entering(queue, epoch),
         watch,
         () ->
-            list(
+            openLeases.list(
                 name -> name.queue().equals(queue) && isLimited(name),
-                job -> watch.open.put(job.sequence(), job.statusOrInitial().leaseId()),
+                job -> watch.open.put(job.sequence(), Slot.of(job)),
                 () -> count(issuer, queue, watch)));
   }
 
@@ -141,7 +171,7 @@ final class LeaseCounts {
           }
         };
     Raise raise = request.raise();
-    Fence fence = fenceOf(queue, watch.epoch);
+    Fence fence = fences.orFirst(queue, watch.epoch);
     Horizon raised =
         raise == null || raise.equals(Raise.NONE) ? fence.horizon() : fence.horizon().after(raise);
     if (raised.equals(fence.horizon())) {
@@ -151,13 +181,13 @@ final class LeaseCounts {
     }
     Epoch review = request.review();
     if (review != null && Epoch.isLater(review, fence.reviewedIn()) && underReview.add(queue)) {
-      leader.fences.findNeed(
+      fences.findNeed(
           queue,
           done -> findLastEnd(queue, done),
           needMillis -> {
             underReview.remove(queue);
             if (watches.get(queue) == watch) {
-              log(fenceOf(queue, watch.epoch).reviewed(review, needMillis), watch, answer);
+              log(fences.orFirst(queue, watch.epoch).reviewed(review, needMillis), watch, answer);
             }
           });
     }
@@ -169,22 +199,20 @@ final class LeaseCounts {
     Runnable listed =
         () ->
             done.accept(
-                kept.of(queue).mapToLong(KeptLeases::lastEndMillis).reduce(last[0], Math::max));
-    leader.afterCommit(() ->
-        list(
+                formatFourSlots
+                    .of(queue)
+                    .mapToLong(KeptLeases::lastEndMillis)
+                    .reduce(last[0], Math::max));
+    proposals.afterCommit(() ->
+        openLeases.list(
             name -> name.queue().equals(queue),
             job -> last[0] = Math.max(last[0], job.atMillis()),
             listed));
   }
 
-  private Fence fenceOf(String queue, Epoch epoch) {
-    Fence fence = leader.fences.of(queue);
-    return fence != null ? fence : Fence.first(queue, epoch, leader.clock.wallMillis());
-  }
-
   private void log(Fence fence, Watch watch, Runnable committed) {
-    leader.fences.put(fence);
-    leader.afterCommit(() -> {
+    fences.put(fence);
+    proposals.afterCommit(() -> {
       watch.horizon = fence.horizon();
       Epoch review = fence.reviewedIn();
       watch.reviewed = review == null ? null : new Reviewed(review, fence.allowedUntilMillis());
@@ -192,15 +220,11 @@ final class LeaseCounts {
     });
   }
 
-  boolean isLimited(TypeName name) {
-    return leader.topology().hasConcurrencyLimit(name.queue(), name.type());
-  }
-
   /**
    * A new concurrency counts leases that no horizon covers. An earlier leader may have left some.
    */
   private void coverNewlyLimited() {
-    ClusterMap map = leader.topology().map();
+    ClusterMap map = policies.get().topology().map();
     if (map.version() == coveredMapVersion) {
       return;
     }
@@ -209,16 +233,15 @@ final class LeaseCounts {
     coveredPolicies =
         map.policies().keySet().stream().collect(Collectors.toMap(name -> name, this::isLimited));
     if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
-      Consumer<JobRef> cover = job -> leader.fences.cover(job.name().queue(), job.atMillis());
-      leader.afterCommit(() -> list(this::isLimited, cover, kept::cover));
+      Consumer<JobRef> cover = job -> fences.cover(job.name().queue(), job.atMillis());
+      proposals.afterCommit(() -> openLeases.list(this::isLimited, cover, formatFourSlots::cover));
     }
   }
 
   void tick() {
     coverNewlyLimited();
     while (!watches.isEmpty()
-        && leader.clock.monotonicMillis() - watches.firstEntry().getValue().usedAtMillis
-            > IDLE_MILLIS) {
+        && store.nowMillis() - watches.firstEntry().getValue().usedAtMillis > IDLE_MILLIS) {
       watches.pollFirstEntry();
     }
   }
@@ -228,96 +251,41 @@ final class LeaseCounts {
   }
 
   private boolean touch(String queue, Watch watch) {
-    watch.usedAtMillis = leader.clock.monotonicMillis();
+    watch.usedAtMillis = store.nowMillis();
     watches.putLast(queue, watch);
     return true;
   }
 
-  /** Visits the leased jobs of some types. */
-  private void list(Predicate<TypeName> types, Consumer<JobRef> visitor, Runnable done) {
-    Map<TypeName, Boolean> tested = new HashMap<>();
-    Predicate<TypeName> counts = name -> tested.computeIfAbsent(name, types::test);
-    Consumer<JobRef> note =
-        job -> {
-          if (job.state() == Status.State.LEASED && counts.test(job.name())) {
-            visitor.accept(job);
-          }
-        };
-    leader.store.forEachResident(note);
-    long[] coldLeases = {0};
-    leader.store.forEachColdType((name, tally) ->
-        coldLeases[0] += tally.leased() > 0 && counts.test(name) ? tally.leased() : 0);
-    if (coldLeases[0] == 0 && leader.store.listsAllColdTypes()) {
-      done.run();
-    } else {
-      listCold(0, note, done);
-    }
-  }
-
-  private void listCold(long from, Consumer<JobRef> note, Runnable done) {
-    long[] jobs =
-        new Sequences(leader.store)
-            .list(Sequences.Kind.MAYBE_LEASED, from, Long.MAX_VALUE, JOBS_PER_READ);
-    leader
-        .reads
-        .promptly()
-        .find(
-            jobs,
-            found -> {
-              found.values().forEach(note);
-              if (jobs.length < JOBS_PER_READ) {
-                done.run();
-              } else {
-                listCold(jobs[jobs.length - 1] + 1, note, done);
-              }
-            });
-  }
-
   private void count(int issuer, String queue, Watch watch) {
     watch.reading = true;
-    leader
-        .reads
-        .promptly()
-        .find(
-            watch.open.keySet().stream().mapToLong(Long::longValue).toArray(),
-            found -> {
-              watch.reading = false;
-              var range = Objects.requireNonNull(leader.store.range());
-              Map<String, Integer> open = new TreeMap<>();
-              watch
-                  .open
-                  .entrySet()
-                  .removeIf(lease -> {
-                    JobRef job = found.get(lease.getKey());
-                    if (job == null
-                        || !range.contains(job.hash())
-                        || !job.statusOrInitial().isUnder(lease.getValue())) {
-                      return true;
-                    }
-                    open.merge(job.name().type(), 1, Integer::sum);
-                    expireIfLapsed(job);
-                    return false;
-                  });
-              kept.limitedOf(queue)
-                  .forEach(leases -> open.merge(leases.type(), leases.size(), Integer::sum));
-              var count =
-                  new Count(
-                      new Hashes(range.firstHash(), range.lastHash()),
-                      open,
-                      watch.horizon,
-                      watch.reviewed);
-              network.send(
-                  issuer,
-                  new LeasesCounted(leader.shard(), queue, watch.epoch, leader.term(), count));
-            });
+    long[] jobs = watch.open.keySet().stream().mapToLong(Long::longValue).toArray();
+    new StoreReads(store).promptly().find(jobs, found -> sendCount(issuer, queue, watch, found));
   }
 
-  /** The relay would come to it only after the backlog, which waits for its slot. */
-  private void expireIfLapsed(JobRef job) {
-    if (job.isDue(leader.clock.wallMillis())
-        && leader.mayRelay(job)
-        && !leader.relay().isDispatched(job.sequence())) {
-      leader.settlement().expire(job);
+  private void sendCount(int issuer, String queue, Watch watch, Map<Long, JobRef> found) {
+    watch.reading = false;
+    var range = Objects.requireNonNull(store.range());
+    Map<String, Integer> open = new TreeMap<>();
+    for (var slots = watch.open.entrySet().iterator(); slots.hasNext(); ) {
+      Map.Entry<Long, Slot> slot = slots.next();
+      JobRef job = found.get(slot.getKey());
+      if (job != null && range.contains(job.hash()) && slot.getValue().isFilledBy(job)) {
+        open.merge(job.name().type(), 1, Integer::sum);
+        // The relay would come to it only after the backlog, which waits for its slot.
+        expiry.endLeaseIfOver(job);
+      } else {
+        slots.remove();
+      }
     }
+    formatFourSlots
+        .limitedOf(queue)
+        .forEach(leases -> open.merge(leases.type(), leases.size(), Integer::sum));
+    var hashes = new Hashes(range.firstHash(), range.lastHash());
+    var count = new Count(hashes, open, watch.horizon, watch.reviewed);
+    network.send(issuer, new LeasesCounted(store.shard(), queue, watch.epoch, term, count));
+  }
+
+  private boolean isLimited(TypeName name) {
+    return policies.get().isLimited(name);
   }
 }

@@ -3,9 +3,8 @@ package io.tidewater.log.lead;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.salvage.Delivery;
 import io.tidewater.log.store.Sequences;
-import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.protocol.Job;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +43,7 @@ final class Leftovers {
     if (busy || !delivery.isDone()) {
       return false;
     }
-    sent.forEach(leader.proposals::finish);
+    sent.forEach(leader.transitions::discard);
     sent.clear();
     if (from == Long.MAX_VALUE) {
       return true;
@@ -64,8 +63,7 @@ final class Leftovers {
     List<JobRef> chosen =
         Arrays.stream(listed)
             .mapToObj(found::get)
-            .filter(
-                job -> job != null && hashes.test(job.hash()) && !job.statusOrInitial().isPayload())
+            .filter(job -> job != null && hashes.test(job.hash()) && JobViews.travels(job.state()))
             .toList();
     long[] withPayloads =
         chosen.stream()
@@ -95,7 +93,7 @@ final class Leftovers {
         bytes += jobs.getLast().length() + job.encodedBytes();
       }
     }
-    CurrentJob.load(leader, jobs, loaded -> send(jobs, loaded));
+    CurrentJob.load(leader.proposals, leader.reads, jobs, loaded -> send(jobs, loaded));
   }
 
   private void send(List<CurrentJob> jobs, Map<Long, Job> loaded) {
@@ -104,10 +102,9 @@ final class Leftovers {
       JobRef job = current.job();
       Job record = loaded.get(job.sequence());
       if (record != null) {
-        Status status = job.statusOrInitial();
         delivery.add(
             leader.survivals().historyOf(newestOf(job)),
-            List.of(status.viewOf(job.key(), record).expiringFrom(ExpiryClock.of(status))));
+            List.of(JobViews.exported(job.key(), record, job.statusOrInitial())));
         sent.add(job);
       } else if (current.newest() != null && !leader.isOnlyCopy()) {
         // A peer will mend it.

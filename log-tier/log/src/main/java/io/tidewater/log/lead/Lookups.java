@@ -2,10 +2,9 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
-import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -43,15 +42,13 @@ final class Lookups {
           List<JobRef> jobs = withSuccessors(request.id(), applied);
           List<JobRef> shown =
               jobs.stream()
-                  .filter(job ->
-                      job.isUnfinished()
-                          || (request.withDead() && job.state() == Status.State.DEAD))
+                  .filter(job -> job.isUnfinished() || (request.withDead() && job.isDead()))
                   .toList();
           if (shown.stream().noneMatch(JobRef::isUnfinished)) {
             // This is all the answer that a repeated cancellation gets.
             call.answeredThrough(leader.relay()::afterDrops);
           }
-          leader.idHolders.removals.guard(call, JobKey.hashOf(request.id()));
+          leader.removals.guard(call, JobKey.hashOf(request.id()));
           List<String> queues = shown.stream().map(job -> job.name().queue()).distinct().toList();
           if (queues.size() > 1) {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
@@ -89,7 +86,6 @@ final class Lookups {
                       .toList(),
                   jobs);
           for (CurrentJob cancelled : found) {
-            leader.counters.of(cancelled.job().name()).countRemoved();
             leader.idHolders.cancel(cancelled.job(), request.id(), jobs);
           }
           replyWithJobs(call, found, request.id(), false, new byte[0]);
@@ -154,7 +150,8 @@ final class Lookups {
     Set<Long> dispatched =
         found.stream().filter(this::mayBeRunning).map(JobRef::sequence).collect(Collectors.toSet());
     CurrentJob.load(
-        leader,
+        leader.proposals,
+        leader.reads,
         jobs,
         loaded -> {
           if (found.stream()
@@ -165,7 +162,6 @@ final class Lookups {
           }
           List<JobView> views =
               found.stream()
-                  .map(job -> exports ? exported(job) : job)
                   .map(job ->
                       view(
                           job,
@@ -179,19 +175,6 @@ final class Lookups {
         });
   }
 
-  /** A job whose new payload has a delay is not due, though its old one may be running. */
-  private boolean mayBeRunning(JobRef job) {
-    return job.isDue(leader.clock.wallMillis())
-        ? leader.relay().mayBeDispatched(job.sequence())
-        : leader.relay().isDispatched(job.sequence());
-  }
-
-  private static JobRef exported(JobRef job) {
-    return job.status() == null
-        ? job
-        : job.with(job.status().exported().expiringFrom(ExpiryClock.of(job.status())));
-  }
-
   /** Its payload was replaced or removed during the read, which is no damage. */
   private boolean hasLostItsVersion(JobRef job) {
     Long version = job.version();
@@ -200,21 +183,6 @@ final class Lookups {
 
   private JobView view(
       JobRef job, @Nullable Job loaded, String knownId, boolean exports, boolean dispatched) {
-    Status status = job.statusOrInitial();
-    JobView.State state =
-        switch (status.state()) {
-          case DEAD -> JobView.State.DEAD;
-          case REMEMBERED -> JobView.State.REMEMBERED;
-          case LEASED -> JobView.State.LEASED;
-          case WAITING -> {
-            if (dispatched) {
-              yield JobView.State.DISPATCHED;
-            }
-            yield job.isDue(leader.clock.wallMillis())
-                ? JobView.State.WAITING
-                : JobView.State.DELAYED;
-          }
-        };
     Job shown =
         loaded != null
             ? loaded
@@ -226,16 +194,22 @@ final class Lookups {
                 job.enqueuedAtMillis(),
                 Map.of(),
                 new byte[0]);
-    String error = loaded != null ? status.error() : DAMAGED;
-    return new JobView(
-        job.key(),
-        shown,
-        state,
-        status.attempts(),
-        status.shownAtMillis(),
-        error,
-        exports ? status.heldUntilMillis() : null,
-        exports ? ExpiryClock.of(status) : null,
-        exports ? status.snoozeMark() : null);
+    JobView view =
+        exports
+            ? JobViews.exported(job.key(), shown, job.statusOrInitial())
+            : JobViews.shown(job, shown);
+    if (view.state() == JobView.State.WAITING) {
+      boolean isDue = job.status() == null || view.atMillis() <= leader.clock.wallMillis();
+      JobView.State inLog = isDue ? JobView.State.WAITING : JobView.State.DELAYED;
+      view = view.withState(dispatched ? JobView.State.DISPATCHED : inLog);
+    }
+    return loaded != null ? view : view.withLastError(DAMAGED);
+  }
+
+  /** A job whose new payload has a delay is not due, though its old one may be running. */
+  private boolean mayBeRunning(JobRef job) {
+    return job.isDue(leader.clock.wallMillis())
+        ? leader.relay().mayBeDispatched(job.sequence())
+        : leader.relay().isDispatched(job.sequence());
   }
 }

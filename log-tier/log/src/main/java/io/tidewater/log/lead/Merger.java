@@ -1,10 +1,19 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobEvent.Displace;
+import io.tidewater.log.life.JobEvent.Mend;
+import io.tidewater.log.life.JobEvent.Replace;
+import io.tidewater.log.life.JobEvent.Supersede;
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
-import io.tidewater.log.store.entry.Status.State;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.JobView.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,25 +56,26 @@ final class Merger {
       }
       JobRef newest = CurrentJob.among(proposals, record, sameId).newest();
       boolean isFormer =
-          !record.statusOrInitial().isPayload()
+          !record.isLaterPayload()
               && newest != null
               && newest.enqueuedAtMillis() < job.enqueuedAtMillis()
               && hasPayloadOf(job, newest, origins);
       (isFormer || isLeftByDeleting(view, record) ? former : others).add(record);
     }
     fitIn(view, others);
-    for (JobRef record : former) {
-      leader.leaseCounts.kept.keep(record);
-      proposals.finish(record);
-    }
+    former.forEach(this::supersede);
+  }
+
+  void supersede(JobRef record) {
+    leader.transitions.apply(
+        record, new Supersede(leader.relay().mayBeDispatched(record.sequence())));
   }
 
   /** A restore brings back a deleted dead letter, which then holds its ID again by itself. */
   private boolean isLeftByDeleting(JobView view, JobRef record) {
     return !salvaged
         && view.state() == JobView.State.DEAD
-        && record.isStandIn()
-        && !record.statusOrInitial().freesId()
+        && record.state() instanceof Remembered
         && record.atMillis() == view.atMillis() + leader.policies().rememberMillis(record.name());
   }
 
@@ -76,55 +86,33 @@ final class Merger {
 
   private void fitIn(JobView view, List<JobRef> sameId) {
     Job job = view.job();
-    Status status = statusOf(view);
+    JobState state = JobViews.imported(view, leader.clock.wallMillis());
     long time = job.enqueuedAtMillis();
     List<CurrentJob> here =
         sameId.stream()
-            .filter(record -> !record.statusOrInitial().isPayload())
+            .filter(record -> !record.isLaterPayload())
             .map(record -> CurrentJob.among(proposals, record, sameId))
             .toList();
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
-    if (status.state() == State.REMEMBERED) {
-      takeStandIn(job, status, unfinished, here);
-    } else if (here.stream().noneMatch(other -> accountsFor(other, job, status))) {
-      CurrentJob owner = salvaged && job.version() != null ? ownerOf(job, status, here) : null;
+    if (!(state instanceof Whole arrived)) {
+      takeStandIn(job, state, unfinished, here);
+    } else if (here.stream().noneMatch(other -> accountsFor(other, job, arrived))) {
+      CurrentJob owner = salvaged && job.version() != null ? ownerOf(job, arrived, here) : null;
       if (owner != null) {
-        takePayload(job, status, owner.job());
-      } else if (status.state() == State.DEAD) {
-        proposals.restore(job, status);
+        takePayload(job, arrived, owner.job());
+      } else if (arrived instanceof Dead) {
+        proposals.restore(job, arrived);
       } else if (here.stream()
-          .anyMatch(
-              other -> other.job().state() != State.DEAD && other.enqueuedAtMillis() > time)) {
-        proposals.restore(job, gaveWay(status));
+          .anyMatch(other -> !other.job().isDead() && other.enqueuedAtMillis() > time)) {
+        proposals.restore(job, gaveWay(arrived));
       } else {
         if (unfinished != null) {
           displace(unfinished.job());
         }
-        proposals.restore(job, status);
+        proposals.restore(job, arrived);
         leader.idHolders.forgetStandIns(sameId);
       }
     }
-  }
-
-  private Status statusOf(JobView view) {
-    Status status = Status.of(view);
-    if (view.snoozed() != null && status.isUnfinished()) {
-      status = status.next(State.WAITING, status.attempts(), status.atMillis(), Status.SNOOZED);
-    }
-    if (view.expiresFromMillis() != null
-        && view.expiresFromMillis() != status.atMillis()
-        && status.isUnstarted()) {
-      status = status.restoringExpiryFrom(view.expiresFromMillis());
-    }
-    if (view.heldUntilMillis() != null && status.isUnfinished()) {
-      return status.heldUntil(Math.clamp(view.heldUntilMillis(), 0, status.atMillis()));
-    }
-    // Earlier formats mark no wait. A retry also needs the mark, to keep to the payload's delay.
-    boolean isHeld =
-        status.isUnstarted()
-            ? status.atMillis() > view.job().dueAtMillis()
-            : status.isUnfinished() && view.job().dueAtMillis() > leader.clock.wallMillis();
-    return isHeld ? status.heldUntil(status.atMillis()) : status;
   }
 
   private static @Nullable CurrentJob find(List<CurrentJob> jobs, Predicate<CurrentJob> test) {
@@ -132,7 +120,7 @@ final class Merger {
   }
 
   /** Whether a record here is this job, or what has become of it. */
-  private boolean accountsFor(CurrentJob other, Job job, Status status) {
+  private boolean accountsFor(CurrentJob other, Job job, Whole arrived) {
     long time = job.enqueuedAtMillis();
     long first = other.job().enqueuedAtMillis();
     long newest = other.enqueuedAtMillis();
@@ -141,42 +129,38 @@ final class Merger {
     }
     return salvaged
         && time < newest
-        && (diedTogether(other, status) || (job.version() != null && first < time));
+        && (diedTogether(other, arrived) || (job.version() != null && first < time));
   }
 
-  private static boolean diedTogether(CurrentJob other, Status status) {
-    return status.state() == State.DEAD
-        && other.job().state() == State.DEAD
-        && other.job().atMillis() == status.atMillis();
+  private static boolean diedTogether(CurrentJob other, Whole arrived) {
+    return arrived instanceof Dead dead
+        && other.job().isDead()
+        && other.job().atMillis() == dead.diedAtMillis();
   }
 
   /** The job here that has an earlier payload than this one, which replaced it. */
-  private static @Nullable CurrentJob ownerOf(Job payload, Status status, List<CurrentJob> here) {
+  private static @Nullable CurrentJob ownerOf(Job payload, Whole arrived, List<CurrentJob> here) {
     return find(
         here,
         other ->
             other.enqueuedAtMillis() < payload.enqueuedAtMillis()
-                && (other.job().isUnfinished() || diedTogether(other, status)));
+                && (other.job().isUnfinished() || diedTogether(other, arrived)));
   }
 
-  private void takePayload(Job payload, Status status, JobRef owner) {
-    if (status.state() == State.DEAD) {
-      proposals.restore(payload, status);
-      proposals.finish(owner);
-    } else if (owner.state() == State.LEASED
-        || status.equals(Status.dueAt(payload.dueAtMillis()))) {
+  private void takePayload(Job payload, Whole arrived, JobRef owner) {
+    if (arrived instanceof Dead) {
+      proposals.restore(payload, arrived);
+      supersede(owner);
+    } else if (owner.isLeased() || arrived.equals(Waiting.of(payload))) {
       // Its job runs here, or the payload has no past that could be read.
-      Versions.replace(leader, owner, payload);
+      leader.transitions.apply(owner, new Replace(payload, proposals.nextSequence()));
     } else {
-      proposals.addVersion(
-          owner,
-          payload,
-          version -> status.withExpiry(payload.expiresInMillis()).withVersion(version, 0));
+      leader.transitions.apply(owner, new Mend(payload, proposals.nextSequence(), arrived));
     }
   }
 
   private void takeStandIn(
-      Job standIn, Status status, @Nullable CurrentJob unfinished, List<CurrentJob> here) {
+      Job standIn, JobState state, @Nullable CurrentJob unfinished, List<CurrentJob> here) {
     long time = standIn.dueAtMillis();
     if ((unfinished != null && !(salvaged && unfinished.enqueuedAtMillis() <= time))
         || here.stream()
@@ -184,23 +168,25 @@ final class Merger {
       return;
     }
     if (unfinished != null && unfinished.job().enqueuedAtMillis() >= standIn.enqueuedAtMillis()) {
-      proposals.finish(unfinished.job());
+      supersede(unfinished.job());
     } else if (unfinished != null) {
       displace(unfinished.job());
     }
-    proposals.restore(standIn, status.ofStandIn(standIn));
+    proposals.restore(standIn, state);
     leader.idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
   }
 
   /** It comes before what takes its place, as the two may fall into different entries. */
   private void displace(JobRef job) {
-    proposals.setStatus(job.with(gaveWay(job.statusOrInitial())));
+    leader.transitions.apply(job, displacement());
   }
 
-  private Status gaveWay(Status status) {
-    return status
-        .next(State.DEAD, status.attempts(), leader.clock.wallMillis(), 0)
-        .withError(
-            "displaced: a " + (salvaged ? "salvage" : "restore") + " met a later job with this ID");
+  private Dead gaveWay(Whole arrived) {
+    return Dead.of(arrived, Cause.DISPLACED, displacement().error(), leader.clock.wallMillis());
+  }
+
+  private Displace displacement() {
+    return new Displace(
+        "displaced: a " + (salvaged ? "salvage" : "restore") + " met a later job with this ID");
   }
 }

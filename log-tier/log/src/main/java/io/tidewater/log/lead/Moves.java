@@ -1,17 +1,20 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.Decision;
+import io.tidewater.log.life.JobEvent.Move;
+import io.tidewater.log.life.Run;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
-import io.tidewater.protocol.message.ShardRequest.Move;
+import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -19,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,27 +34,48 @@ final class Moves {
   /** A request is small, and the job that it has read may not be. */
   private static final int JOBS_PER_READ = 8;
 
-  private record Waiting(Call call, Move request) {}
+  private record Pending(Call call, ShardRequest.Move request) {}
 
-  private final ShardLeader leader;
+  private final StoreReads reads;
   private final Proposals proposals;
+  private final Transitions transitions;
+  private final HashRange hashRange;
+  private final Supplier<Policies> policies;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final Clock clock;
+  private final RandomGenerator random;
   private final Admission admission;
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
   private boolean reading;
 
-  Moves(ShardLeader leader, Admission admission) {
-    this.leader = leader;
+  Moves(
+      StoreReads reads,
+      Proposals proposals,
+      Transitions transitions,
+      HashRange hashRange,
+      Supplier<Policies> policies,
+      Supplier<ShardLeader.Listener> relay,
+      Clock clock,
+      RandomGenerator random,
+      Admission admission) {
+    this.reads = reads;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.hashRange = hashRange;
+    this.policies = policies;
+    this.relay = relay;
+    this.clock = clock;
+    this.random = random;
     this.admission = admission;
-    proposals = leader.proposals;
   }
 
-  void receive(Call call, Move request) {
-    waiting.add(new Waiting(call, request));
+  void receive(Call call, ShardRequest.Move request) {
+    waiting.add(new Pending(call, request));
   }
 
   void flush() {
     while (!reading && !waiting.isEmpty() && admission.mayDecide()) {
-      List<Waiting> batch = new ArrayList<>();
+      List<Pending> batch = new ArrayList<>();
       while (batch.size() < JOBS_PER_READ && !waiting.isEmpty()) {
         batch.add(waiting.remove());
       }
@@ -59,39 +85,35 @@ final class Moves {
           found -> {
             List<CurrentJob> jobs =
                 batch.stream().map(next -> leasedBy(next, found)).filter(Objects::nonNull).toList();
-            CurrentJob.load(leader, jobs, loaded -> find(batch, now -> decide(batch, now, loaded)));
+            CurrentJob.load(
+                proposals, reads, jobs, loaded -> find(batch, now -> decide(batch, now, loaded)));
           });
     }
   }
 
-  private void find(List<Waiting> batch, Consumer<Map<Long, JobRef>> done) {
-    leader.reads.findWithVersions(
+  private void find(List<Pending> batch, Consumer<Map<Long, JobRef>> done) {
+    reads.findWithVersions(
         batch.stream().mapToLong(next -> next.request.lease().key().sequence()).toArray(), done);
   }
 
-  /**
-   * Null if it is gone, was leased by another cluster, or has a newer payload than the one that was
-   * leased.
-   */
-  private @Nullable CurrentJob leasedBy(Waiting next, Map<Long, JobRef> found) {
+  /** Null if it is gone, or was leased by another cluster. */
+  private @Nullable CurrentJob leasedBy(Pending next, Map<Long, JobRef> found) {
     LeaseToken lease = next.request.lease();
     JobRef job = proposals.current(found.get(lease.key().sequence()));
     return job == null
             || !job.key().equals(lease.key())
-            || lease.isForeignTo(leader.topology().map())
-            || job.state() == Status.State.REMEMBERED
-            || Versions.isOutdated(lease, job)
+            || lease.isForeignTo(policies.get().topology().map())
         ? null
         : CurrentJob.of(proposals, job, found::get);
   }
 
-  private void decide(List<Waiting> batch, Map<Long, JobRef> found, Map<Long, Job> loaded) {
+  private void decide(List<Pending> batch, Map<Long, JobRef> found, Map<Long, Job> loaded) {
     reading = false;
-    for (Waiting next : batch) {
+    for (Pending next : batch) {
       JobKey key = next.request.lease().key();
       CurrentJob current = leasedBy(next, found);
       Job job = loaded.get(key.sequence());
-      if (!leader.owns(key.hash()) || (current != null && job == null)) {
+      if (!hashRange.serves(key.hash()) || (current != null && job == null)) {
         next.call.redirect();
       } else if (current == null || job == null) {
         reply(next.call, 0);
@@ -102,7 +124,7 @@ final class Moves {
     proposals.flushIfFull();
   }
 
-  private void move(Call call, Move request, CurrentJob current, Job job) {
+  private void move(Call call, ShardRequest.Move request, CurrentJob current, Job job) {
     NewJob copy =
         new NewJob(
             newIdIn(request.queue()),
@@ -113,35 +135,41 @@ final class Moves {
             request.headers(),
             job.payload(),
             job.plainBytes());
-    String problem = Limits.check(copy);
-    if (problem != null) {
-      call.reply(new Refusal.Rejected(call.id(), "invalid", problem));
+    Decision decision = transitions.decide(current.job(), eventOf(request.lease(), copy));
+    if (decision.accepted() && !admit(call, copy)) {
       return;
     }
-    problem = admission.takeRoomFor(copy);
+    transitions.propose(current, job.id(), decision);
+    reply(call, decision.accepted() ? 1 : 0);
+  }
+
+  private Move eventOf(LeaseToken lease, NewJob copy) {
+    long now = clock.wallMillis();
+    return new Move(
+        Run.byWorker(lease, proposals.recentOutcomes().hasEnded(lease)),
+        relay.get().mayBeDispatched(lease.key().sequence()),
+        Job.of(copy, now, now));
+  }
+
+  /** If it cannot, it refuses the call. */
+  private boolean admit(Call call, NewJob copy) {
+    String invalid = Limits.check(copy);
+    String problem = invalid != null ? invalid : admission.admitCopy(copy);
     if (problem != null) {
-      call.reply(new Refusal.Rejected(call.id(), "quota_exhausted", problem));
-      return;
+      String code = invalid != null ? "invalid" : "quota_exhausted";
+      call.reply(new Refusal.Rejected(call.id(), code, problem));
     }
-    JobRef old = current.job();
-    if (!old.statusOrInitial().isUnder(request.lease().leaseId())) {
-      leader.leaseCounts.kept.keep(old);
-    }
-    long now = leader.clock.wallMillis();
-    proposals.replace(old, Job.of(copy, now, now), () -> leader.finish(current, job.id()));
-    leader.counters.of(old.name()).countCompleted();
-    leader.counters.of(new TypeName(copy.queue(), copy.type())).countEnqueued();
-    reply(call, 1);
+    return problem == null;
   }
 
   /** It falls on this shard, and is too random for any job to have it. */
   private String newIdIn(String queue) {
     HexFormat hex = HexFormat.of();
-    String prefix = queue + ":" + hex.toHexDigits(leader.random.nextLong());
+    String prefix = queue + ":" + hex.toHexDigits(random.nextLong());
     String id;
     do {
-      id = prefix + hex.toHexDigits(leader.random.nextLong());
-    } while (!leader.owns(JobKey.hashOf(id)));
+      id = prefix + hex.toHexDigits(random.nextLong());
+    } while (!hashRange.serves(JobKey.hashOf(id)));
     return id;
   }
 

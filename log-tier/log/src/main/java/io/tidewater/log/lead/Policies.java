@@ -1,6 +1,9 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobPolicy;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.HashMap;
@@ -40,11 +43,17 @@ public final class Policies {
     return topology;
   }
 
-  List<Long> retryMillis(TypeName name) {
-    return topology.policyOf(name.queue(), name.type()).retryMillis();
+  JobPolicy of(JobRef job) {
+    PolicyInForce policy = topology.policyOf(job.name().queue(), job.name().type());
+    return new JobPolicy(
+        policy.retryMillis(),
+        policy.leaseMillis(),
+        policy.rememberMillis(),
+        policy.expiresInMillis(),
+        job.enqueuedAtMillis() + retentionMillis(job.name().queue()));
   }
 
-  long retentionMillis(String queue) {
+  private long retentionMillis(String queue) {
     return 1_000
         * topology
             .map()
@@ -53,8 +62,8 @@ public final class Policies {
             .retentionSeconds();
   }
 
-  long leaseMillis(TypeName name) {
-    return topology.policyOf(name.queue(), name.type()).leaseMillis();
+  boolean isLimited(TypeName name) {
+    return topology.hasConcurrencyLimit(name.queue(), name.type());
   }
 
   long rememberMillis(TypeName name) {

@@ -1,6 +1,9 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
@@ -8,13 +11,13 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.log.store.entry.StandInMark;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
+import io.tidewater.platform.Invariant;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
@@ -27,7 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -91,7 +94,7 @@ public final class Proposals {
   private final LongHashSet finishing = new LongHashSet();
   private final Notes notes;
   private final RecentOutcomes outcomes;
-
+  private final Supplier<Policies> policies;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
@@ -102,7 +105,14 @@ public final class Proposals {
   private long errorChars;
   private boolean stopped;
 
-  Proposals(Group group, ShardStore store, Platform platform, int entryBytes, Watcher watcher) {
+  Proposals(
+      Group group,
+      ShardStore store,
+      Platform platform,
+      Supplier<Policies> policies,
+      int entryBytes,
+      Watcher watcher) {
+    this.policies = policies;
     this.watcher = watcher;
     this.group = group;
     clock = platform.clock();
@@ -116,58 +126,51 @@ public final class Proposals {
     outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
   }
 
-  /**
-   * Adds a job and returns its number. Changes that follow, up to the next job or status, commit
-   * with it.
-   */
-  long add(Job job) {
-    return add(job, firstStatusOf(job));
-  }
-
-  private static @Nullable Status firstStatusOf(Job job) {
-    return job.expiresInMillis() == null ? null : Status.dueAt(job.dueAtMillis());
-  }
-
-  private long add(Job job, @Nullable Status first) {
+  /** Adds a new job. Changes that follow, up to the next job or status, commit with it. */
+  void add(Job job) {
     sealIfFull();
-    return addToOpenEntry(job, first);
+    addToChange(job, firstStateOf(job));
   }
 
-  private long addToOpenEntry(Job job, @Nullable Status first) {
+  /** Null where its record says it all. */
+  private static @Nullable JobState firstStateOf(Job job) {
+    return job.expiresInMillis() == null ? null : Waiting.of(job);
+  }
+
+  /** What follows commits as one, up to the next call of this, {@link #add} or {@link #restore}. */
+  void beginChangeOf(JobRef job) {
+    JobRef current = current(job);
+    Invariant.check(
+        current != null && Objects.equals(current.status(), job.status()),
+        "a decision sees all that came before it",
+        job);
+    sealIfFull();
+  }
+
+  void addToChange(Job job, @Nullable JobState first) {
     long sequence = append(job);
     addedById.put(
         new Name(job.queue(), job.id()), new Added(sequence, job, builder.lastRecordLength()));
     if (first != null) {
-      // Only a shard at cluster format 4 has a seal.
-      boolean marked =
-          first.state() == Status.State.REMEMBERED && range != null && range.seal() != null;
-      Status status = marked ? StandInMark.putOn(first) : first;
-      addStatus(lastAdded(sequence, job, status.withExpiry(job.expiresInMillis())));
+      addStatus(lastAdded(sequence, job, inClusterFormat(Status.of(first, job))));
     } else {
       watcher.added(sequence, job);
     }
-    return sequence;
   }
 
   /** For the job that was added last, with which this commits. */
   void countExpiryFrom(ScopedId id, long millis) {
     JobRef job = Objects.requireNonNull(addedWithId(id.queue(), id.id()));
-    Status status = job.statusOrInitial();
-    if (millis < status.expiresFromMillis()) {
-      addStatus(job.with(status.expiringFrom(millis)));
+    if (job.state() instanceof Waiting first && millis < first.fellDueAtMillis()) {
+      setState(job, first.with(first.payload().expiringFrom(millis)));
     }
   }
 
-  /**
-   * Adds a later payload for a job, whose status the function then makes from the record's number.
-   */
-  void addVersion(JobRef job, Job payload, LongFunction<Status> status) {
-    sealIfFull();
-    Job numbered = payload.asVersion(nextSequence);
-    long sequence = append(numbered);
-    addStatus(lastAdded(sequence, numbered, Status.PAYLOAD));
-    addStatus(job.with(status.apply(sequence)));
-    finishVersionOf(job);
+  void addPayload(Job payload) {
+    long sequence = append(payload);
+    Invariant.check(
+        Objects.equals(payload.version(), sequence), "a version is its record's number", sequence);
+    addStatus(lastAdded(sequence, payload, Status.of(new LaterPayload())));
   }
 
   private long append(Job job) {
@@ -176,16 +179,9 @@ public final class Proposals {
     return nextSequence++;
   }
 
-  /** Ends a job, and adds one that carries on for it. */
-  void replace(JobRef job, Job successor) {
-    replace(job, successor, () -> finish(job));
-  }
-
-  /** Likewise, in one entry with {@code end}, which finishes the job and may leave a stand-in. */
-  void replace(JobRef job, Job successor, Runnable end) {
-    sealIfFull();
-    end.run();
-    addToOpenEntry(successor, firstStatusOf(successor));
+  /** Adds a job that carries on for one that ends. */
+  void addSuccessor(JobRef job, Job successor) {
+    addToChange(successor, firstStateOf(successor));
     successorsBelow = nextSequence;
     succeededBelow = Math.max(succeededBelow, job.sequence() + 1);
   }
@@ -204,12 +200,9 @@ public final class Proposals {
   }
 
   /** Adds a job that has a past. */
-  void restore(Job job, Status status) {
-    if (status.equals(Status.dueAt(job.dueAtMillis()))) {
-      add(job.asVersion(null));
-    } else {
-      add(job.asVersion(null), status);
-    }
+  void restore(Job job, JobState state) {
+    sealIfFull();
+    addToChange(job.asVersion(null), state.equals(Waiting.of(job)) ? firstStateOf(job) : state);
     forgetWhoSucceedsWhom();
   }
 
@@ -223,48 +216,35 @@ public final class Proposals {
         sequence, JobKey.hashOf(job.id()), name, length, job.enqueuedAtMillis(), status, 0, 0);
   }
 
-  /**
-   * Finishes a job, and leaves a stand-in with its ID. A restore knows the job by the time of its
-   * first payload or of its newest, so the stand-in is enqueued at the one and due at the other.
-   */
-  void finishLeaving(CurrentJob current, String id, Status status) {
-    JobRef job = current.job();
-    long first = job.enqueuedAtMillis();
-    long newest = Math.max(first, current.enqueuedAtMillis());
-    TypeName name = job.name();
-    Job standIn = new Job(id, name.queue(), name.type(), first, newest, Map.of(), new byte[0]);
-    add(standIn, status.ofStandIn(standIn));
-    finish(job);
+  void setState(JobRef job, JobState state) {
+    addStatus(job.with(inClusterFormat(Status.of(state))));
   }
 
-  /** Changes that follow, up to the next job or status, commit with it. */
-  void setStatus(JobRef job) {
-    sealIfFull();
-    addStatus(job);
+  /** Brings a state that an earlier release stored into today's form. */
+  void storeAgain(JobRef job) {
+    beginChangeOf(job);
+    setState(job, job.state());
+  }
+
+  private Status inClusterFormat(Status status) {
+    return policies.get().topology().map().hasFormat(5) ? status : status.inFormatFour();
   }
 
   private void addStatus(JobRef job) {
     open().statuses.add(job);
     open().statusBytes += job.encodedBytes();
-    errorChars += job.statusOrInitial().error().length();
+    errorChars += job.statusOrInitial().errorChars();
     changed.put(job.sequence(), job);
     watcher.changed(job);
   }
 
-  /** The job must be as the decisions so far leave it, as its newest payload goes with it. */
-  void finish(JobRef job) {
-    finish(job.sequence());
-    finishVersionOf(job);
+  void finish(long sequence) {
+    Invariant.check(finishing.add(sequence), "a job ends once", finishing);
+    open().finished.addLong(sequence);
   }
 
-  private void finishVersionOf(JobRef job) {
-    Long version = job.version();
-    if (version != null) {
-      finish(version);
-    }
-  }
-
-  private void finish(long sequence) {
+  /** A walk over all records may have come to it before its job. */
+  void finishPayload(long sequence) {
     if (finishing.add(sequence)) {
       open().finished.addLong(sequence);
     }
@@ -372,14 +352,14 @@ public final class Proposals {
     return added == null && applied.isEmpty()
         ? List.of()
         : Stream.concat(applied.stream().map(this::current), Stream.ofNullable(added))
-            .filter(Objects::nonNull)
+            .filter(job -> job != null && !job.isEnding())
             .toList();
   }
 
   /** The record of a job's newest payload, if that is not yet applied. */
   @Nullable JobRef unappliedVersion(long sequence) {
     JobRef record = changed.get(sequence);
-    return record != null && record.statusOrInitial().isPayload() ? record : null;
+    return record != null && record.isLaterPayload() ? record : null;
   }
 
   /** The record with this number, if it is not yet applied. */
@@ -487,7 +467,7 @@ public final class Proposals {
           (_, added) -> added.sequence() < appliedBelow ? null : added);
     }
     for (JobRef job : proposal.statuses) {
-      errorChars -= job.statusOrInitial().error().length();
+      errorChars -= job.statusOrInitial().errorChars();
       changed.remove((Object) job.sequence(), job);
     }
     proposal.finished.forEachOrderedLong(finishing::remove);

@@ -5,7 +5,6 @@ import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.StandInMark;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NewJob;
 import java.util.HashMap;
@@ -30,7 +29,14 @@ final class QueueQuotas {
 
   QueueQuotas(ShardLeader leader) {
     this.leader = leader;
-    marker = new Janitor(leader, Sequences.Kind.REMEMBERED, this::lacksMark, this::mark, false);
+    marker =
+        new Janitor(
+            leader.store,
+            leader.proposals,
+            Sequences.Kind.REMEMBERED,
+            this::lacksMark,
+            leader.proposals::storeAgain,
+            false);
   }
 
   /** IDs that were remembered before cluster format 4 count as jobs until they are marked. */
@@ -49,13 +55,9 @@ final class QueueQuotas {
 
   private boolean lacksMark(JobRef job) {
     return job.isStandIn()
-        && !StandInMark.isOn(job.status())
+        && !job.statusOrInitial().isFreeOfQueueQuota()
         && leader.owns(job.hash())
         && !leader.proposals.isChanging(job.sequence());
-  }
-
-  private void mark(JobRef standIn) {
-    leader.proposals.setStatus(standIn.with(StandInMark.putOn(standIn.statusOrInitial())));
   }
 
   boolean tryAdmit(NewJob job) {

@@ -5,8 +5,10 @@ import static io.tidewater.log.store.entry.Note.Cancelled.bitsOf;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.protocol.Clock;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The IDs of cancelled jobs that a dispatcher may still start. An answer about such an ID shows
@@ -16,13 +18,20 @@ import java.util.Map;
  */
 final class Removals {
 
-  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final Notebook notebook;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final Clock clock;
   private final Map<Long, Long> roundsByHash = new HashMap<>();
   private long round;
   private boolean hasInherited;
 
-  Removals(ShardLeader leader) {
-    this.leader = leader;
+  Removals(
+      Proposals proposals, Notebook notebook, Supplier<ShardLeader.Listener> relay, Clock clock) {
+    this.proposals = proposals;
+    this.notebook = notebook;
+    this.relay = relay;
+    this.clock = clock;
   }
 
   /** Takes over what the last leader was waiting for. That needs the relay, which starts later. */
@@ -31,7 +40,7 @@ final class Removals {
       return;
     }
     hasInherited = true;
-    for (Note.Cancelled job : leader.notebook.read().cancelled()) {
+    for (Note.Cancelled job : notebook.read().cancelled()) {
       round = Math.max(round, job.round());
       roundsByHash.merge(job.hashBits(), job.round(), Math::max);
     }
@@ -43,19 +52,16 @@ final class Removals {
   /** Follows the job's removal, so as to commit with it. */
   void note(JobRef job) {
     inherit();
-    if (!leader.relay().mayBeDispatched(job.sequence()) && !isAnyDispatcherAwaited()) {
+    if (!relay.get().mayBeDispatched(job.sequence()) && !isAnyDispatcherAwaited()) {
       return;
     }
     boolean isFirst = roundsByHash.isEmpty();
     if (isFirst) {
       // The time keeps it above a floor that only followers still have.
-      round =
-          Math.max(
-              leader.clock.wallMillis(),
-              Math.max(round, leader.notebook.read().droppedBelowRound()));
+      round = Math.max(clock.wallMillis(), Math.max(round, notebook.read().droppedBelowRound()));
     }
     roundsByHash.put(bitsOf(job.hash()), round);
-    leader.notebook.write(new Note.Cancelled(round, bitsOf(job.hash())));
+    notebook.write(new Note.Cancelled(round, bitsOf(job.hash())));
     if (isFirst) {
       endRound();
     }
@@ -65,25 +71,25 @@ final class Removals {
   void guard(Call call, long hash) {
     inherit();
     if (!roundsByHash.isEmpty() && roundsByHash.containsKey(bitsOf(hash))) {
-      call.answeredThrough(leader.relay()::afterDrops);
+      call.answeredThrough(relay.get()::afterDrops);
     }
   }
 
   /** One that was given up on may have any job. */
   private boolean isAnyDispatcherAwaited() {
     boolean[] awaited = {true};
-    leader.relay().afterDrops(() -> awaited[0] = false);
+    relay.get().afterDrops(() -> awaited[0] = false);
     return awaited[0];
   }
 
   private void endRound() {
     long ended = round++;
-    leader.afterCommit(() -> leader.relay().afterDrops(() -> forget(ended)));
+    proposals.afterCommit(() -> relay.get().afterDrops(() -> forget(ended)));
   }
 
   private void forget(long ended) {
     roundsByHash.values().removeIf(each -> each <= ended);
-    leader.notebook.write(new Note.CancelsDropped(ended + 1));
+    notebook.write(new Note.CancelsDropped(ended + 1));
     if (!roundsByHash.isEmpty()) {
       endRound();
     }

@@ -3,13 +3,14 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobEvent.Mend;
+import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
@@ -160,17 +161,16 @@ final class Restores {
   private static boolean isCopyOf(Job job, JobRef damaged) {
     return damaged.enqueuedAtMillis() == job.enqueuedAtMillis()
         && damaged.version() == null
-        && (job.version() != null || !damaged.statusOrInitial().isPayload())
+        && (job.version() != null || !damaged.isLaterPayload())
         && !damaged.isStandIn();
   }
 
   /** A payload's job keeps its place and its past. */
   private void mendPayload(Job payload, JobRef damaged, List<JobRef> sameId) {
     for (JobRef owner : sameId) {
-      if (Objects.equals(owner.version(), damaged.sequence())) {
-        Status status = owner.statusOrInitial();
-        long rerunAt = Objects.requireNonNull(status.version()).rerunAtMillis();
-        proposals.addVersion(owner, payload, version -> status.withVersion(version, rerunAt));
+      if (Objects.equals(owner.version(), damaged.sequence())
+          && owner.state() instanceof Whole state) {
+        leader.transitions.apply(owner, new Mend(payload, proposals.nextSequence(), state));
         return;
       }
     }
@@ -216,11 +216,11 @@ final class Restores {
     List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
     if (ruin == null) {
       merger.take(view, sameId, origins);
-    } else if (ruin.statusOrInitial().isPayload()) {
+    } else if (ruin.isLaterPayload()) {
       sameId.addAll(proposals.withId(id, damaged));
       mendPayload(view.job(), ruin, sameId);
     } else {
-      proposals.finish(ruin);
+      merger.supersede(ruin);
       sameId.removeIf(record -> record.sequence() == ruin.sequence());
       merger.take(view, sameId, origins);
     }

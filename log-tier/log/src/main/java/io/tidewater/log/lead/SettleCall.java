@@ -33,7 +33,7 @@ final class SettleCall {
       call.reply(new WorkerReply.Settled(call.id(), List.of()));
     }
     SettleCall pending = new SettleCall(call, outcomes.size());
-    Settlement.Source worker = Settlement.Source.worker(request.resent());
+    Reporter worker = Reporter.worker(request.resent());
     for (int i = 0; i < outcomes.size(); i++) {
       int at = i;
       settlement.settle(outcomes.get(i), worker, result -> pending.settled(at, result));

@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.limits.Issuer;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Sequences;
@@ -11,7 +12,6 @@ import io.tidewater.log.store.StoreListener;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -95,6 +95,8 @@ public final class ShardLeader implements Issuer.Host {
   final Clock clock;
   final RandomGenerator random;
   final Counters counters = new Counters();
+  final Transitions transitions;
+  final Removals removals;
   final LeaseCounts leaseCounts;
   final Fences fences;
   private final LoggedStarts loggedStarts;
@@ -152,36 +154,65 @@ public final class ShardLeader implements Issuer.Host {
     random = platform.random();
     reads = new StoreReads(store);
     Deadlines deadlines = new Deadlines(policies);
-    proposals = new Proposals(group, store, platform, entryBytes, deadlines);
+    proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines);
+    fences = new Fences(store, proposals, policies, clock, platform.network());
+    var formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
+    transitions = new Transitions(proposals, policies, clock, counters, formatFourSlots);
     notebook = new Notebook(proposals, policies);
-    idHolders = new IdHolders(this);
+    removals = new Removals(proposals, notebook, this::relay, clock);
+    idHolders = new IdHolders(proposals, transitions, removals, policies, this::relay, clock);
     resends = new Resends(proposals, clock, senders);
     sqsRetries = new SqsRetries(store.sqsCalls(), proposals, notebook);
     bulkCalls = new BulkCalls(notebook);
     bounds = new Bounds(proposals, notebook, ownClock, platform.background());
-    expiry = new Expiry(this, deadlines);
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
     admission = new Admission(this, enqueueTimes, entryBytes);
-    settlement = new Settlement(this);
-    moves = new Moves(this, admission);
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
     survivals = new Survivals(this);
     survivals.noteLoss();
     hashRange = new HashRange(this);
+    expiry =
+        new Expiry(
+            store,
+            proposals,
+            transitions,
+            hashRange,
+            policies,
+            this::relay,
+            this::mayRelay,
+            clock,
+            deadlines);
     withheld = new Withheld(this);
     issuer = new Issuer(this, platform);
-    leaseCounts = new LeaseCounts(this, platform.network());
-    fences = new Fences(this, platform.network());
+    leaseCounts =
+        new LeaseCounts(
+            term, store, proposals, fences, formatFourSlots, expiry, policies, platform.network());
+    var limits = new LimitGate(leaseCounts, fences, policies);
+    settlement =
+        new Settlement(
+            group, store, proposals, transitions, hashRange, limits, policies, this::relay);
+    moves =
+        new Moves(
+            reads,
+            proposals,
+            transitions,
+            hashRange,
+            policies,
+            this::relay,
+            clock,
+            random,
+            admission);
     loggedStarts = new LoggedStarts(this, platform.network());
     schedules = new Schedules(this, admission);
-    Predicate<JobRef> expired = job -> job.atMillis() <= clock.wallMillis();
+    Predicate<JobRef> expired = job -> job.isStandIn() && job.atMillis() <= clock.wallMillis();
+    Consumer<JobRef> forget = standIn -> transitions.apply(standIn, new TimeUp());
     forgetters =
         List.of(
-            new Janitor(this, Sequences.Kind.REMEMBERED, expired, true),
-            new Janitor(this, Sequences.Kind.REMEMBERED, expired, false));
+            new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, true),
+            new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, false));
   }
 
   /**
@@ -406,18 +437,6 @@ public final class ShardLeader implements Issuer.Host {
 
   public void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
     proposals.proposeImport(records, changes, committed);
-  }
-
-  /** Completes a job, and remembers its ID if its policy says so. */
-  void finish(CurrentJob current, String id) {
-    JobRef job = current.job();
-    long rememberMillis = policies().rememberMillis(job.name());
-    JobRef added = proposals.addedWithId(job.name().queue(), id);
-    if (rememberMillis > 0 && (added == null || added.state() == Status.State.DEAD)) {
-      proposals.finishLeaving(current, id, Status.remembering(clock.wallMillis() + rememberMillis));
-    } else {
-      proposals.finish(job);
-    }
   }
 
   Policies policies() {

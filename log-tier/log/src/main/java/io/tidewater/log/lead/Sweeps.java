@@ -2,13 +2,16 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobEvent.Redrive;
+import io.tidewater.log.life.JobEvent.RetryNow;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.FilteredScan;
 import io.tidewater.log.store.FilteredScan.Listed;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Operation;
@@ -127,7 +130,8 @@ final class Sweeps {
         switch (request.operation()) {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
           case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
-          case PURGE, EXPORT, LIST_WAITING -> Sequences.Kind.ALL;
+          case PURGE, LIST_WAITING -> Sequences.Kind.UNFINISHED;
+          case EXPORT -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
     new FilteredScan(leader.store, kind, name -> isNamed(selection, name), count)
@@ -173,17 +177,18 @@ final class Sweeps {
           !request.dryRun()
               && leader.idHolders.rememberedUntilMillis(job) > leader.clock.wallMillis();
       case PURGE -> !request.dryRun() && leader.idHolders.mayShareId(job);
-      case RETRY_NOW -> Versions.mayBeDelayed(job);
+      case RETRY_NOW -> job.state() instanceof Waiting waiting && waiting.mayHaveDelayedPayload();
     };
   }
 
   private boolean applies(Operation operation, JobRef job) {
     return switch (operation) {
-      case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.state() == Status.State.DEAD;
+      case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.isDead();
       case PURGE -> job.isUnfinished();
-      case EXPORT -> !job.statusOrInitial().isPayload();
-      case LIST_WAITING -> job.state() == Status.State.WAITING;
-      case RETRY_NOW -> Versions.backsOff(job.statusOrInitial(), leader.clock.wallMillis());
+      case EXPORT -> JobViews.travels(job.state());
+      case LIST_WAITING -> job.state() instanceof Waiting;
+      case RETRY_NOW ->
+          job.state() instanceof Waiting waiting && waiting.backsOffAt(leader.clock.wallMillis());
     };
   }
 
@@ -212,9 +217,14 @@ final class Sweeps {
     if (operation.lists() && !request.dryRun()) {
       lookups.replyWithJobs(call, current, "", operation == Operation.EXPORT, cursor);
     } else if (operation == Operation.REDRIVE) {
-      CurrentJob.load(leader, toLoad, loaded -> redrive(call, request, chosen, loaded, cursor));
+      CurrentJob.load(
+          proposals,
+          leader.reads,
+          toLoad,
+          loaded -> redrive(call, request, chosen, loaded, cursor));
     } else if (operation == Operation.DELETE_DEAD && !toLoad.isEmpty()) {
-      CurrentJob.load(leader, toLoad, loaded -> delete(call, request, chosen, loaded, cursor));
+      CurrentJob.load(
+          proposals, leader.reads, toLoad, loaded -> delete(call, request, chosen, loaded, cursor));
     } else if (operation == Operation.RETRY_NOW) {
       retry(call, request, current, 0, cursor);
     } else if (request.dryRun()) {
@@ -224,8 +234,7 @@ final class Sweeps {
       List<JobRef> records = toLoad.stream().map(CurrentJob::job).toList();
       leader.reads.load(records, loaded -> purge(call, request, chosen, loaded, cursor));
     } else {
-      chosen.forEach(this::remove);
-      bulkCalls.count(request.attempt(), chosen.size());
+      chosen.forEach(job -> remove(request, job));
       reply(call, request, chosen.size(), cursor);
     }
   }
@@ -240,11 +249,21 @@ final class Sweeps {
     }
   }
 
-  private void remove(JobRef job) {
-    leader.counters.of(job.name()).countRemoved();
-    leader.leaseCounts.kept.keep(job);
-    proposals.finish(job);
-    leader.idHolders.removals.note(job);
+  /** Each job is counted by itself, since the next may go into another entry. */
+  private void remove(Sweep request, JobRef job) {
+    if (job.isDead()) {
+      leader.idHolders.delete(job);
+    } else {
+      leader.idHolders.cancel(job);
+    }
+    bulkCalls.count(request.attempt(), 1);
+  }
+
+  private boolean endBackoff(Sweep request, JobRef job, long payloadDueAtMillis) {
+    var event = new RetryNow(payloadDueAtMillis);
+    return request.dryRun()
+        ? leader.transitions.decide(job, event).accepted()
+        : leader.transitions.apply(job, event);
   }
 
   /** After a read, gives those that are still selected as they are now, unless it redirects. */
@@ -273,7 +292,7 @@ final class Sweeps {
     for (CurrentJob job : jobs) {
       if (loads(request, job.job())) {
         toLoad.add(job);
-      } else if (Versions.endBackoff(leader, job.job(), 0, request.dryRun())) {
+      } else if (endBackoff(request, job.job(), 0)) {
         count++;
         bulkCalls.count(request.attempt(), 1);
       }
@@ -286,7 +305,8 @@ final class Sweeps {
     Set<Long> read =
         toLoad.stream().map(job -> job.job().newestSequence()).collect(Collectors.toSet());
     CurrentJob.load(
-        leader,
+        proposals,
+        leader.reads,
         toLoad,
         loaded ->
             findAgain(
@@ -304,9 +324,7 @@ final class Sweeps {
                     } else if (payload == null && !leader.isOnlyCopy()) {
                       call.redirect();
                       return;
-                    } else if (payload != null
-                        && Versions.endBackoff(
-                            leader, job, payload.dueAtMillis(), request.dryRun())) {
+                    } else if (payload != null && endBackoff(request, job, payload.dueAtMillis())) {
                       retried++;
                       bulkCalls.count(request.attempt(), 1);
                     }
@@ -344,8 +362,7 @@ final class Sweeps {
               request,
               chosen.stream().filter(job -> !cancelled.contains(job.sequence())),
               rest -> {
-                rest.forEach(job -> remove(job.job()));
-                bulkCalls.count(request.attempt(), rest.size());
+                rest.forEach(job -> remove(request, job.job()));
                 reply(call, request, cancelled.size() + rest.size(), cursor);
               });
         });
@@ -369,15 +386,15 @@ final class Sweeps {
             return;
           }
           int deleted = 0;
-          for (JobRef dead : chosen) {
-            if (leader.store.contains(dead.sequence()) && proposals.current(dead) != null) {
+          for (JobRef found : chosen) {
+            JobRef dead = proposals.current(found);
+            if (dead != null && leader.store.contains(dead.sequence())) {
               ScopedId id = ids.get(dead.sequence());
               if (id == null) {
-                proposals.finish(dead);
+                leader.idHolders.delete(dead);
               } else {
                 leader.idHolders.delete(dead, id.id(), proposals.withId(id, jobsWithId.of(id)));
               }
-              leader.counters.of(dead.name()).countRemoved();
               deleted++;
               bulkCalls.count(request.attempt(), 1);
             }
@@ -412,7 +429,7 @@ final class Sweeps {
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
             ScopedId id = ids.get(i);
-            leader.idHolders.removals.guard(call, id.hash());
+            leader.removals.guard(call, id.hash());
             List<JobRef> sameId =
                 proposals.withId(
                     id,
@@ -422,9 +439,7 @@ final class Sweeps {
               continue;
             }
             if (canRedrive(chosen.get(i), sameId) && redriven.add(id) && !request.dryRun()) {
-              long origin = job.originMillis();
-              proposals.replace(
-                  chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()).redrivenFrom(origin));
+              leader.transitions.apply(chosen.get(i), new Redrive(job));
               leader.idHolders.forgetStandIns(sameId);
               bulkCalls.count(request.attempt(), 1);
             }

@@ -2,7 +2,6 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.Status;
 
 /**
  * The jobs that the relay passes over for now: those that are damaged, which would stop their
@@ -23,7 +22,7 @@ final class Withheld {
 
   /** A lease on a damaged job still has to be ended. */
   boolean contains(JobRef job) {
-    return all || (store.isDamaged(job) && job.state() != Status.State.LEASED);
+    return all || (store.isDamaged(job) && !job.fillsSlot());
   }
 
   void tick() {

@@ -1,5 +1,9 @@
 package io.tidewater.log.salvage;
 
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
@@ -13,6 +17,7 @@ import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView.Cause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -220,14 +225,15 @@ final class OldStates {
       return null;
     }
     met.addLong(sequence);
-    if (status.version() != null && takenPayloads.contains(status.version().sequence())) {
+    Long version = status.versionSequence();
+    if (status.state() instanceof Ending || (version != null && takenPayloads.contains(version))) {
       return null;
     }
-    if (!status.isPayload()) {
+    if (!(status.state() instanceof LaterPayload)) {
       return status;
     }
     takenPayloads.addLong(sequence);
-    return statusesByPayload().getOrDefault(sequence, Status.dueAt(job.dueAtMillis()));
+    return statusesByPayload().getOrDefault(sequence, Status.of(Waiting.of(job)));
   }
 
   private Map<Long, Status> statusesByPayload() {
@@ -235,8 +241,8 @@ final class OldStates {
       Map<Long, Status> found = new HashMap<>();
       Consumer<@Nullable Status> note =
           status -> {
-            if (status != null && status.version() != null) {
-              found.put(status.version().sequence(), status);
+            if (status != null && status.versionSequence() != null) {
+              found.put(status.versionSequence(), status);
             }
           };
       for (SpillFile file : filesByFirst.values()) {
@@ -268,7 +274,7 @@ final class OldStates {
     }
 
     if (job.version() != null) {
-      return Status.PAYLOAD;
+      return Status.of(new LaterPayload());
     }
     if (file != null && file.remembered().contains(bit)) {
       return null;
@@ -279,11 +285,11 @@ final class OldStates {
     boolean mayBeStandIn = job.payload().length == 0 && job.headers().isEmpty();
     return mayBeStandIn && file == null && !isInLog(sequence)
         ? dead(job, IN_DOUBT)
-        : Status.dueAt(job.dueAtMillis());
+        : Status.of(Waiting.of(job));
   }
 
   private static Status dead(Job job, String error) {
-    return new Status(Status.State.DEAD, 0, job.enqueuedAtMillis(), 0, error);
+    return Status.of(Dead.of(Waiting.of(job), Cause.SALVAGED, error, job.enqueuedAtMillis()));
   }
 
   private @Nullable Status storedStatusOf(long sequence) {

@@ -9,8 +9,8 @@ import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Survival;
 import io.tidewater.log.store.index.Rows;
@@ -315,7 +315,7 @@ public final class Remains {
           case FORGED -> null;
         };
     if (status != null) {
-      jobs.add(status.viewOf(key, record.job()).expiringFrom(ExpiryClock.of(status)));
+      jobs.add(JobViews.exported(key, record.job(), status));
     }
   }
 

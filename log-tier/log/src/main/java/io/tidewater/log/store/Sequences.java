@@ -16,11 +16,13 @@ public final class Sequences {
   /** Which jobs to list. */
   public enum Kind {
     ALL,
+    UNFINISHED,
     WITH_STATUS,
     NOT_DEAD_WITH_STATUS,
-    /** Those with a recorded lease, and after a restart some others that have a status. */
+    /** Those that are leased or ending, and after a restart some others that have a status. */
     MAYBE_LEASED,
-    /** Those that have not started, and have an expiry of their own. */
+    ENDING,
+    /** Those that {@linkplain Status#hasOwnDeadline have a deadline of their own}. */
     EXPIRING,
     DEAD,
     REMEMBERED;
@@ -28,9 +30,12 @@ public final class Sequences {
     RoaringBitmap in(SpillFile file) {
       return switch (this) {
         case ALL -> file.live();
+        case UNFINISHED ->
+            RoaringBitmap.andNot(file.live(), RoaringBitmap.or(file.dead(), file.remembered()));
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus(), file.live());
         case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead());
         case MAYBE_LEASED -> file.maybeLeased();
+        case ENDING -> file.ending();
         case EXPIRING -> file.expiring();
         case DEAD -> file.dead();
         case REMEMBERED -> file.remembered();
@@ -40,12 +45,15 @@ public final class Sequences {
     boolean matches(@Nullable Status status) {
       return switch (this) {
         case ALL -> true;
+        case UNFINISHED -> status == null || status.isUnfinished();
         case WITH_STATUS -> status != null;
-        case NOT_DEAD_WITH_STATUS -> status != null && status.state() != Status.State.DEAD;
-        case MAYBE_LEASED -> status != null && status.state() == Status.State.LEASED;
+        case NOT_DEAD_WITH_STATUS -> status != null && status.kind() != Status.Kind.DEAD;
+        case MAYBE_LEASED ->
+            status != null && (status.kind() == Status.Kind.LEASED || ENDING.matches(status));
+        case ENDING -> status != null && status.kind() == Status.Kind.ENDING;
         case EXPIRING -> status != null && status.hasOwnDeadline();
-        case DEAD -> status != null && status.state() == Status.State.DEAD;
-        case REMEMBERED -> status != null && status.state() == Status.State.REMEMBERED;
+        case DEAD -> status != null && status.kind() == Status.Kind.DEAD;
+        case REMEMBERED -> status != null && status.isNoJob();
       };
     }
   }

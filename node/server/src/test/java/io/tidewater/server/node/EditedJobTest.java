@@ -64,7 +64,11 @@ class EditedJobTest {
     cluster.enqueue("doc");
     cluster.world.runFor(50);
     JobView buffered = cluster.lookUp("doc").getFirst();
-    Job later = buffered.job().enqueuedAt(buffered.job().enqueuedAtMillis() + 1);
+    Job later =
+        buffered
+            .job()
+            .enqueuedAt(
+                buffered.job().enqueuedAtMillis() + 1, buffered.job().enqueuedAtMillis() + 1);
     var view =
         new JobView(buffered.key(), later, JobView.State.WAITING, 0, later.dueAtMillis(), "");
 

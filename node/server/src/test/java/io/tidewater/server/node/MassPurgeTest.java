@@ -17,9 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The slots that purged jobs keep. A small quota makes for small entries, which they outgrow. */
+/**
+ * The slots that purged jobs keep. A small quota makes for small entries, which cannot hold all.
+ */
 final class MassPurgeTest {
   private static final int JOBS = 3_000;
 
@@ -34,7 +35,6 @@ final class MassPurgeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "kept-slots-outgrow-entry", withExceptions = AssertionError.class)
   void norForEachReport() {
     SmallCluster cluster = start(1);
     List<LeaseToken> held = holdAll(cluster, JOBS);
@@ -46,7 +46,6 @@ final class MassPurgeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "kept-slots-outgrow-entry", withExceptions = AssertionError.class)
   void moreSlotsThanFitInAnEntryOutlastSplitsAndARestart() {
     int jobs = 20_000;
     SmallCluster cluster = start(1);

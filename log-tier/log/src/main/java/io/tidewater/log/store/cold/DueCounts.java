@@ -65,7 +65,7 @@ public final class DueCounts {
      * Notes that the checkpoint adds a job's status to the index, or with -1 that it removes it.
      */
     public void note(Rows.Slot slot, Status status, int sign) {
-      if (before != null && status.state() == Status.State.WAITING) {
+      if (before != null && status.kind() == Status.Kind.WAITING) {
         Mark mark = markOf(slot.lane());
         after.put(
             slot.lane(),
@@ -91,7 +91,7 @@ public final class DueCounts {
             nextMillis = status.atMillis();
           } else {
             upTo = new Position(status.atMillis(), row.slot().sequence() + 1);
-            count += status.state() == Status.State.WAITING ? 1 : 0;
+            count += status.kind() == Status.Kind.WAITING ? 1 : 0;
           }
         }
         after.put(ripe.get(i), new Mark(upTo, count, nextMillis));

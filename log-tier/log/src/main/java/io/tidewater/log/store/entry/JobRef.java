@@ -1,5 +1,9 @@
 package io.tidewater.log.store.entry;
 
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.util.Comparator;
@@ -41,11 +45,11 @@ public record JobRef(
   }
 
   public Status statusOrInitial() {
-    return status != null ? status : Status.dueAt(enqueuedAtMillis);
+    return status != null ? status : Status.of(state());
   }
 
-  public Status.State state() {
-    return status != null ? status.state() : Status.State.WAITING;
+  public JobState state() {
+    return status != null ? status.state() : Waiting.until(enqueuedAtMillis);
   }
 
   public long atMillis() {
@@ -54,7 +58,7 @@ public record JobRef(
 
   /** The number of the record that has its newest payload, if that is not its own. */
   public @Nullable Long version() {
-    return status == null || status.version() == null ? null : status.version().sequence();
+    return status == null ? null : status.versionSequence();
   }
 
   /** The number of the record that has its newest payload. */
@@ -65,7 +69,36 @@ public record JobRef(
 
   /** Whether it only holds the ID of a job that has finished. */
   public boolean isStandIn() {
-    return status != null && status.state() == Status.State.REMEMBERED && !status.isPayload();
+    return is(Status.Kind.REMEMBERED) && state() instanceof StandIn;
+  }
+
+  public boolean isLaterPayload() {
+    return is(Status.Kind.REMEMBERED) && state() instanceof LaterPayload;
+  }
+
+  public boolean isLeased() {
+    return is(Status.Kind.LEASED);
+  }
+
+  public boolean isDead() {
+    return is(Status.Kind.DEAD);
+  }
+
+  public boolean isEnding() {
+    return is(Status.Kind.ENDING);
+  }
+
+  private boolean is(Status.Kind kind) {
+    return status != null && status.kind() == kind;
+  }
+
+  /** Whether a concurrency must count it as running. */
+  public boolean fillsSlot() {
+    return isLeased() || isEnding();
+  }
+
+  public boolean hasOwnDeadline() {
+    return status != null && status.hasOwnDeadline();
   }
 
   public boolean isUnfinished() {

@@ -1,21 +1,35 @@
 package io.tidewater.log.store.entry;
 
+import io.tidewater.log.life.Lease;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The leases of one type's jobs that were removed while they ran. Their number is bounded. They are
+ * At cluster format 4, the leases of one type's jobs that were removed while they ran. They are
  * logged whole, and so kept in columns, which take about 14 bytes a lease.
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never changed or compared.
 public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] endsMillis) {
-  public static KeptLeases none(String type) {
-    return new KeptLeases(type, new long[0], new long[0], new long[0]);
+  /** A queue's list, with one more lease. */
+  public static List<KeptLeases> adding(List<KeptLeases> byType, JobRef job, Lease lease) {
+    var own = new KeptLeases(job.name().type(), new long[0], new long[0], new long[0]);
+    List<KeptLeases> all = new ArrayList<>();
+    for (KeptLeases leases : byType) {
+      if (leases.type.equals(own.type)) {
+        own = leases;
+      } else {
+        all.add(leases);
+      }
+    }
+    all.add(own.with(lease.id(), job.hash(), lease.overAtMillis()));
+    return all;
   }
 
-  public KeptLeases with(long leaseId, long hash, long endMillis) {
+  private KeptLeases with(long leaseId, long hash, long endMillis) {
     return new KeptLeases(
         type, append(leaseIds, leaseId), append(hashes, hash), append(endsMillis, endMillis));
   }

@@ -1,30 +1,39 @@
 package io.tidewater.log.store.entry;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.Freed;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.Remembered.After;
+import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.JobState.Waiting.Hold;
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.log.life.Lease;
+import io.tidewater.log.life.Past;
+import io.tidewater.log.life.Payload;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that can change about a job. A job that was never delayed, failed or long leased has none.
+ * The stored form of a {@link JobState}. A job that was never delayed, failed or long leased has
+ * none. The store files it by its {@code kind} and {@code atMillis}. The other components mean
+ * different things in different states, as docs/formats.md lists, so only this class reads them.
  *
- * @param atMillis when it is due, its lease is over by any clock, it died, or its ID is forgotten
- * @param leaseId the lease that is open or that reported the last failure; {@link #SNOOZED}; else 0
- * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
- *     a worker last reported on it; null for never
- * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
- * @param fellDueAtMillis what its expiry counts from, once a lease at its first attempt has taken
- *     that time out of {@code atMillis}, or a later payload has taken its place in line. For a
- *     stand-in, see {@link #ofStandIn}
- * @param heldUntilMillis the end of a snooze or a backoff, which no later payload's delay shortens;
- *     null for a backoff that ends at {@code atMillis}. Stored from cluster format 4
- * @param leaseMillis the length with which the open lease began. Stored from cluster format 4
+ * @param atMillis when it is due, its lease is over, it died, or its ID is forgotten
  */
 public record Status(
-    State state,
+    Kind kind,
     int attempts,
     long atMillis,
     long leaseId,
@@ -34,327 +43,269 @@ public record Status(
     @Extension(89) @Nullable Version version,
     @Extension(92) @Nullable Long fellDueAtMillis,
     @Extension(120) @Nullable Long heldUntilMillis,
-    @Extension(154) @Nullable Long leaseMillis) {
-  /** The status of a record that is only a later payload of another job, and goes with that job. */
-  public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
-
-  /** In place of a lease, from cluster format 4: the job's wait is no backoff. */
-  public static final long SNOOZED = -1;
-
-  /** As the start of its expiry, from cluster format 4: a worker has begun it, so never. */
-  private static final long BEGUN = Long.MAX_VALUE / 2;
-
-  private static final String CANCELLED = "cancelled";
-
-  /** {@code REMEMBERED} is a stand-in that holds a finished job's ID, or a {@link #PAYLOAD}. */
-  public enum State {
+    @Extension(154) @Nullable Long leaseMillis,
+    @Extension(420) @Nullable Cause cause,
+    @Extension(421) @Nullable After after) {
+  /** {@code REMEMBERED} is a stand-in or a later payload. */
+  public enum Kind {
     WAITING,
     LEASED,
     DEAD,
-    REMEMBERED
+    REMEMBERED,
+    ENDING
   }
 
-  /**
-   * The record that stands in for the job's own.
-   *
-   * @param rerunAtMillis 0, or the recorded lease runs an older version, and this one is due then
-   */
-  public record Version(long sequence, long rerunAtMillis) {}
+  record Version(long sequence, long rerunAtMillis) {}
 
-  /**
-   * Added to a lease's recorded end. The node that comes to judge it may be ahead of the one that
-   * recorded it, by as much as each may differ from cluster time.
-   */
-  public static final long LEASE_GRACE_MILLIS = 500;
+  /** A backup may give any number as a time, and sums of times must not overflow. */
+  static final long MILLIS_MAX = 1L << 48;
 
-  public Status(State state, int attempts, long atMillis, long leaseId, String error) {
-    this(state, attempts, atMillis, leaseId, error, null, null, null, null, null, null);
+  // In place of a lease's ID.
+  private static final long NO_LEASE = 0;
+  private static final long SNOOZED = -1;
+  private static final long SALVAGED = -2;
+  private static final long TALLIED_APART = 1;
+
+  // In place of a time.
+  private static final long BEGUN = Long.MAX_VALUE / 2;
+  private static final long FOR_EVER = Long.MAX_VALUE;
+
+  // In place of an error.
+  private static final String FREED = "cancelled";
+
+  public static Status of(JobState state) {
+    return switch (state) {
+      case Waiting job ->
+          of(
+              job,
+              Kind.WAITING,
+              job.dueAtMillis(),
+              job.hold() == null ? null : job.hold().untilMillis());
+      case Leased job -> of(job, Kind.LEASED, job.lease().overAtMillis(), null);
+      case Dead job -> of(job, Kind.DEAD, job.diedAtMillis(), job.dueAtMillis());
+      case Ending job -> ofEnding(job);
+      case StandIn standIn -> ofStandIn(standIn, null);
+      case LaterPayload _ -> bare(Kind.REMEMBERED, 0, FOR_EVER, "", null, null);
+    };
   }
 
-  public int losses() {
-    return sharedLosses == null ? 0 : sharedLosses;
+  /** For a new record. A stand-in's due time is copied, so that finding it takes no read. */
+  public static Status of(JobState state, Job record) {
+    return state instanceof StandIn standIn && record.dueAtMillis() > record.enqueuedAtMillis()
+        ? ofStandIn(standIn, record.dueAtMillis())
+        : of(state);
   }
 
-  public Status withLosses(int losses) {
+  private static Status of(Whole job, Kind kind, long atMillis, @Nullable Long heldUntilMillis) {
+    Past past = job.past();
+    Payload payload = job.payload();
+    Lease lease = job.lease();
+    long rerunAt = job instanceof Leased leased ? orZero(leased.rerunAtMillis()) : 0;
     return new Status(
-        state,
-        attempts,
+        kind,
+        past.attempts(),
         atMillis,
-        leaseId,
-        error,
-        losses == 0 ? null : losses,
-        expiresInMillis,
-        version,
-        fellDueAtMillis,
+        leaseIdOf(job),
+        past.error(),
+        past.losses() == 0 ? null : past.losses(),
+        payload.expiresInMillis(),
+        payload.version() == null ? null : new Version(payload.version(), rerunAt),
+        expiryClockOf(payload),
         heldUntilMillis,
-        leaseMillis);
-  }
-
-  public Status withError(String text) {
-    return new Status(
-        state,
-        attempts,
-        atMillis,
-        leaseId,
-        text,
-        sharedLosses,
-        expiresInMillis,
-        version,
-        fellDueAtMillis,
-        heldUntilMillis,
-        leaseMillis);
-  }
-
-  public Status withExpiry(@Nullable Long millis) {
-    return new Status(
-        state,
-        attempts,
-        atMillis,
-        leaseId,
-        error,
-        sharedLosses,
-        millis,
-        version,
-        fellDueAtMillis,
-        heldUntilMillis,
-        leaseMillis);
-  }
-
-  public Status withVersion(long sequence, long rerunAtMillis) {
-    return new Status(
-        state,
-        attempts,
-        atMillis,
-        leaseId,
-        error,
-        sharedLosses,
-        expiresInMillis,
-        new Version(sequence, rerunAtMillis),
-        fellDueAtMillis,
-        heldUntilMillis,
-        leaseMillis);
-  }
-
-  /** Undoes what {@link #next} did to the clock of its expiry. */
-  public Status withExpiryClockOf(Status earlier) {
-    return expiringFrom(
-        earlier.isUnstarted()
-            ? Long.valueOf(earlier.expiresFromMillis())
-            : earlier.fellDueAtMillis);
-  }
-
-  /** Its payload may be half done, so it does not expire even if it is given its attempt back. */
-  public Status begun() {
-    return expiringFrom(BEGUN);
-  }
-
-  /** For the start of its expiry as a backup gives it, which may be any number. */
-  public Status restoringExpiryFrom(long millis) {
-    return expiringFrom(millis == BEGUN ? BEGUN : Math.clamp(millis, 0, 1L << 48));
-  }
-
-  /** For a lease whose job gets a newer payload, which nobody has begun. */
-  public Status notBegun() {
-    return Objects.equals(fellDueAtMillis, BEGUN) ? expiringFrom(null) : this;
-  }
-
-  public Status expiringFrom(@Nullable Long fellDueAt) {
-    return new Status(
-        state,
-        attempts,
-        atMillis,
-        leaseId,
-        error,
-        sharedLosses,
-        expiresInMillis,
-        version,
-        fellDueAt,
-        heldUntilMillis,
-        leaseMillis);
-  }
-
-  public Status withLeaseLength(@Nullable Long millis) {
-    return new Status(
-        state,
-        attempts,
-        atMillis,
-        leaseId,
-        error,
-        sharedLosses,
-        expiresInMillis,
-        version,
-        fellDueAtMillis,
-        heldUntilMillis,
-        millis);
-  }
-
-  public Status heldUntil(long millis) {
-    return new Status(
-        state,
-        attempts,
-        atMillis,
-        leaseId,
-        error,
-        sharedLosses,
-        expiresInMillis,
-        version,
-        fellDueAtMillis,
-        millis,
-        leaseMillis);
-  }
-
-  /**
-   * Keeps its options, and what its earlier runs have shown: the error and the losses. The clock of
-   * its expiry starts again.
-   */
-  public Status next(State nextState, int nextAttempts, long nextAtMillis, long nextLeaseId) {
-    return new Status(
-        nextState,
-        nextAttempts,
-        nextAtMillis,
-        nextLeaseId,
-        error,
-        sharedLosses,
-        expiresInMillis,
-        version,
-        null,
-        null,
+        lease == null ? null : lease.lengthMillis(),
+        job instanceof Dead dead ? dead.cause() : null,
         null);
   }
 
-  public boolean isPayload() {
-    return equals(PAYLOAD);
+  private static long leaseIdOf(Whole job) {
+    return switch (job) {
+      case Leased leased -> leased.lease().id();
+      case Waiting waiting when waiting.hold() != null && waiting.hold().isSnooze() -> SNOOZED;
+      case Dead dead when dead.cause() == Cause.SALVAGED -> SALVAGED;
+      case Waiting _, Dead _ -> orZero(job.past().failedLeaseId());
+    };
   }
 
-  /** That of a stand-in which holds its ID until then. */
-  public static Status remembering(long untilMillis) {
-    return new Status(State.REMEMBERED, 0, untilMillis, 0, "");
+  private static Status ofEnding(Ending job) {
+    Lease lease = job.lease();
+    long id = lease == null ? NO_LEASE : lease.id();
+    Long length = lease == null ? null : lease.lengthMillis();
+    long at = job.overAtMillis();
+    return new Status(Kind.ENDING, 0, at, id, "", null, null, null, null, null, length, null, null);
   }
 
-  /** That of a stand-in for a cancelled job, which keeps older dead letters from holding its ID. */
-  public static Status freeing(long untilMillis) {
-    return remembering(untilMillis).withError(CANCELLED);
+  private static Status ofStandIn(StandIn standIn, @Nullable Long dueAtMillis) {
+    return new Status(
+        Kind.REMEMBERED,
+        0,
+        standIn.untilMillis(),
+        TALLIED_APART,
+        standIn instanceof Freed ? FREED : "",
+        null,
+        null,
+        null,
+        dueAtMillis,
+        null,
+        null,
+        null,
+        standIn instanceof Remembered remembered ? remembered.after() : null);
   }
 
-  /** Copies the time of the finished job's newest payload, so that finding it takes no read. */
-  public Status ofStandIn(Job standIn) {
-    return standIn.dueAtMillis() > standIn.enqueuedAtMillis()
-        ? expiringFrom(standIn.dueAtMillis())
-        : this;
-  }
-
-  public boolean freesId() {
-    return state == State.REMEMBERED && error.equals(CANCELLED);
-  }
-
-  /** Whether that lease is on record. */
-  public boolean isUnder(long lease) {
-    return state == State.LEASED && leaseId == lease;
-  }
-
-  /** Whether the recorded lease is of an older version. */
-  public boolean awaitsRerun() {
-    return state == State.LEASED && version != null && version.rerunAtMillis() > 0;
-  }
-
-  /** Once a run of an older version has ended, with no start before the given time. */
-  public Status afterOutdatedRun(long earliestMillis) {
-    Version newest = Objects.requireNonNull(version);
-    long dueAt = state == State.LEASED ? newest.rerunAtMillis() : atMillis;
-    return next(State.WAITING, 0, Math.max(earliestMillis, dueAt), 0)
-        .withError("")
-        .withLosses(0)
-        .withVersion(newest.sequence(), 0);
-  }
-
-  /**
-   * While an older version runs: when the newest fell or falls due, which its expiry counts from.
-   */
-  public long rerunFallsDueAtMillis() {
-    return state == State.LEASED
-        ? Math.max(
-            Objects.requireNonNull(version).rerunAtMillis(),
-            Objects.requireNonNullElse(fellDueAtMillis, 0L))
-        : expiresFromMillis();
-  }
-
-  /** What goes with the newest payload into another shard, where no older one runs. */
-  public Status exported() {
-    return awaitsRerun() ? afterOutdatedRun(shownAtMillis()) : this;
-  }
-
-  /** Whether it waits, and has used no attempt. Only then can it expire. */
-  public boolean isUnstarted() {
-    return state == State.WAITING && attempts == 0;
-  }
-
-  /** A payload that can expire resets the attempts, but leaves the failure's lease and error. */
-  public boolean hasFailed() {
-    return state == State.WAITING
-        && leaseId != SNOOZED
-        && (attempts > 0 || leaseId != 0 || !error.isEmpty());
-  }
-
-  /** For a job that {@link #isUnstarted}. */
-  public long expiresFromMillis() {
-    return fellDueAtMillis != null ? fellDueAtMillis : atMillis;
-  }
-
-  public boolean hasOwnDeadline() {
-    return expiresInMillis != null && isUnstarted();
-  }
-
-  public static Status dueAt(long atMillis) {
-    return new Status(State.WAITING, 0, atMillis, 0, "");
+  private static Status bare(
+      Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
+    return new Status(
+        kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null);
   }
 
   /** That of a new job which is due after it was enqueued. Any other starts with none. */
   public static @Nullable Status ifDelayed(long enqueuedAtMillis, long dueAtMillis) {
-    return dueAtMillis > enqueuedAtMillis ? dueAt(dueAtMillis) : null;
+    return dueAtMillis > enqueuedAtMillis
+        ? bare(Kind.WAITING, 0, dueAtMillis, "", null, null)
+        : null;
   }
 
-  /** That of a job which is restored. Its lease is void, but it waits for that to end. */
-  public static Status of(JobView view) {
-    State state =
-        switch (view.state()) {
-          case WAITING, DELAYED, DISPATCHED, LEASED -> State.WAITING;
-          case DEAD -> State.DEAD;
-          case REMEMBERED -> State.REMEMBERED;
-        };
-    long dueAt = view.job().dueAtMillis();
-    // A replaced job had its first payload's place in line. In a backup of an earlier version it
-    // may also have that payload's lease.
-    boolean isUnstarted =
-        state == State.WAITING && (view.attempts() == 0 || view.state() == JobView.State.LEASED);
-    return isUnstarted && dueAt > view.atMillis()
-        ? dueAt(dueAt).withError(view.lastError())
-        : new Status(state, view.attempts(), view.atMillis(), 0, view.lastError());
+  /** Without what only cluster format 5 has. */
+  public Status inFormatFour() {
+    Invariant.check(kind != Kind.ENDING, "format 4 has no status for a removed job", this);
+    return new Status(
+        kind,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version,
+        fellDueAtMillis,
+        heldUntilMillis,
+        leaseMillis,
+        null,
+        null);
   }
 
-  /** For users, to whom a lease ends when they asked it to. */
-  public long shownAtMillis() {
-    return state == State.LEASED ? atMillis - LEASE_GRACE_MILLIS : atMillis;
+  public JobState state() {
+    return switch (kind) {
+      case WAITING -> new Waiting(atMillis, hold(), past(), payload());
+      case LEASED -> {
+        Long rerunAt = version == null ? null : nullIfZero(version.rerunAtMillis());
+        yield new Leased(lease(), rerunAt, past(), payload());
+      }
+      case DEAD ->
+          new Dead(
+              cause != null ? cause : causeInFormatFour(),
+              atMillis,
+              heldUntilMillis,
+              past(),
+              payload());
+      case ENDING -> new Ending(leaseId == NO_LEASE ? null : lease());
+      case REMEMBERED -> {
+        if (atMillis == FOR_EVER) {
+          yield new LaterPayload();
+        }
+        yield error.equals(FREED)
+            ? new Freed(atMillis)
+            : new Remembered(atMillis, Objects.requireNonNullElse(after, After.UNKNOWN));
+      }
+    };
   }
 
-  /** For a restore. It shows a job that is delayed or dispatched as waiting. */
-  public JobView viewOf(JobKey key, Job job) {
-    Status sent = exported();
-    JobView.State shown = JobView.State.valueOf(sent.state.name());
+  private @Nullable Hold hold() {
+    return heldUntilMillis == null && leaseId != SNOOZED
+        ? null
+        : new Hold(Objects.requireNonNullElse(heldUntilMillis, atMillis), leaseId == SNOOZED);
+  }
+
+  private Lease lease() {
+    return new Lease(leaseId, atMillis - Lease.GRACE_MILLIS, leaseMillis);
+  }
+
+  private Past past() {
+    boolean isFailures = kind != Kind.LEASED && leaseId != SNOOZED && leaseId != SALVAGED;
+    Long failedLeaseId = isFailures ? nullIfZero(leaseId) : null;
+    return new Past(attempts, Objects.requireNonNullElse(sharedLosses, 0), error, failedLeaseId);
+  }
+
+  private Payload payload() {
+    boolean begun = fellDueAtMillis != null && fellDueAtMillis == BEGUN;
+    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun);
+  }
+
+  /** A worker's error comes with its lease, and any other is the shard's own. */
+  private Cause causeInFormatFour() {
+    if (leaseId != NO_LEASE) {
+      return leaseId == SALVAGED ? Cause.SALVAGED : Cause.FAILED;
+    }
+    if (attempts == 0 && error.equals("expired")) {
+      return Cause.EXPIRED;
+    }
+    return error.startsWith("displaced: ") ? Cause.DISPLACED : Cause.FAILED;
+  }
+
+  /** A payload's clock as one number, which is how backups and dispatchers get it too. */
+  public static @Nullable Long expiryClockOf(Payload payload) {
+    return payload.begun() ? Long.valueOf(BEGUN) : payload.fellDueAtMillis();
+  }
+
+  /** A job travels to another shard or cluster in these same components. */
+  JobView toView(JobKey key, Job job) {
     return new JobView(
         key,
         job,
-        shown,
-        sent.attempts,
-        sent.atMillis,
-        sent.error,
-        sent.heldUntilMillis,
-        null,
-        sent.snoozeMark());
+        JobView.State.valueOf(kind.name()),
+        attempts,
+        kind == Kind.LEASED ? lease().endsAtMillis() : atMillis,
+        error,
+        heldUntilMillis,
+        kind == Kind.WAITING && attempts == 0 ? fellDueAtMillis : null,
+        leaseId == SNOOZED ? true : null,
+        leaseId == SALVAGED ? Cause.SALVAGED : cause);
   }
 
-  /** For {@link JobView#snoozed}. */
-  public @Nullable Boolean snoozeMark() {
-    return (state == State.WAITING && leaseId == SNOOZED) ? true : null;
+  /** Without its hold. Its lease is void, but it waits for that to end. */
+  static Status ofView(JobView view) {
+    Kind kind =
+        switch (view.state()) {
+          case WAITING, DELAYED, DISPATCHED, LEASED -> Kind.WAITING;
+          case DEAD -> Kind.DEAD;
+          case REMEMBERED -> Kind.REMEMBERED;
+        };
+    Long clock = view.expiresFromMillis();
+    if (clock != null && clock != BEGUN) {
+      clock = Math.clamp(clock, 0, MILLIS_MAX);
+    }
+    return bare(kind, view.attempts(), view.atMillis(), view.lastError(), clock, view.cause());
+  }
+
+  public boolean isUnfinished() {
+    return kind == Kind.WAITING || kind == Kind.LEASED;
+  }
+
+  /** Whether it is neither unfinished nor dead. The index files all such as remembered. */
+  public boolean isNoJob() {
+    return kind == Kind.REMEMBERED || kind == Kind.ENDING;
+  }
+
+  /** Whether a new leader must find it in order to end it in time, whatever the policies say. */
+  public boolean hasOwnDeadline() {
+    return kind == Kind.ENDING
+        || (kind == Kind.WAITING && attempts == 0 && expiresInMillis != null);
+  }
+
+  /**
+   * Stand-ins from before cluster format 4 are not, as the sums that were stored then lack them.
+   */
+  public boolean isFreeOfQueueQuota() {
+    return kind == Kind.ENDING || (kind == Kind.REMEMBERED && leaseId == TALLIED_APART);
+  }
+
+  /** See {@link Payload#version}. */
+  public @Nullable Long versionSequence() {
+    return version == null ? null : version.sequence();
+  }
+
+  /** The due time of a stand-in's record, if that is later than its enqueue. */
+  public @Nullable Long standInDueAtMillis() {
+    return kind == Kind.REMEMBERED ? fellDueAtMillis : null;
   }
 
   /** In UTF-8. */
@@ -362,7 +313,15 @@ public record Status(
     return status == null ? 0 : ByteBufUtil.utf8Bytes(status.error);
   }
 
-  public boolean isUnfinished() {
-    return state == State.WAITING || state == State.LEASED;
+  public int errorChars() {
+    return error.length();
+  }
+
+  private static long orZero(@Nullable Long value) {
+    return value == null ? 0 : value;
+  }
+
+  private static @Nullable Long nullIfZero(long value) {
+    return value == 0 ? null : value;
   }
 }

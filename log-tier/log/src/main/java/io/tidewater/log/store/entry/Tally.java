@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one.
  *
- * @param standInBytes the part of the bytes that has a {@link StandInMark}; null for none
+ * @param standInBytes the part of the bytes that counts against no queue's quota; null for none
  */
 public record Tally(
     long plain,
@@ -23,15 +23,15 @@ public record Tally(
   }
 
   Tally plus(@Nullable Status status, int length, int sign) {
-    Status.State state = status == null ? null : status.state();
+    Status.Kind state = status == null ? null : status.kind();
     return new Tally(
         plain + (state == null ? sign : 0),
-        timed + (state == Status.State.WAITING ? sign : 0),
-        leased + (state == Status.State.LEASED ? sign : 0),
-        dead + (state == Status.State.DEAD ? sign : 0),
-        remembered + (state == Status.State.REMEMBERED ? sign : 0),
+        timed + (state == Status.Kind.WAITING ? sign : 0),
+        leased + (state == Status.Kind.LEASED ? sign : 0),
+        dead + (state == Status.Kind.DEAD ? sign : 0),
+        remembered + (status != null && status.isNoJob() ? sign : 0),
         bytes + (long) sign * length,
-        standInBytesPlus(StandInMark.isOn(status) ? (long) sign * length : 0));
+        standInBytesPlus(status != null && status.isFreeOfQueueQuota() ? (long) sign * length : 0));
   }
 
   public Tally plus(Tally other) {

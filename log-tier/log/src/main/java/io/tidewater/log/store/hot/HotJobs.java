@@ -354,7 +354,7 @@ public final class HotJobs {
   /** Visits the type of each job that waits with a status, and is due. */
   public void forEachDue(long nowMillis, Consumer<TypeName> visitor) {
     statuses.forEachLong((sequence, changed) -> {
-      if (changed.status().state() == Status.State.WAITING
+      if (changed.status().kind() == Status.Kind.WAITING
           && changed.status().atMillis() <= nowMillis) {
         HotPage page = pages.get(pageOf(sequence));
         visitor.accept(nameAt(page, page.rowOf(sequence)));

@@ -78,6 +78,7 @@ public final class SpillFile {
     remembered = Bitmaps.fromBytes(row.remembered());
     expiring = row.expiring() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.expiring());
     maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered));
+    maybeLeased.or(ending());
     sweptAtMillis = nowMillis;
   }
 
@@ -120,6 +121,11 @@ public final class SpillFile {
 
   public RoaringBitmap live() {
     return live;
+  }
+
+  /** No other record that is filed as remembered has a deadline. */
+  public RoaringBitmap ending() {
+    return RoaringBitmap.and(remembered, expiring);
   }
 
   public RoaringBitmap withStatus() {
@@ -287,13 +293,13 @@ public final class SpillFile {
   }
 
   public void setStatus(long sequence, Status status, long index) {
-    Status.State state = status.state();
+    Status.Kind kind = status.kind();
     int bit = bit(sequence);
     withStatus.add(bit);
-    set(dead, bit, state == Status.State.DEAD);
-    set(remembered, bit, state == Status.State.REMEMBERED);
+    set(dead, bit, kind == Status.Kind.DEAD);
+    set(remembered, bit, status.isNoJob());
     set(expiring, bit, status.hasOwnDeadline());
-    set(maybeLeased, bit, state == Status.State.LEASED);
+    set(maybeLeased, bit, kind == Status.Kind.LEASED || kind == Status.Kind.ENDING);
     statusIndex = Math.max(statusIndex, index);
   }
 

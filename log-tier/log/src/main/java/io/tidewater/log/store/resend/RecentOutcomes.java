@@ -55,15 +55,9 @@ public final class RecentOutcomes {
     return ACTIONS.contains(action);
   }
 
-  public static OutcomeBlock recordOf(LeaseToken lease, Action action) {
-    return covers(action)
-        ? recordOf(lease.leaseId(), ACTIONS.indexOf(action) + 1)
-        : recordOfLapse(lease.leaseId());
-  }
-
-  /** For any other ending. The two bits are full, so it stands under the ID's complement. */
-  public static OutcomeBlock recordOfLapse(long leaseId) {
-    return recordOf(~leaseId, 1);
+  /** The two bits are full, so any other ending stands under the ID's complement. */
+  public static OutcomeBlock recordOf(long leaseId, Action action) {
+    return covers(action) ? recordOf(leaseId, ACTIONS.indexOf(action) + 1) : recordOf(~leaseId, 1);
   }
 
   private static OutcomeBlock recordOf(long id, int bits) {

@@ -29,7 +29,7 @@ class RecentOutcomesTest {
       Action action =
           List.of(Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE).get(random.nextInt(3));
       ended.put(id, action);
-      outcomes.apply(RecentOutcomes.recordOf(lease(id), action), 0);
+      outcomes.apply(RecentOutcomes.recordOf(lease(id).leaseId(), action), 0);
     }
 
     RecentOutcomes copy = outcomes.copy(0);
@@ -46,7 +46,7 @@ class RecentOutcomesTest {
   @Test
   void anEndingOutlastsItsResendsAndThenGoes() {
     RecentOutcomes outcomes = new RecentOutcomes(5_000);
-    outcomes.apply(RecentOutcomes.recordOf(lease(7), Action.RELEASE), 0);
+    outcomes.apply(RecentOutcomes.recordOf(lease(7).leaseId(), Action.RELEASE), 0);
     outcomes.forgetOld(100_000);
     assertThat(outcomes.of(lease(7))).isEqualTo(Action.RELEASE);
     outcomes.forgetOld(200_000);
@@ -57,7 +57,7 @@ class RecentOutcomesTest {
   @ValueSource(booleans = {false, true})
   void anEntryGivesBackItsMarksAndOutcomesInEitherFormat(boolean newest) {
     var sender = new Changes.Mark(9, 1, 0, new long[] {1});
-    var failed = RecentOutcomes.recordOf(lease(7), Action.FAIL);
+    var failed = RecentOutcomes.recordOf(lease(7).leaseId(), Action.FAIL);
     var asMark = new Changes.Mark(failed.number(), -1, failed.hasGaps() ? 1 : 0, failed.words());
     Changes changes =
         newest

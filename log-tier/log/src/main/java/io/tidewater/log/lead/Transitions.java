@@ -1,0 +1,160 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.life.Decision;
+import io.tidewater.log.life.Decision.Become;
+import io.tidewater.log.life.Decision.Count;
+import io.tidewater.log.life.Decision.Exit;
+import io.tidewater.log.life.Decision.LeaseEnd;
+import io.tidewater.log.life.Decision.Stay;
+import io.tidewater.log.life.Decision.TakePayload;
+import io.tidewater.log.life.Invariants;
+import io.tidewater.log.life.JobEvent;
+import io.tidewater.log.life.JobEvent.Discard;
+import io.tidewater.log.life.Lifecycle;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.resend.RecentOutcomes;
+import io.tidewater.platform.Invariant;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.TypeName;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks {@link Lifecycle} what an event does to a job, and proposes that. Nothing else changes one.
+ */
+final class Transitions {
+  private final Proposals proposals;
+  private final Supplier<Policies> policies;
+  private final Clock clock;
+  private final Counters counters;
+  private final FormatFourSlots formatFourSlots;
+
+  Transitions(
+      Proposals proposals,
+      Supplier<Policies> policies,
+      Clock clock,
+      Counters counters,
+      FormatFourSlots formatFourSlots) {
+    this.proposals = proposals;
+    this.policies = policies;
+    this.clock = clock;
+    this.counters = counters;
+    this.formatFourSlots = formatFourSlots;
+  }
+
+  /** Changes nothing. The job must be as the decisions so far leave it. */
+  Decision decide(JobRef job, JobEvent event) {
+    return Lifecycle.decide(job.state(), event, policies.get().of(job), clock.wallMillis());
+  }
+
+  /** Decides and proposes an event that leaves no stand-in. False if it is refused, or too late. */
+  boolean apply(JobRef found, JobEvent event) {
+    JobRef job = proposals.current(found);
+    if (job == null) {
+      return false;
+    }
+    Decision decision = decide(job, event);
+    propose(job, decision);
+    return decision.accepted();
+  }
+
+  void discard(JobRef record) {
+    apply(record, new Discard());
+  }
+
+  /** At cluster format 4, that is how the run of a removed job ends. */
+  void runEndedWithoutJob(LeaseToken lease) {
+    formatFourSlots.free(lease.leaseId());
+  }
+
+  /** For a decision that leaves no stand-in. */
+  void propose(JobRef job, Decision decision) {
+    Invariant.check(!decision.leavesStandIn(), "a stand-in is proposed with its ID", job);
+    propose(job, decision, null);
+  }
+
+  void propose(CurrentJob job, String id, Decision decision) {
+    boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), id, decision);
+    propose(job.job(), decision, isWanted ? standInFor(job, id) : null);
+  }
+
+  /** A dead letter may be completed just after its ID has gone to another record. */
+  private boolean isRetaken(JobRef job, String id, Decision decision) {
+    JobRef added = proposals.addedWithId(job.name().queue(), id);
+    return decision.count() == Count.COMPLETED
+        && added != null
+        && (added.isUnfinished() || added.isStandIn());
+  }
+
+  /** Changes that follow, up to the next job or status, commit with it. */
+  private void propose(JobRef job, Decision decision, @Nullable Job standIn) {
+    if (!decision.change().isTraceless()) {
+      Invariants.check(job.state(), decision.change());
+      proposals.beginChangeOf(job);
+    }
+    switch (decision.change()) {
+      case Stay _ -> {}
+      case Become(var state) -> proposals.setState(job, state);
+      case TakePayload(var payload, var state) -> {
+        proposals.addPayload(payload);
+        proposals.setState(job, state);
+        dropLaterPayloadOf(job);
+      }
+      case Exit exit -> leave(job, exit, standIn);
+    }
+    LeaseEnd end = decision.leaseEnd();
+    if (end != null) {
+      proposals.recordOutcome(RecentOutcomes.recordOf(end.leaseId(), end.action()));
+    }
+    count(job, decision.count());
+  }
+
+  private void leave(JobRef job, Exit exit, @Nullable Job standIn) {
+    if (standIn != null) {
+      proposals.addToChange(standIn, Objects.requireNonNull(exit.standIn()));
+    }
+    if (exit.successor() != null) {
+      proposals.addSuccessor(job, exit.successor());
+    }
+    dropLaterPayloadOf(job);
+    if (exit.ending() == null) {
+      proposals.finish(job.sequence());
+    } else if (policies.get().topology().map().hasFormat(5)) {
+      proposals.setState(job, exit.ending());
+    } else {
+      proposals.finish(job.sequence());
+      formatFourSlots.keep(job, exit.ending());
+    }
+  }
+
+  private void dropLaterPayloadOf(JobRef job) {
+    Long version = job.version();
+    if (version != null) {
+      proposals.finishPayload(version);
+    }
+  }
+
+  /**
+   * A restore knows a job by the time of its first payload or of its newest, so its stand-in is
+   * enqueued at the one and due at the other.
+   */
+  private static Job standInFor(CurrentJob current, String id) {
+    TypeName name = current.job().name();
+    long first = current.job().enqueuedAtMillis();
+    long newest = Math.max(first, current.enqueuedAtMillis());
+    return new Job(id, name.queue(), name.type(), first, newest, Map.of(), new byte[0]);
+  }
+
+  private void count(JobRef job, Count count) {
+    switch (count) {
+      case NOTHING -> {}
+      case COMPLETED -> counters.of(job.name()).countCompleted();
+      case FAILED -> counters.of(job.name()).countFailed();
+      case REMOVED -> counters.of(job.name()).countRemoved();
+    }
+  }
+}

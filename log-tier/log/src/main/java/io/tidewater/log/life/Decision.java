@@ -1,0 +1,86 @@
+package io.tidewater.log.life;
+
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Outcome.Action;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What follows from an event. All of it goes into one log entry, and the reply waits for that.
+ *
+ * @param accepted the reply. A refusal may still change the job, as when it finds a lease run out
+ * @param leaseEnd to be remembered for a while, so that later word of that lease is known as late
+ */
+public record Decision(boolean accepted, Change change, Count count, @Nullable LeaseEnd leaseEnd) {
+  public static final Decision REFUSED = new Decision(false, new Stay(), Count.NOTHING, null);
+
+  /** A completion that leaves nothing behind, which is how nearly every job ends. */
+  public static final Decision COMPLETED = to(Exit.TRACELESS).counting(Count.COMPLETED);
+
+  static final Decision UNCHANGED = to(new Stay());
+  static final Decision GONE = to(Exit.TRACELESS);
+
+  /** What becomes of the job. */
+  public sealed interface Change {
+    /** Whether it stores no status and no record. */
+    default boolean isTraceless() {
+      return this instanceof Stay || equals(Exit.TRACELESS);
+    }
+  }
+
+  public record Stay() implements Change {}
+
+  public record Become(JobState state) implements Change {}
+
+  /** The payload gets a record of its own, which the state names. */
+  public record TakePayload(Job payload, Whole state) implements Change {}
+
+  /**
+   * The one way out, whatever the reason. It may leave any of three things behind.
+   *
+   * @param ending for a run that may go on
+   * @param standIn for the job's ID
+   * @param successor a new job that carries on for it
+   */
+  public record Exit(@Nullable Ending ending, @Nullable StandIn standIn, @Nullable Job successor)
+      implements Change {
+    static final Exit TRACELESS = new Exit(null, null, null);
+  }
+
+  /** What it adds to the statistics of the job's type. */
+  public enum Count {
+    NOTHING,
+    COMPLETED,
+    FAILED,
+    REMOVED
+  }
+
+  public record LeaseEnd(long leaseId, Action action) {}
+
+  static Decision to(Change change) {
+    return new Decision(true, change, Count.NOTHING, null);
+  }
+
+  static Decision become(JobState state) {
+    return to(new Become(state));
+  }
+
+  Decision counting(Count counted) {
+    return new Decision(accepted, change, counted, leaseEnd);
+  }
+
+  Decision endingLease(long leaseId, Action action) {
+    return new Decision(accepted, change, count, new LeaseEnd(leaseId, action));
+  }
+
+  Decision replying(boolean accepts) {
+    return new Decision(accepts, change, count, leaseEnd);
+  }
+
+  /** If so, proposing it takes the job's ID, which only its record has. */
+  public boolean leavesStandIn() {
+    return change instanceof Exit exit && exit.standIn() != null;
+  }
+}

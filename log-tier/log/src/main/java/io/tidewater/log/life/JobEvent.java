@@ -1,0 +1,80 @@
+package io.tidewater.log.life;
+
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.protocol.Job;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that can happen to a saved job. Where one has {@code dispatched}, that says whether a
+ * dispatcher may hold the job, and so may have started it without the log's knowledge.
+ */
+public sealed interface JobEvent {
+  /** Word of a run, from its worker or its dispatcher. */
+  sealed interface OfRun extends JobEvent {
+    Run run();
+  }
+
+  /** Word that counts only while the run's lease is open. */
+  sealed interface OfLease extends OfRun {}
+
+  /** The work is done, however late. */
+  record Complete(Run run, boolean dispatched) implements OfRun {}
+
+  /** Like a completion, and the copy carries on in another queue. */
+  record Move(Run run, boolean dispatched, Job copy) implements OfRun {}
+
+  /**
+   * Puts the lease on record, or renews it.
+   *
+   * @param millis from now; null for the length with which it began
+   * @param lengthMillis that length, if the sender knows it
+   * @param inCompany its worker has run other jobs beside it
+   */
+  record Extend(Run run, @Nullable Long millis, @Nullable Long lengthMillis, boolean inCompany)
+      implements OfLease {}
+
+  /** With no {@code waitMillis}, the policy says when it is retried. */
+  record Fail(Run run, String error, @Nullable Long waitMillis, boolean permanently)
+      implements OfLease {}
+
+  /** The worker gives the job back, at no cost in attempts. */
+  record Release(Run run, long snoozeMillis) implements OfLease {}
+
+  /**
+   * The dispatcher saw the lease run out.
+   *
+   * @param inCompany any of its worker's jobs may have been the cause
+   * @param losses those with which the lease began, if its record may show fewer
+   */
+  record Lose(Run run, boolean inCompany, @Nullable Integer losses) implements OfLease {}
+
+  /** Time has passed, and no dispatcher holds the job. */
+  record TimeUp() implements JobEvent {}
+
+  /** An enqueue brings a later payload, whose record is to have this number. */
+  record Replace(Job payload, long sequence) implements JobEvent {}
+
+  /** Ends a backoff, but not the delay of the job's payload. */
+  record RetryNow(long payloadDueAtMillis) implements JobEvent {}
+
+  /** A cancellation or a purge. Dead letters would hold the job's ID until the given time. */
+  record Cancel(boolean dispatched, long idHeldUntilMillis) implements JobEvent {}
+
+  /** Deletes a dead letter, which alone holds its ID until the given time. */
+  record Delete(long idHeldUntilMillis) implements JobEvent {}
+
+  /** Enqueues a dead letter's newest payload again. */
+  record Redrive(Job payload) implements JobEvent {}
+
+  /** A restore or a salvage brings a later job with its ID. */
+  record Displace(String error) implements JobEvent {}
+
+  /** A restore or a salvage brings what has since become of the job. */
+  record Supersede(boolean dispatched) implements JobEvent {}
+
+  /** A restore or a salvage brings its newest payload, and the state that goes with that. */
+  record Mend(Job payload, long sequence, Whole state) implements JobEvent {}
+
+  /** The record is of no more use: another shard has it, or a new job has taken its ID. */
+  record Discard() implements JobEvent {}
+}

@@ -1,0 +1,19 @@
+package io.tidewater.log.life;
+
+import java.util.List;
+
+/**
+ * The settings that bear on one job's life. Zero for an expiry, or for remembering, means none.
+ *
+ * @param retainedUntilMillis when SQS would delete the job, were it a message
+ */
+public record JobPolicy(
+    List<Long> retryMillis,
+    long leaseMillis,
+    long rememberMillis,
+    long expiresInMillis,
+    long retainedUntilMillis) {
+  boolean isLast(int attempt) {
+    return attempt > retryMillis.size();
+  }
+}

@@ -1,0 +1,159 @@
+package io.tidewater.log.life;
+
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** Where one of a shard's records stands. docs/lifecycle.md has the diagram. */
+public sealed interface JobState {
+  /** A job that still has its payload. Users see no others. */
+  sealed interface Whole extends JobState {
+    Past past();
+
+    Payload payload();
+
+    Whole with(Payload changed);
+  }
+
+  /** A job that is still to be run. An ID has one at most. */
+  sealed interface Unfinished extends Whole {}
+
+  /** A record with no payload, which speaks for the ID of a job that has gone. */
+  sealed interface StandIn extends JobState {
+    long untilMillis();
+  }
+
+  /**
+   * It may start once it is due. It may even have started, since a lease is recorded only after a
+   * second, and most end sooner.
+   *
+   * @param hold null if it has only its payload's delay, or a backoff that ends when it is due
+   */
+  record Waiting(long dueAtMillis, @Nullable Hold hold, Past past, Payload payload)
+      implements Unfinished {
+    /** The part of a wait that is a snooze or a backoff, which no later payload shortens. */
+    public record Hold(long untilMillis, boolean isSnooze) {}
+
+    /** How a job begins. */
+    public static Waiting of(Job job) {
+      return new Waiting(job.dueAtMillis(), null, Past.NONE, Payload.first(job.expiresInMillis()));
+    }
+
+    /** How a job with no expiry of its own begins. */
+    public static Waiting until(long dueAtMillis) {
+      return new Waiting(dueAtMillis, null, Past.NONE, Payload.first(null));
+    }
+
+    @Override
+    public Waiting with(Payload changed) {
+      return new Waiting(dueAtMillis, hold, past, changed);
+    }
+
+    /** What its expiry counts from. */
+    public long fellDueAtMillis() {
+      return payload.fellDueAtMillis() != null ? payload.fellDueAtMillis() : dueAtMillis;
+    }
+
+    /** When it expires unless it starts, given its policy's expiry. Null if it cannot. */
+    public @Nullable Long expiresAtMillis(long policyMillis) {
+      long millis = payload.expiresInMillis() != null ? payload.expiresInMillis() : policyMillis;
+      return millis == 0 || past.attempts() > 0 || payload.begun()
+          ? null
+          : fellDueAtMillis() + millis;
+    }
+
+    /** If so, only its payload's record tells how much of its wait is that payload's delay. */
+    public boolean mayHaveDelayedPayload() {
+      return payload.version() != null || hold != null;
+    }
+
+    /** Whether it waits after a failure, and not for a snooze or just its payload's delay. */
+    public boolean backsOffAt(long nowMillis) {
+      return past.hasFailure()
+          && (hold == null
+              ? dueAtMillis > nowMillis
+              : !hold.isSnooze() && hold.untilMillis() > nowMillis);
+    }
+  }
+
+  /**
+   * A worker has it, under a lease that is on record.
+   *
+   * @param rerunAtMillis set if the lease runs an older payload: when the newest is due
+   */
+  record Leased(Lease lease, @Nullable Long rerunAtMillis, Past past, Payload payload)
+      implements Unfinished {
+    @Override
+    public Leased with(Payload changed) {
+      return new Leased(lease, rerunAtMillis, past, changed);
+    }
+  }
+
+  /**
+   * A dead letter.
+   *
+   * @param dueAtMillis only for a salvaged job: when it was due, which its redrive keeps
+   */
+  record Dead(
+      Cause cause, long diedAtMillis, @Nullable Long dueAtMillis, Past past, Payload payload)
+      implements Whole {
+    /** For a death that is no failure of the job's. It keeps its attempts. */
+    public static Dead of(Whole job, Cause cause, String error, long nowMillis) {
+      Long dueAt = cause == Cause.SALVAGED ? dueAtMillisOf(job) : null;
+      return new Dead(
+          cause, nowMillis, dueAt, job.past().withError(error), job.payload().withClockReset());
+    }
+
+    private static @Nullable Long dueAtMillisOf(Whole job) {
+      return switch (job) {
+        case Waiting waiting -> Long.valueOf(waiting.dueAtMillis());
+        case Leased leased -> leased.rerunAtMillis();
+        case Dead dead -> dead.dueAtMillis();
+      };
+    }
+
+    @Override
+    public Dead with(Payload changed) {
+      return new Dead(cause, diedAtMillis, dueAtMillis, past, changed);
+    }
+
+    /** Until when it holds its ID, under a policy that remembers IDs for so long. */
+    public long holdsIdUntilMillis(long rememberMillis) {
+      return rememberMillis > 0 && cause != Cause.SALVAGED ? diedAtMillis + rememberMillis : 0;
+    }
+  }
+
+  /**
+   * It was removed while a worker may be running it. Its ID is free and users no longer see it, but
+   * it fills its slot of a concurrency until that run is over.
+   *
+   * @param lease null until its dispatcher has said whether it had started
+   */
+  record Ending(@Nullable Lease lease) implements JobState {
+    /** From when it can go, if no dispatcher has it. */
+    public long overAtMillis() {
+      return lease == null ? 0 : lease.overAtMillis();
+    }
+  }
+
+  /** It holds the ID, so that an enqueue is a duplicate. */
+  record Remembered(long untilMillis, After after) implements StandIn {
+    /** What became of the job. Cluster format 4 and backups do not say. */
+    public enum After {
+      UNKNOWN,
+      COMPLETION,
+      DELETION
+    }
+  }
+
+  /** A cancellation has freed the ID, which older dead letters would otherwise hold. */
+  record Freed(long untilMillis) implements StandIn {}
+
+  /** No job, but the {@linkplain Payload#version newest payload} of one, with which it goes. */
+  record LaterPayload() implements JobState {}
+
+  /** The lease on record, which fills a slot. */
+  default @Nullable Lease lease() {
+    return null;
+  }
+}

@@ -1,0 +1,250 @@
+package io.tidewater.log.life;
+
+import static io.tidewater.log.life.Decision.GONE;
+import static io.tidewater.log.life.Decision.REFUSED;
+import static io.tidewater.log.life.Decision.UNCHANGED;
+import static io.tidewater.log.life.Decision.become;
+import static io.tidewater.protocol.LeaseToken.isVisibilityTimeout;
+
+import io.tidewater.log.life.Decision.Count;
+import io.tidewater.log.life.JobEvent.Complete;
+import io.tidewater.log.life.JobEvent.Extend;
+import io.tidewater.log.life.JobEvent.Fail;
+import io.tidewater.log.life.JobEvent.Lose;
+import io.tidewater.log.life.JobEvent.Move;
+import io.tidewater.log.life.JobEvent.OfRun;
+import io.tidewater.log.life.JobEvent.Release;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Unfinished;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.JobState.Waiting.Hold;
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Whose word on a lease counts, and what its end costs the job. */
+final class LeaseRules {
+  private static final String LEASE_EXPIRED = "the lease expired";
+
+  /** A dispatcher's clock and this one may disagree by this much on when a lease ends. */
+  private static final long EXPIRY_SLACK_MILLIS = 250;
+
+  private final JobPolicy policy;
+  private final long nowMillis;
+
+  LeaseRules(JobPolicy policy, long nowMillis) {
+    this.policy = policy;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Acts on a report if its lease is open. */
+  Decision judge(Whole job, OfRun report) {
+    Run run = report.run();
+    if (Objects.equals(job.past().failedLeaseId(), run.lease().leaseId())) {
+      return run.mayRepeat() && report instanceof Fail ? UNCHANGED : REFUSED;
+    }
+    if (!(job instanceof Unfinished unfinished) || !run.mayBeOpen(job)) {
+      return REFUSED;
+    }
+    if (run.fromHolder()) {
+      return report instanceof Lose && outlastsNow(job) ? REFUSED : accept(unfinished, report);
+    }
+    if (job instanceof Leased leased && leased.lease().overAtMillis() <= nowMillis) {
+      // Otherwise a later leader with a slower clock could honour the lease after all.
+      return lapse(leased).replying(false);
+    }
+    return job instanceof Waiting || report instanceof Lose ? REFUSED : accept(unfinished, report);
+  }
+
+  /** The recorded end binds, even if the dispatcher's clock is ahead. */
+  private boolean outlastsNow(Whole job) {
+    return job instanceof Leased leased
+        && leased.lease().endsAtMillis() > nowMillis + EXPIRY_SLACK_MILLIS;
+  }
+
+  private Decision accept(Unfinished job, OfRun report) {
+    Run run = report.run();
+    long id = run.lease().leaseId();
+    // However the run of an older payload ends, the newest one is next.
+    boolean outdated = run.isOutdated(job);
+    return switch (report) {
+      case Extend extend -> become(extended(job, extend));
+      case Fail fail ->
+          (outdated
+                  ? rerun(job, Objects.requireNonNullElse(fail.waitMillis(), 0L))
+                  : fail(job, fail))
+              .endingLease(id, fail.permanently() ? Action.FAIL_PERMANENTLY : Action.FAIL);
+      case Release release ->
+          (outdated ? rerun(job, release.snoozeMillis()) : release(job, release))
+              .endingLease(id, Action.RELEASE);
+      case Lose lose -> (outdated ? rerun(job, 0) : lose(job, lose)).endingLease(id, Action.EXPIRE);
+      case Complete _, Move _ ->
+          rerun(job, 0).counting(Count.COMPLETED).endingLease(id, Action.COMPLETE);
+    };
+  }
+
+  private Leased extended(Unfinished job, Extend extend) {
+    Run run = extend.run();
+    Past past = pastDuring(job, run);
+    if (extend.inCompany()) {
+      // Without its dispatcher, a suspect would be taken to have run alone.
+      past = past.withLosses(Math.min(past.losses(), Relayed.LOSSES_OF_A_SUSPECT - 1));
+    }
+    Long rerunAt =
+        switch (job) {
+          case Leased leased -> leased.rerunAtMillis();
+          case Waiting waiting -> run.isOutdated(job) ? waiting.dueAtMillis() : null;
+        };
+    return new Leased(leaseAfter(job.lease(), extend), rerunAt, past, payloadDuring(job, run));
+  }
+
+  private Lease leaseAfter(@Nullable Lease before, Extend extend) {
+    Long length =
+        extend.lengthMillis() != null || before == null
+            ? extend.lengthMillis()
+            : before.lengthMillis();
+    Long millis = extend.millis() != null ? extend.millis() : length;
+    // Where the lease's own length is not on record, the policy's may be shorter.
+    long endsAt =
+        millis != null
+            ? nowMillis + 1 + millis
+            : Math.max(after(policy.leaseMillis()), before == null ? 0 : before.endsAtMillis());
+    return new Lease(extend.run().lease().leaseId(), endsAt, length);
+  }
+
+  /** With the run's attempt charged. */
+  private static Past pastDuring(Unfinished job, Run run) {
+    return job instanceof Leased ? job.past() : job.past().charged(run.lease().attempt());
+  }
+
+  /** A lease may never reach a worker, so by itself it does not put off the job's expiry. */
+  private static Payload payloadDuring(Unfinished job, Run run) {
+    if (run.begun() && pastDuring(job, run).attempts() == 1 && !run.isOutdated(job)) {
+      return job.payload().asBegun();
+    }
+    return job instanceof Waiting waiting && waiting.past().attempts() == 0
+        ? job.payload().expiringFrom(waiting.fellDueAtMillis())
+        : job.payload();
+  }
+
+  private Decision release(Unfinished job, Release release) {
+    Past past = pastDuring(job, release.run());
+    Payload payload = payloadDuring(job, release.run());
+    if (release.snoozeMillis() > 0) {
+      var snooze = new Hold(after(release.snoozeMillis()), /* isSnooze= */ true);
+      return become(
+          new Waiting(snooze.untilMillis(), snooze, refunded(past), payload.withClockReset()));
+    }
+    return switch (job) {
+      case Leased _ -> spare(past, payload);
+      // The log never knew of the lease, so the job has kept its place in line.
+      case Waiting waiting ->
+          payload.begun() && !waiting.payload().begun() ? become(waiting.with(payload)) : UNCHANGED;
+    };
+  }
+
+  /** A job whose worker lived to report its failure is no longer suspected of crashing workers. */
+  private Decision fail(Unfinished job, Fail fail) {
+    long leaseId = fail.run().lease().leaseId();
+    var past = new Past(pastDuring(job, fail.run()).attempts(), 0, fail.error(), leaseId);
+    return fail.permanently() ? bury(job, past) : charge(job, past, leaseId, fail.waitMillis());
+  }
+
+  private Decision lose(Unfinished job, Lose lose) {
+    long leaseId = lose.run().lease().leaseId();
+    int losses = Objects.requireNonNullElse(lose.losses(), job.past().losses());
+    Past past = pastDuring(job, lose.run());
+    return lose.inCompany() && losses < Relayed.SHARED_LOSSES_MAX && !isVisibilityTimeout(leaseId)
+        ? spare(past.withLosses(losses + 1), payloadDuring(job, lose.run()))
+        : charge(job, past.withLosses(losses).withError(LEASE_EXPIRED), leaseId, null);
+  }
+
+  /**
+   * Ends a lease that ran out with no dispatcher watching it. Nobody knows what else its worker
+   * ran, so it is charged only if it is recorded as that of a suspect that ran alone.
+   */
+  Decision lapse(Leased job) {
+    long leaseId = job.lease().id();
+    Past past = job.past();
+    Decision decision;
+    if (job.rerunAtMillis() != null) {
+      decision = rerun(job, 0);
+    } else if (past.losses() < Relayed.LOSSES_OF_A_SUSPECT && !isVisibilityTimeout(leaseId)) {
+      int losses = policy.isLast(past.attempts()) ? Relayed.LOSSES_OF_A_SUSPECT : past.losses() + 1;
+      decision = spare(past.withLosses(losses), job.payload());
+    } else {
+      decision = charge(job, past.withError(LEASE_EXPIRED), leaseId, null);
+    }
+    return decision.endingLease(leaseId, Action.EXPIRE);
+  }
+
+  /** Learns a removed job's lease, which is never renewed, and then waits for its end. */
+  Decision seeOut(Ending job, OfRun report) {
+    Run run = report.run();
+    Lease lease = job.lease();
+    if (lease != null) {
+      return run.is(lease) && !(report instanceof Extend) ? GONE : UNCHANGED;
+    }
+    if (!run.fromHolder()) {
+      return UNCHANGED;
+    }
+    // A lease with an epoch needs the extension in order to start, and is refused it.
+    return report instanceof Extend extend && run.lease().epoch() == null
+        ? become(new Ending(leaseAfter(null, extend)))
+        : GONE;
+  }
+
+  /** Lets the job run again at once, and gives it the attempt back. */
+  private Decision spare(Past past, Payload payload) {
+    return become(new Waiting(nowMillis, null, refunded(past), payload));
+  }
+
+  private static Past refunded(Past past) {
+    return past.charged(past.attempts() - 1);
+  }
+
+  /** The attempt is spent, and the job is retried if it has another. */
+  private Decision charge(Unfinished job, Past past, long leaseId, @Nullable Long waitMillis) {
+    // An SQS message returns at once, and goes on doing so until SQS would have deleted it.
+    boolean isMessage = isVisibilityTimeout(leaseId);
+    if (policy.isLast(past.attempts())
+        && (!isMessage || nowMillis > policy.retainedUntilMillis())) {
+      return bury(job, past);
+    }
+    long wait = waitMillis != null ? waitMillis : isMessage ? 0 : backoffMillis(past, leaseId);
+    return become(new Waiting(after(wait), null, past, job.payload().withClockReset()))
+        .counting(Count.FAILED);
+  }
+
+  /** Up to a quarter more than the policy's, so that jobs which fail together come back apart. */
+  private long backoffMillis(Past past, long leaseId) {
+    long millis = policy.retryMillis().get(past.attempts() - 1);
+    return millis + new SplittableRandom(leaseId).nextLong(millis / 4 + 1);
+  }
+
+  private Decision bury(Unfinished job, Past past) {
+    return become(
+            new Dead(
+                Cause.FAILED, nowMillis, null, past.withLosses(0), job.payload().withClockReset()))
+        .counting(Count.FAILED);
+  }
+
+  /** A wait that the worker asked for still holds, as it may be for the sake of a downstream. */
+  private Decision rerun(Unfinished job, long waitMillis) {
+    return become(
+        waitMillis > 0
+            ? PayloadRules.rerunHeldUntil(job, after(waitMillis))
+            : PayloadRules.rerunFrom(job, nowMillis));
+  }
+
+  /** The clock rounds down, so a wait gains a millisecond in order never to end early. */
+  private long after(long waitMillis) {
+    return waitMillis == 0 ? nowMillis : nowMillis + waitMillis + 1;
+  }
+}

@@ -1,0 +1,197 @@
+package io.tidewater.log.life;
+
+import static io.tidewater.log.life.Decision.GONE;
+import static io.tidewater.log.life.Decision.REFUSED;
+import static io.tidewater.log.life.Decision.become;
+
+import io.tidewater.log.life.Decision.Count;
+import io.tidewater.log.life.Decision.Exit;
+import io.tidewater.log.life.JobEvent.Cancel;
+import io.tidewater.log.life.JobEvent.Complete;
+import io.tidewater.log.life.JobEvent.Delete;
+import io.tidewater.log.life.JobEvent.Discard;
+import io.tidewater.log.life.JobEvent.Displace;
+import io.tidewater.log.life.JobEvent.Extend;
+import io.tidewater.log.life.JobEvent.Mend;
+import io.tidewater.log.life.JobEvent.Move;
+import io.tidewater.log.life.JobEvent.OfLease;
+import io.tidewater.log.life.JobEvent.OfRun;
+import io.tidewater.log.life.JobEvent.Redrive;
+import io.tidewater.log.life.JobEvent.Replace;
+import io.tidewater.log.life.JobEvent.RetryNow;
+import io.tidewater.log.life.JobEvent.Supersede;
+import io.tidewater.log.life.JobEvent.TimeUp;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.Freed;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.Remembered.After;
+import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Unfinished;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView.Cause;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each event does to a job in each state. {@link LeaseRules} and {@link PayloadRules} have the
+ * details of leases and of later payloads.
+ *
+ * <p>No switch here has a default, so a new state or event does not compile until it has met all
+ * the others.
+ */
+public final class Lifecycle {
+  private final JobPolicy policy;
+  private final long nowMillis;
+  private final LeaseRules leases;
+
+  private Lifecycle(JobPolicy policy, long nowMillis) {
+    this.policy = policy;
+    this.nowMillis = nowMillis;
+    leases = new LeaseRules(policy, nowMillis);
+  }
+
+  /** The same arguments always give the same decision. */
+  public static Decision decide(JobState job, JobEvent event, JobPolicy policy, long nowMillis) {
+    var life = new Lifecycle(policy, nowMillis);
+    return switch (job) {
+      case Waiting waiting -> life.whenWaiting(waiting, event);
+      case Leased leased -> life.whenLeased(leased, event);
+      case Dead dead -> life.whenDead(dead, event);
+      case Ending ending -> life.whenEnding(ending, event);
+      case StandIn standIn -> whenNoJob(event, standIn.untilMillis() <= nowMillis);
+      case LaterPayload _ -> whenNoJob(event, /* isOver= */ false);
+    };
+  }
+
+  private Decision whenWaiting(Waiting job, JobEvent event) {
+    return switch (event) {
+      case Complete completion -> complete(job, completion);
+      case Move move -> move(job, move);
+      // A limited job starts only once its lease is on record, so it can still be kept from that.
+      case Extend extend when extend.run().lease().slotEpoch() != null && isOverdue(job) -> REFUSED;
+      case OfLease report -> leases.judge(job, report);
+      case TimeUp _ -> isOverdue(job) ? die(job, Cause.EXPIRED, "expired") : REFUSED;
+      case Replace replace -> PayloadRules.replace(job, replace, policy);
+      case RetryNow retry -> PayloadRules.endBackoff(job, retry, nowMillis);
+      case Cancel cancel -> cancel(job, cancel);
+      case Displace(var error) -> die(job, Cause.DISPLACED, error);
+      case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
+      case Mend mend -> PayloadRules.mend(mend);
+      case Discard _ -> GONE;
+      case Delete _, Redrive _ -> REFUSED;
+    };
+  }
+
+  private Decision whenLeased(Leased job, JobEvent event) {
+    return switch (event) {
+      case Complete completion -> complete(job, completion);
+      case Move move -> move(job, move);
+      case OfLease report -> leases.judge(job, report);
+      case TimeUp _ -> job.lease().overAtMillis() <= nowMillis ? leases.lapse(job) : REFUSED;
+      case Replace replace -> PayloadRules.replace(job, replace);
+      case Cancel cancel -> cancel(job, cancel);
+      case Displace(var error) -> die(job, Cause.DISPLACED, error);
+      case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
+      case Mend mend -> PayloadRules.mend(mend);
+      case Discard _ -> GONE;
+      case RetryNow _, Delete _, Redrive _ -> REFUSED;
+    };
+  }
+
+  private Decision whenDead(Dead job, JobEvent event) {
+    return switch (event) {
+      case Complete completion -> complete(job, completion);
+      case Move move -> move(job, move);
+      case OfLease report -> leases.judge(job, report);
+      case Delete delete -> delete(delete);
+      case Redrive(var payload) -> exit(null, null, redriven(job, payload));
+      case Mend mend -> PayloadRules.mend(mend);
+      case Supersede _, Discard _ -> GONE;
+      case TimeUp _, Replace _, RetryNow _, Cancel _, Displace _ -> REFUSED;
+    };
+  }
+
+  /** The replies are those for a job that has gone, as it has for all that users can tell. */
+  private Decision whenEnding(Ending job, JobEvent event) {
+    return event instanceof OfRun report
+        ? leases.seeOut(job, report).replying(report instanceof Complete)
+        : whenNoJob(event, job.overAtMillis() <= nowMillis);
+  }
+
+  /** Nothing brings such a record back to life. */
+  private static Decision whenNoJob(JobEvent event, boolean isOver) {
+    return event instanceof Discard || (event instanceof TimeUp && isOver) ? GONE : REFUSED;
+  }
+
+  private boolean isOverdue(Waiting job) {
+    Long expiresAt = job.expiresAtMillis(policy.expiresInMillis());
+    return expiresAt != null && expiresAt <= nowMillis;
+  }
+
+  private Decision die(Unfinished job, Cause cause, String error) {
+    return become(Dead.of(job, cause, error, nowMillis));
+  }
+
+  private Decision complete(Whole job, Complete completion) {
+    // The newer payload has yet to run, so the older one's completion only ends its lease.
+    return completion.run().isOutdated(job)
+        ? leases.judge(job, completion).replying(true)
+        : finish(job, completion.run(), completion.dispatched(), null);
+  }
+
+  private Decision move(Whole job, Move move) {
+    return move.run().isOutdated(job)
+        ? REFUSED
+        : finish(job, move.run(), move.dispatched(), move.copy());
+  }
+
+  /** If the run's lease had ended, another worker may have the job by now. */
+  private Decision finish(Whole job, Run run, boolean dispatched, @Nullable Job successor) {
+    Ending otherRun = run.mayBeOpen(job) ? null : endingOf(job, dispatched);
+    StandIn standIn = remembered(nowMillis + policy.rememberMillis(), After.COMPLETION);
+    return exit(otherRun, standIn, successor).counting(Count.COMPLETED);
+  }
+
+  /** A cancelled job never ran to its end, so nothing may remember its ID. */
+  private Decision cancel(Unfinished job, Cancel cancel) {
+    long heldUntil = cancel.idHeldUntilMillis();
+    StandIn standIn = heldUntil > nowMillis ? new Freed(heldUntil) : null;
+    return exit(endingOf(job, cancel.dispatched()), standIn, null).counting(Count.REMOVED);
+  }
+
+  /** The ID is held for as long as it would have been. */
+  private Decision delete(Delete delete) {
+    return exit(null, remembered(delete.idHeldUntilMillis(), After.DELETION), null)
+        .counting(Count.REMOVED);
+  }
+
+  private Job redriven(Dead job, Job payload) {
+    long dueAt = Objects.requireNonNullElse(job.dueAtMillis(), nowMillis);
+    return payload
+        .enqueuedAt(nowMillis, Math.max(nowMillis, dueAt))
+        .redrivenFrom(payload.originMillis());
+  }
+
+  private @Nullable Remembered remembered(long untilMillis, After after) {
+    return untilMillis > nowMillis ? new Remembered(untilMillis, after) : null;
+  }
+
+  /** Null if nobody can be running the job. */
+  private static @Nullable Ending endingOf(Whole job, boolean dispatched) {
+    return switch (job) {
+      case Leased leased -> new Ending(leased.lease());
+      case Waiting _ -> dispatched ? new Ending(null) : null;
+      case Dead _ -> null;
+    };
+  }
+
+  private static Decision exit(
+      @Nullable Ending ending, @Nullable StandIn standIn, @Nullable Job successor) {
+    return Decision.to(new Exit(ending, standIn, successor));
+  }
+}

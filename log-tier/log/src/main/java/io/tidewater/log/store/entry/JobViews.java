@@ -1,0 +1,100 @@
+package io.tidewater.log.store.entry;
+
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.JobState.Waiting.Hold;
+import io.tidewater.log.life.JobState.Whole;
+import io.tidewater.log.life.Past;
+import io.tidewater.log.life.Payload;
+import io.tidewater.log.life.PayloadRules;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.State;
+import java.util.Objects;
+
+/** A job's state outside its shard: as users see it, and as a backup or a salvage carries it. */
+public final class JobViews {
+  private JobViews() {}
+
+  public static JobView shown(JobRef job, Job record) {
+    return switch (job.state()) {
+      case Waiting waiting ->
+          view(job.key(), record, State.WAITING, waiting, waiting.dueAtMillis());
+      case Leased leased ->
+          view(job.key(), record, State.LEASED, leased, leased.lease().endsAtMillis());
+      case Dead dead ->
+          view(job.key(), record, State.DEAD, dead, dead.diedAtMillis()).withCause(dead.cause());
+      case Ending _, StandIn _, LaterPayload _ ->
+          throw new IllegalArgumentException("users see only jobs, and not " + job);
+    };
+  }
+
+  private static JobView view(JobKey key, Job record, State shown, Whole job, long atMillis) {
+    return new JobView(key, record, shown, job.past().attempts(), atMillis, job.past().error());
+  }
+
+  /** Whether a record is {@link #exported} by itself. A later payload goes as its job. */
+  public static boolean travels(JobState state) {
+    return state instanceof Whole || state instanceof StandIn;
+  }
+
+  /** What goes with a job's newest payload into another shard, where no older one runs. */
+  public static JobView exported(JobKey key, Job record, Status status) {
+    return status.state() instanceof Leased job && job.rerunAtMillis() != null
+        ? Status.of(PayloadRules.rerunFrom(job, job.lease().endsAtMillis())).toView(key, record)
+        : status.toView(key, record);
+  }
+
+  /** The state in which an exported job arrives. */
+  public static JobState imported(JobView view, long nowMillis) {
+    Payload payload = Payload.first(view.job().expiresInMillis());
+    return switch (Status.ofView(view).state()) {
+      case Waiting sent -> imported(sent, view, nowMillis);
+      case Dead sent -> {
+        Long dueAt = sent.cause() == Cause.SALVAGED ? dueAtMillisOfSalvaged(view) : null;
+        yield new Dead(sent.cause(), sent.diedAtMillis(), dueAt, sent.past(), payload);
+      }
+      case JobState standIn -> standIn;
+    };
+  }
+
+  private static long dueAtMillisOfSalvaged(JobView view) {
+    Long dueAt = view.heldUntilMillis();
+    return dueAt == null ? view.job().dueAtMillis() : Math.clamp(dueAt, 0, Status.MILLIS_MAX);
+  }
+
+  private static Waiting imported(Waiting sent, JobView view, long nowMillis) {
+    Job job = view.job();
+    // A replaced job had its first payload's place in line. In a backup of an earlier version it
+    // may also have that payload's lease.
+    boolean hadEarlierPlace =
+        job.dueAtMillis() > sent.dueAtMillis()
+            && (view.attempts() == 0 || view.state() == State.LEASED);
+    long dueAt = hadEarlierPlace ? job.dueAtMillis() : sent.dueAtMillis();
+    Past past = hadEarlierPlace ? new Past(0, 0, view.lastError(), null) : sent.past();
+    boolean isUnstarted = past.attempts() == 0;
+
+    Long fellDueAt = sent.payload().fellDueAtMillis();
+    Payload payload =
+        isUnstarted && !Objects.equals(fellDueAt, dueAt)
+            ? new Payload(null, job.expiresInMillis(), fellDueAt, sent.payload().begun())
+            : Payload.first(job.expiresInMillis());
+
+    // Earlier backups have no holds. A retry also needs one, to keep to the payload's delay.
+    boolean isHeld =
+        view.heldUntilMillis() != null
+            || view.snoozed() != null
+            || (isUnstarted ? dueAt > job.dueAtMillis() : job.dueAtMillis() > nowMillis);
+    long heldUntil =
+        Math.clamp(Objects.requireNonNullElse(view.heldUntilMillis(), dueAt), 0, dueAt);
+    return new Waiting(
+        dueAt, isHeld ? new Hold(heldUntil, view.snoozed() != null) : null, past, payload);
+  }
+}
