@@ -35,11 +35,23 @@ public sealed interface Call {
   record Report(Answer.Offer offer, Action action, @Nullable Long millis, String error)
       implements Call {}
 
+  /**
+   * As an SQS redrive policy does, completes a job and adds a copy to a queue. Answered as a report
+   * is.
+   *
+   * @param copy what the door calls the copy from then on, whatever ID it gets
+   */
+  record Forward(Answer.Offer offer, Name copy) implements Call {
+    public Report completion() {
+      return new Report(offer, Action.COMPLETE, null, "");
+    }
+  }
+
   /** Answered by {@link Answer.Jobs}, with at most one. */
   record LookUp(Name name) implements Call {}
 
   /** Answered by {@link Answer.Count}, of 0 or 1. */
-  record Cancel(Name name) implements Call {}
+  record Cancel(Name name, @Nullable String key) implements Call {}
 
   /** Answered by {@link Answer.Count}. */
   record Bulk(Sweep sweep, Filter filter, boolean dryRun) implements Call {}
@@ -51,11 +63,12 @@ public sealed interface Call {
   record Statistic(String queue, String type, Figure figure) implements Call {}
 
   /** Sets one field of a policy, or clears it. Answered by {@link Answer.Ok}. */
-  record SetPolicy(String queue, String type, Field field, @Nullable List<Long> value)
+  record SetPolicy(
+      String queue, String type, Field field, @Nullable List<Long> value, String sharedLimit)
       implements Call {}
 
   /** Defines the one shared limit. Answered by {@link Answer.Ok}. */
-  record SetLimit(int concurrency) implements Call {}
+  record SetLimit(String name, int concurrency) implements Call {}
 
   /** Answered by {@link Answer.Ok} once the cluster is whole again. */
   record Disturb(Upset upset) implements Call {}

@@ -169,6 +169,20 @@ final class Life {
     };
   }
 
+  /** A completion that says whether it finished the job. */
+  Stream<State> forward(State state, Call.Forward call, Exchange exchange) {
+    boolean moves =
+        state.jobs().anyMatch(job -> job.payload().leases().contains(call.offer().token()));
+    return moves
+        ? report(state, call.completion(), exchange)
+        : when(exchange.allows(new Answer.Stale()), state);
+  }
+
+  State arrive(State state, Offer original, Exchange exchange) {
+    Job copy = Job.dueAtOnce(original.type(), original.payload(), null, timeline.of(exchange));
+    return exchange.allows(new Answer.Ok()) ? state.with(copy) : state;
+  }
+
   /** It finishes its own job and payload, wherever they have got to, and no other. */
   private Stream<State> completeLate(State state, String token, Span now) {
     Job job =
@@ -209,7 +223,7 @@ final class Life {
         });
   }
 
-  private static Job hold(Job job, Hold why, Span now, Span until) {
+  static Job hold(Job job, Hold why, Span now, Span until) {
     Tries tries = job.tries();
     Span due = until.orLater(job.payload().due());
     return job.with(tries.used() == 0 ? tries.expiringFrom(due) : tries)

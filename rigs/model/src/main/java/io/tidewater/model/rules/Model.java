@@ -83,12 +83,17 @@ public final class Model {
     return exchange.startNanos() - (exchange.call() instanceof Call.Statistic ? SECOND_NANOS : 0);
   }
 
-  private boolean isAtRest(Exchange count) {
+  private boolean isAlone(Exchange exchange) {
     return history.stream()
         .noneMatch(other ->
-            other.number() != count.number()
-                && other.endNanos() > earliestNanos(count)
-                && !count.precedes(other));
+            other.number() != exchange.number()
+                && !(other.call() instanceof Call.Disturb)
+                && other.endNanos() > earliestNanos(exchange)
+                && !exchange.precedes(other));
+  }
+
+  private Scan scan(Call.Filter filter, Exchange exchange) {
+    return new Scan(filter, isAlone(exchange) ? Span.NEVER : timeline.of(exchange).from());
   }
 
   private void begin(Exchange exchange) {
@@ -116,16 +121,29 @@ public final class Model {
           poll(name, life, call, exchange);
       case Call.Report call when call.offer().name().equals(name) ->
           plain(exchange, state -> life.report(state, call, exchange));
+      case Call.Forward call when call.offer().name().equals(name) ->
+          plain(exchange, state -> life.forward(state, call, exchange));
+      case Call.Forward call when call.copy().equals(name) ->
+          plain(exchange, state -> Stream.of(life.arrive(state, call.offer(), exchange)));
       case Call.Cancel call when call.name().equals(name) ->
-          counting(exchange, state -> Stream.of(Operations.cancel(state, now)));
+          counting(exchange, state -> Stream.of(Operations.cancel(state, call.key(), now)));
       case Call.Bulk call when covers(call.filter(), name) ->
-          counting(exchange, state -> Operations.bulk(life, state, call, now));
+          counting(
+              exchange,
+              state -> Operations.bulk(life, state, call, scan(call.filter(), exchange), now));
       case Call.LookUp call when known && call.name().equals(name) ->
           plain(exchange, state -> views.lookUp(state, viewsOf(name, exchange), now));
       case Call.Listing call when known && covers(call.filter(), name) ->
-          plain(exchange, state -> views.list(state, call, viewsOf(name, exchange), now));
+          plain(
+              exchange,
+              state ->
+                  views.list(
+                      state, call, scan(call.filter(), exchange), viewsOf(name, exchange), now));
       case Call.Statistic call
-          when known && call.queue().equals(name.queue()) && isAtRest(exchange) ->
+          when known
+              && call.queue().equals(name.queue())
+              && isAlone(exchange)
+              && !timeline.has(_ -> true, now) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
       case Call.Disturb(var upset) when upset == Call.Upset.RESTORE ->
           plain(exchange, state -> life.restore(state, now));
@@ -250,6 +268,7 @@ public final class Model {
       default ->
           switch (exchange.call()) {
             case Call.Enqueue call -> Stream.of(call.name());
+            case Call.Forward call -> Stream.of(call.offer().name(), call.copy());
             case Call.Cancel call -> Stream.of(call.name());
             case Call.Report call -> Stream.of(call.offer().name());
             default -> Stream.of();

@@ -3,16 +3,15 @@ package io.tidewater.model.rules;
 import static io.tidewater.model.rules.Life.when;
 
 import io.tidewater.model.history.Call;
-import io.tidewater.model.history.Call.Filter;
 import io.tidewater.model.history.Span;
 import io.tidewater.model.rules.State.Dead;
 import io.tidewater.model.rules.State.Hold;
 import io.tidewater.model.rules.State.Job;
 import io.tidewater.model.rules.State.Payload;
-import io.tidewater.model.rules.State.Tries;
 import io.tidewater.model.rules.State.Waiting;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator's calls do to one ID, and what it adds to their counts. */
 final class Operations {
@@ -20,29 +19,27 @@ final class Operations {
 
   private Operations() {}
 
-  static Counted cancel(State state, Span now) {
+  static Counted cancel(State state, @Nullable String key, Span now) {
     List<Job> freed =
         state.dead().stream()
             .map(job -> job.in(new Dead(((Dead) job.phase()).since(), now)))
             .toList();
-    return state.live() == null
+    return state.live() == null || (key != null && !key.equals(state.live().key()))
         ? new Counted(state, 0)
         : new Counted(new State(null, freed, Span.LONG_AGO), 1);
   }
 
-  static Stream<Counted> bulk(Life life, State state, Call.Bulk call, Span now) {
+  static Stream<Counted> bulk(Life life, State state, Call.Bulk call, Scan scan, Span now) {
     Stream<Counted> done =
         switch (call.sweep()) {
           case PURGE ->
-              choices(state.unfinished(), call.filter())
-                  .map(jobs -> jobs.isEmpty() ? new Counted(state, 0) : cancel(state, now));
+              choices(state.unfinished(), scan)
+                  .map(jobs -> jobs.isEmpty() ? new Counted(state, 0) : cancel(state, null, now));
           case RETRY_NOW ->
-              choices(state.unfinished(), call.filter())
-                  .flatMap(jobs -> retryNow(state, jobs, now));
-          case REDRIVE ->
-              choices(state.dead(), call.filter()).flatMap(jobs -> redrive(state, jobs, now));
+              choices(state.unfinished(), scan).flatMap(jobs -> retryNow(state, jobs, now));
+          case REDRIVE -> choices(state.dead(), scan).flatMap(jobs -> redrive(state, jobs, now));
           case DELETE_DEAD ->
-              choices(state.dead(), call.filter())
+              choices(state.dead(), scan)
                   .map(jobs -> delete(state.heldUntil(life.heldUntil(state, jobs, now)), jobs));
         };
     return call.dryRun() ? done.map(each -> new Counted(state, each.count)) : done;
@@ -62,7 +59,7 @@ final class Operations {
             new Counted(state, 0)),
         when(
             waiting.until().mayBeAfter(now),
-            new Counted(state.with(job.in(Waiting.from(now))), 1)));
+            new Counted(state.with(Life.hold(job, Hold.NONE, now, now)), 1)));
   }
 
   /** Any one of the letters may go first, and its ID is then live. */
@@ -73,9 +70,9 @@ final class Operations {
     return letters.stream()
         .map(letter -> {
           Payload old = letter.payload();
-          Payload payload = new Payload(old.text(), now, now, old.expiresIn(), List.of());
-          Job job = new Job(letter.type(), null, payload, Tries.none(now), Waiting.from(now));
-          return new Counted(state.without(letter).with(job), 1);
+
+          Job job = Job.dueAtOnce(letter.type(), old.text(), old.expiresIn(), now);
+          return new Counted(state.without(letter).with(job).heldUntil(Span.LONG_AGO), 1);
         });
   }
 
@@ -85,25 +82,13 @@ final class Operations {
   }
 
   /** Each set of these jobs that the filter may select. */
-  private static Stream<List<Job>> choices(List<Job> jobs, Filter filter) {
+  private static Stream<List<Job>> choices(List<Job> jobs, Scan scan) {
     Stream<List<Job>> choices = Stream.of(List.of());
     for (Job job : jobs) {
       choices =
           choices.flatMap(
-              some -> selects(filter, job).map(taken -> taken ? State.plus(some, job) : some));
+              some -> scan.selects(job).map(taken -> taken ? State.plus(some, job) : some));
     }
     return choices;
-  }
-
-  /** Yes, no, or both where the job's time is too near a bound to tell. */
-  static Stream<Boolean> selects(Filter filter, Job job) {
-    if ((filter.type() != null && !filter.type().equals(job.type()))
-        || (filter.keys() != null && (job.key() == null || !filter.keys().contains(job.key())))) {
-      return Stream.of(false);
-    }
-    Span time = job.phase() instanceof Dead dead ? dead.since() : job.payload().enqueued();
-    return Stream.concat(
-        when(time.to() >= filter.fromMillis() && time.from() < filter.toMillis(), true),
-        when(time.from() < filter.fromMillis() || time.to() >= filter.toMillis(), false));
   }
 }

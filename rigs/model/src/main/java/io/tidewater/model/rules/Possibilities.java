@@ -1,5 +1,6 @@
 package io.tidewater.model.rules;
 
+import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Exchange;
 import io.tidewater.model.rules.Operations.Counted;
 import java.util.ArrayDeque;
@@ -18,8 +19,19 @@ import java.util.stream.Stream;
 
 /** The states that one ID may be in, given every order in which its open calls may take effect. */
 final class Possibilities {
+  private static final int RECURRENCES_MAX = 4;
+
   /** What a call does to this ID, at one moment from {@code startNanos} until its answer. */
-  record Effect(Exchange exchange, long startNanos, Function<State, Stream<Counted>> rule) {}
+  record Effect(Exchange exchange, long startNanos, Function<State, Stream<Counted>> rule) {
+    /** A bulk operation goes job by job, so it may meet an ID again once that has another. */
+    boolean mayFollow(Branch branch) {
+      Long counted = branch.counts.get(exchange.number());
+      return counted == null
+          || (exchange.call() instanceof Call.Bulk bulk
+              && !bulk.dryRun()
+              && counted < RECURRENCES_MAX);
+    }
+  }
 
   /** With the open calls that have taken effect already, and what each counted. */
   private record Branch(State state, Map<Integer, Long> counts) {}
@@ -50,6 +62,11 @@ final class Possibilities {
    * Makes the call take effect, after any others that may have. Returns what it may have counted.
    */
   Set<Long> apply(Exchange ending) {
+    Effect last =
+        open.stream()
+            .filter(effect -> effect.exchange.number() == ending.number())
+            .findAny()
+            .orElseThrow();
     Set<Branch> seen = new HashSet<>(branches);
     ArrayDeque<Branch> unexplored = new ArrayDeque<>(branches);
     branches = new LinkedHashSet<>();
@@ -57,11 +74,12 @@ final class Possibilities {
       Branch branch = unexplored.remove();
       if (branch.counts.containsKey(ending.number())) {
         branches.add(branch);
-        continue;
+        if (!last.mayFollow(branch)) {
+          continue;
+        }
       }
       for (Effect effect : open) {
-        if (effect.startNanos < ending.endNanos()
-            && !branch.counts.containsKey(effect.exchange.number())) {
+        if (effect.startNanos < ending.endNanos() && effect.mayFollow(branch)) {
           after(branch, effect, ending.endNanos()).filter(seen::add).forEach(unexplored::add);
         }
       }
@@ -88,7 +106,7 @@ final class Possibilities {
         .flatMap(effect.rule)
         .map(next -> {
           Map<Integer, Long> counts = new HashMap<>(branch.counts);
-          counts.put(effect.exchange.number(), next.count());
+          counts.merge(effect.exchange.number(), next.count(), Long::sum);
           return new Branch(next.state(), counts);
         });
   }

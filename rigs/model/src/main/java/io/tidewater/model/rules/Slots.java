@@ -32,8 +32,8 @@ final class Slots {
   private final Map<String, List<Exchange>> reports = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
 
-  Slots(List<Exchange> history, Timeline timeline, Policies policies) {
-    this.history = history;
+  Slots(List<Exchange> exchanges, Timeline timeline, Policies policies) {
+    history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
     this.timeline = timeline;
     this.policies = policies;
     for (Exchange each : history) {
@@ -46,6 +46,13 @@ final class Slots {
         offers.forEach(offer -> slots.add(slotOf(each, offer)));
       }
     }
+  }
+
+  private static Exchange asWorkerSawIt(Exchange any) {
+    return any.call() instanceof Call.Forward forward && any.allows(new Answer.Ok())
+        ? new Exchange(
+            any.number(), any.startNanos(), any.endNanos(), forward.completion(), any.answer())
+        : any;
   }
 
   List<Exchange> reportsOn(String token) {

@@ -18,6 +18,11 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
 
   /** The key is null until an answer has shown it. */
   record Job(String type, @Nullable String key, Payload payload, Tries tries, Phase phase) {
+    static Job dueAtOnce(String type, String text, @Nullable Long expiresIn, Span now) {
+      Payload payload = new Payload(text, now, now, expiresIn, List.of());
+      return new Job(type, null, payload, Tries.none(now), Waiting.from(now));
+    }
+
     Job in(Phase next) {
       return new Job(type, key, payload, tries, next);
     }

@@ -30,11 +30,11 @@ final class Views {
         : see(state, job, shown.getFirst(), now);
   }
 
-  Stream<State> list(State state, Call.Listing call, List<View> shown, Span now) {
+  Stream<State> list(State state, Call.Listing call, Scan scan, List<View> shown, Span now) {
     Stream<State> states = Stream.of(state);
     int found = 0;
     for (Job job : call.dead() ? state.dead() : state.unfinished()) {
-      List<Boolean> selected = Operations.selects(call.filter(), job).toList();
+      List<Boolean> selected = scan.selects(job).toList();
       View view =
           shown.stream()
               .filter(any -> any.payload().equals(job.payload().text()))

@@ -4,15 +4,12 @@ import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import java.util.concurrent.CompletableFuture;
 
-/** One way into a cluster, for one script. Its queues start empty, and with no policies. */
+/** One way into a cluster, in which a script's queues start empty, and with no policies. */
 public interface Door {
   /** Starts the call. The future may complete on any thread, and fails only if the run should. */
   CompletableFuture<Answer> send(Call call);
 
-  /** Returns once the future is done, and throws if that takes too long. */
-  void await(CompletableFuture<?> future);
-
-  void sleep(long millis);
+  CompletableFuture<?> sleep(long millis);
 
   /** Since 1970. It never goes back. */
   long nowNanos();

@@ -25,7 +25,7 @@ public final class Grammar {
     }
   }
 
-  private static final Option ID = new Option("id", 50, "b c d");
+  private static final Option ID = new Option("id", 50, "b c long");
   private static final Option QUEUE = new Option("queue", 6, "r");
   private static final Option TYPE = new Option("type", 15, "t u");
   private static final Option BESIDE = new Option("&", 20, "");
@@ -85,8 +85,9 @@ public final class Grammar {
           new Verb("extend", 9, new Option("for", 50, TIMES), BACK, BESIDE),
           new Verb("release", 5, BACK, BESIDE),
           new Verb("snooze", 6, new Option("for", 100, TIMES), BACK, BESIDE),
+          new Verb("forward", 4, QUEUE, BACK, BESIDE),
           new Verb("look", 16, ID, QUEUE, BESIDE),
-          new Verb("cancel", 5, ID, QUEUE, BESIDE),
+          new Verb("cancel", 6, ID, new Option("by-key", 25, ""), QUEUE, BESIDE),
           new Verb("purge", 4, BULK),
           new Verb("retry-now", 8, BULK),
           new Verb("redrive", 7, BULK),

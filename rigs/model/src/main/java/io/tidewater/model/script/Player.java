@@ -6,66 +6,98 @@ import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Call.Action;
 import io.tidewater.model.history.Exchange;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.rules.Mismatch;
+import io.tidewater.model.rules.Model;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns steps into calls, sends them through a door, and records what comes back. */
-final class Player {
+public final class Player {
+  private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
+
+  private final Script script;
   private final Door door;
+  private final String prefix;
   private final List<CompletableFuture<?>> sent = new ArrayList<>();
   private final List<Exchange> history = new ArrayList<>();
   private final List<Offer> leases = new ArrayList<>();
   private final List<Offer> unreported = new ArrayList<>();
   private final Map<String, Name> keysSeen = new LinkedHashMap<>();
 
-  Player(Door door) {
+  /** With a prefix for its queues and its limit, a script can share a cluster with others. */
+  public Player(Script script, Door door, String prefix) {
+    this.prefix = prefix;
+    this.script = script;
     this.door = door;
   }
 
-  /** Each exchange is numbered by its step's place in the script. */
-  synchronized List<Exchange> history() {
-    return List.copyOf(history);
+  /** The model's verdict on what has been played. */
+  public synchronized Trial judge() {
+    List<Model.Meeting> meetings = new ArrayList<>();
+    try {
+      Model.check(history, door.skewMillis(), meetings::add);
+      return new Trial(script, List.copyOf(history), meetings, null);
+    } catch (Mismatch e) {
+      return failedWith(e);
+    }
   }
 
-  void play(List<Step> steps) {
-    if (steps.stream().anyMatch(step -> step.verb().equals("set-limit"))) {
-      door.await(send(-1, new Call.SetLimit(1)));
-    }
-    for (int number = 0; number < steps.size(); number++) {
-      Step step = steps.get(number);
-      if (step.verb().equals("wait")) {
-        door.sleep(step.number("for", 1_100));
-        continue;
-      }
-      if (step.verb().startsWith("count-")) {
-        door.sleep(1_001);
-      }
-      if (step.verb().equals("restore")) {
-        sent.forEach(door::await);
-        forgetCluster();
-      }
-      Call call = callOf(step, number);
-      if (call != null) {
-        sent.add(send(number, call));
-        if (!step.has("&")) {
-          door.await(sent.getLast());
-        }
-      }
-    }
-    sent.forEach(door::await);
+  /** For a run that ended early, as when a node threw. */
+  public synchronized Trial failedWith(Throwable failure) {
+    return new Trial(script, List.copyOf(history), List.of(), failure);
   }
 
-  /** Null if the step needs a lease or a key, and there is none. */
+  /** Completes once every step has its answer. */
+  public CompletableFuture<?> play() {
+    CompletableFuture<?> done =
+        script.steps().stream().anyMatch(step -> step.verb().equals("set-limit"))
+            ? send(-1, new Call.SetLimit(prefix + "limit", 1))
+            : DONE;
+    for (int number : IntStream.range(0, script.steps().size()).toArray()) {
+      Step step = script.steps().get(number);
+      done = done.thenCompose(_ -> prepare(step)).thenCompose(_ -> take(step, number));
+    }
+    return done.thenCompose(_ -> allAnswered());
+  }
+
+  private CompletableFuture<?> prepare(Step step) {
+    return switch (step.verb()) {
+      case "wait" -> door.sleep(step.number("for", 1_100));
+      case "count-unfinished", "count-dead" -> door.sleep(1_001);
+      case "restore" -> allAnswered().thenRun(this::forgetCluster);
+      // So that the bound surely covers all earlier steps' jobs, without lying in the future.
+      case String _ when needsBound(step) && allAnswered().isDone() ->
+          door.sleep(2 * door.skewMillis() + 1);
+      default -> DONE;
+    };
+  }
+
+  private synchronized CompletableFuture<?> take(Step step, int number) {
+    Call call = callOf(step, number);
+    if (call == null) {
+      return DONE;
+    }
+    CompletableFuture<?> answered = send(number, call);
+    sent.add(answered);
+    return step.has("&") ? DONE : answered;
+  }
+
+  private synchronized CompletableFuture<?> allAnswered() {
+    return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Null if the step calls nothing, as when it needs a lease or a key and there is none. */
   private synchronized @Nullable Call callOf(Step step, int number) {
     String verb = step.verb();
-    String queue = step.text("queue", "q");
-    Name name = new Name(queue, step.text("id", "a"));
+    String queue = prefix + step.text("queue", "q");
+    Name name = new Name(queue, idOf(step.text("id", "a")));
     return switch (verb) {
       case "enqueue" ->
           new Call.Enqueue(
@@ -89,8 +121,15 @@ final class Player {
           report(step, named(Action.class, verb), step.number("in"), "e" + number);
       case "extend" -> report(step, Action.EXTEND, step.number("for"), "");
       case "snooze" -> report(step, Action.RELEASE, step.number("for", 60_000), "");
+      case "forward" ->
+          report(step, Action.COMPLETE, null, "") instanceof Call.Report report
+              ? new Call.Forward(report.offer(), new Name(queue, "moved" + number))
+              : null;
+      case "wait" -> null;
       case "look" -> new Call.LookUp(name);
-      case "cancel" -> new Call.Cancel(name);
+      case "cancel" ->
+          new Call.Cancel(
+              name, step.has("by-key") && !keysOf(name).isEmpty() ? keysOf(name).getLast() : null);
       case "purge", "retry-now", "redrive", "delete-dead" -> {
         Call.Filter filter = filterOf(step, queue);
         yield List.of().equals(filter.keys())
@@ -102,14 +141,15 @@ final class Player {
       case "count-unfinished", "count-dead" ->
           new Call.Statistic(
               queue, step.text("type", "t"), named(Call.Figure.class, verb.substring(6)));
-      case "resize-limit" -> new Call.SetLimit((int) step.number("to", 1));
+      case "resize-limit" -> new Call.SetLimit(prefix + "limit", (int) step.number("to", 1));
       case "slow-reads" -> new Call.SlowReads(step.number("by", 30));
       case String _ when verb.startsWith("set-") ->
           new Call.SetPolicy(
               queue,
               step.text("type", "*"),
               named(Call.Field.class, verb.substring(4)),
-              step.has("clear") ? null : numbers(step.text("to")));
+              step.has("clear") ? null : numbers(step.text("to")),
+              prefix + "limit");
       default -> new Call.Disturb(named(Call.Upset.class, verb));
     };
   }
@@ -131,15 +171,25 @@ final class Player {
   private Call.Filter filterOf(Step step, String queue) {
     long now = door.nowNanos() / 1_000_000;
     long from = now - step.number("newer", now);
-    long to = now + door.skewMillis() + 1 - step.number("older", 0);
+    long to =
+        step.has("older") || needsBound(step)
+            ? now - door.skewMillis() - step.number("older", 0)
+            : Long.MAX_VALUE;
     String id = step.text("keys");
     if (id == null) {
       return new Call.Filter(queue, step.text("type"), null, from, to);
     }
-    Name name = new Name(queue, id);
-    List<String> keys =
-        keysSeen.keySet().stream().filter(key -> name.equals(keysSeen.get(key))).toList();
-    return new Call.Filter(queue, null, keys, from, to);
+    return new Call.Filter(queue, null, keysOf(new Name(queue, idOf(id))), from, to);
+  }
+
+  private List<String> keysOf(Name name) {
+    return keysSeen.keySet().stream().filter(key -> name.equals(keysSeen.get(key))).toList();
+  }
+
+  private static boolean needsBound(Step step) {
+    return List.of("purge", "delete-dead").contains(step.verb())
+        && !step.has("keys")
+        && !step.has("dry-run");
   }
 
   private CompletableFuture<?> send(int number, Call call) {
@@ -169,6 +219,11 @@ final class Player {
     leases.clear();
     unreported.clear();
     keysSeen.clear();
+  }
+
+  /** The index holds only short IDs, and leaves longer ones in their jobs' records. */
+  private static String idOf(String word) {
+    return word.equals("long") ? word.repeat(15) : word;
   }
 
   private static @Nullable List<Long> numbers(@Nullable String text) {

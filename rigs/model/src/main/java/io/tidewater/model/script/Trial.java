@@ -9,24 +9,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One playing of a script, and the model's verdict on it. */
+/** One playing of a script, and the model's verdict. An exchange has the number of its step. */
 public record Trial(
     Script script,
     List<Exchange> history,
     List<Model.Meeting> meetings,
     @Nullable Throwable failure) {
-
-  public static Trial of(Script script, Door door) {
-    Player player = new Player(door);
-    List<Model.Meeting> meetings = new ArrayList<>();
-    try {
-      player.play(script.steps());
-      Model.check(player.history(), door.skewMillis(), meetings::add);
-      return new Trial(script, player.history(), meetings, null);
-    } catch (RuntimeException | AssertionError e) {
-      return new Trial(script, player.history(), meetings, e);
-    }
-  }
 
   /** The same for failures that look alike, and empty if it passed. */
   public String verdict() {

@@ -3,6 +3,7 @@ package io.tidewater.simulator.scripts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the model's calls with the Java client's core, and puts the replies in its terms. */
 final class NativeCalls {
-  private static final String SHARED_LIMIT = "shared";
+
+  private static final String SUM = "sum";
+  private static final String ALIAS = "alias";
 
   private NativeCalls() {}
 
@@ -52,10 +55,17 @@ final class NativeCalls {
           core.report(outcomeOf(call))
               .thenApply(
                   status -> status == Outcome.Status.OK ? new Answer.Ok() : new Answer.Stale());
+      case Call.Forward(var offer, Name copy) ->
+          core.move(
+                  LeaseToken.parse(offer.token()),
+                  copy.queue(),
+                  Map.of(SUM, sumOf(offer.payload()), ALIAS, copy.id()))
+              .thenApply(moved -> moved ? new Answer.Ok() : new Answer.Stale());
       case Call.LookUp(Name name) ->
           core.lookUp(name.queue(), name.id()).thenApply(job -> jobsOf(job.stream()));
-      case Call.Cancel(Name name) ->
-          core.cancel(name.queue(), name.id())
+      case Call.Cancel(Name name, String key) ->
+          core.cancel(
+                  name.queue(), name.id(), key == null ? null : JobKey.parse(key), Caller.PATIENT)
               .thenApply(job -> new Answer.Count(job.stream().count()));
       case Call.Bulk call ->
           sweep(
@@ -76,13 +86,19 @@ final class NativeCalls {
         yield core.control(id -> new ControlRequest.ChangePolicy(id, name, changeOf(call)))
             .thenApply(_ -> new Answer.Ok());
       }
-      case Call.SetLimit(int concurrency) ->
-          core.control(
-                  id -> new ControlRequest.PutLimit(id, SHARED_LIMIT, new Limit(0, concurrency)))
+      case Call.SetLimit(String name, int concurrency) ->
+          core.control(id -> new ControlRequest.PutLimit(id, name, new Limit(0, concurrency)))
               .thenApply(_ -> new Answer.Ok());
       case Call.Disturb _, Call.SlowReads _ ->
           throw new IllegalArgumentException("no request: " + any);
     };
+  }
+
+  /** A move says only whether its last try moved the job. */
+  static Answer afterResends(Call call, Answer answer) {
+    return call instanceof Call.Forward && answer instanceof Answer.Stale
+        ? new Answer.Unknown()
+        : answer;
   }
 
   /** All pages as one. They are short, so that cursors come into play. */
@@ -109,7 +125,7 @@ final class NativeCalls {
                 call.type(),
                 call.delayMillis(),
                 0,
-                headersOf(call.payload()),
+                Map.of(SUM, sumOf(call.payload())),
                 call.payload().getBytes(UTF_8))
             .withOptions(requireNonNullElse(call.expiresInMillis(), 0L), call.runAgain()),
         new ClientCore.EnqueueListener() {
@@ -179,7 +195,7 @@ final class NativeCalls {
           case CONCURRENCY ->
               Map.entry(PolicyChange.Field.CONCURRENCY, none.withConcurrency((int) number));
           case RATE -> Map.entry(PolicyChange.Field.RATE_PER_S, none.withRate((double) number));
-          case LIMIT -> Map.entry(PolicyChange.Field.LIMIT, none.withLimit(SHARED_LIMIT));
+          case LIMIT -> Map.entry(PolicyChange.Field.LIMIT, none.withLimit(call.sharedLimit()));
         };
     return new PolicyChange(call.value() == null ? none : set.getValue(), List.of(set.getKey()));
   }
@@ -199,7 +215,7 @@ final class NativeCalls {
     Job job = delivery.job();
     LeaseToken lease = delivery.lease();
     return new Answer.Offer(
-        new Name(job.queue(), job.id()),
+        nameOf(job),
         job.type(),
         payloadOf(job),
         lease.attempt(),
@@ -213,7 +229,7 @@ final class NativeCalls {
         views
             .map(view ->
                 new Answer.View(
-                    new Name(view.job().queue(), view.job().id()),
+                    nameOf(view.job()),
                     view.job().type(),
                     payloadOf(view.job()),
                     view.key().toString(),
@@ -226,10 +242,14 @@ final class NativeCalls {
   /** The model has no headers, so wrong ones show as a wrong payload. */
   private static String payloadOf(Job job) {
     String text = new String(job.payload(), UTF_8);
-    return job.headers().equals(headersOf(text)) ? text : text + job.headers();
+    return sumOf(text).equals(job.headers().get(SUM)) ? text : text + job.headers();
   }
 
-  private static Map<String, String> headersOf(String payload) {
-    return Map.of("of", Integer.toString(payload.hashCode()));
+  private static Name nameOf(Job job) {
+    return new Name(job.queue(), job.headers().getOrDefault(ALIAS, job.id()));
+  }
+
+  private static String sumOf(String payload) {
+    return Integer.toString(payload.hashCode());
   }
 }

@@ -8,6 +8,7 @@ import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.script.Door;
+import io.tidewater.model.script.Player;
 import io.tidewater.model.script.Script;
 import io.tidewater.model.script.Trial;
 import io.tidewater.protocol.ClusterMap;
@@ -19,11 +20,13 @@ import io.tidewater.server.node.Node;
 import io.tidewater.simulator.LogTap;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +35,12 @@ public final class WorldDoor implements Door {
   /** The queue of the jobs that push the script's out of memory. */
   static final String FILLER = "filler";
 
-  private static final long PATIENCE_MILLIS = 90_000;
+  private static final long PATIENCE_MILLIS = 200_000;
 
   private final World world;
   private Nodes nodes;
   private CompletableFuture<?> lastUpset;
-  private boolean lostNode;
+  private boolean leadersChanged;
   private int fillers;
 
   private WorldDoor(World world, long shape) {
@@ -48,7 +51,6 @@ public final class WorldDoor implements Door {
     // One node is quicker, and has all IDs in one shard.
     nodes = new Nodes(world, 1, shape % 2 == 0 ? 3 : 1);
     lastUpset = nodes.found();
-    await(lastUpset);
   }
 
   /** The result depends on the script alone, whether it is traced or not. */
@@ -58,7 +60,19 @@ public final class WorldDoor implements Door {
       world.traceTo(tracer);
     }
     return ScopedValue.where(LogTap.WORLD, world)
-        .call(() -> Trial.of(script, new WorldDoor(world, script.seed() % Script.SHAPES)));
+        .call(() -> new WorldDoor(world, script.seed() % Script.SHAPES).play(script));
+  }
+
+  private Trial play(Script script) {
+    Player player = new Player(script, this, "");
+    try {
+      CompletableFuture<?> played = lastUpset.thenCompose(_ -> player.play());
+      world.await("the script ends", played::isDone, PATIENCE_MILLIS);
+      played.join();
+      return player.judge();
+    } catch (RuntimeException | AssertionError e) {
+      return player.failedWith(e);
+    }
   }
 
   @Override
@@ -69,30 +83,26 @@ public final class WorldDoor implements Door {
         yield CompletableFuture.completedFuture(new Answer.Ok());
       }
       case Call.Disturb(var upset) -> {
-        await(lastUpset);
-        lostNode |= upset.losesDispatcher() || upset == Call.Upset.RESTART;
-        lastUpset = begin(upset);
+        leadersChanged |= upset != Call.Upset.SPILL;
+        lastUpset = lastUpset.thenCompose(_ -> sleep(0)).thenCompose(_ -> begin(upset));
         yield lastUpset.thenApply(_ -> new Answer.Ok());
       }
       default ->
           nodes
               .call(core -> NativeCalls.send(core, call))
+              .thenApply(answer -> leadersChanged ? NativeCalls.afterResends(call, answer) : answer)
               .exceptionallyCompose(thrown ->
-                  isUnknown(thrown) && lostNode
+                  isUnknown(thrown) && leadersChanged
                       ? CompletableFuture.completedFuture(new Answer.Unknown())
                       : CompletableFuture.failedFuture(thrown));
     };
   }
 
   @Override
-  public void await(CompletableFuture<?> future) {
-    world.await("a step ends", future::isDone, PATIENCE_MILLIS);
-    future.join();
-  }
-
-  @Override
-  public void sleep(long millis) {
-    world.runFor(millis);
+  public CompletableFuture<?> sleep(long millis) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    world.afterMillis(millis, () -> done.complete(true));
+    return done;
   }
 
   @Override
@@ -149,27 +159,32 @@ public final class WorldDoor implements Door {
 
   /** As {@code Backups} does it, but with no file, as that class needs threads. */
   private CompletableFuture<?> restore() {
-    ClusterMap map = get(ClientCore::presentTopology).map();
     Sweep export = new Sweep(Operation.EXPORT, Selections.all(), false);
-    List<JobView> jobs = get(core -> NativeCalls.sweep(core, export, null)).jobs();
-    nodes.stop();
-    nodes = nodes.successor();
-    await(nodes.found());
-    map.defined()
-        .limits()
-        .forEach((name, limit) ->
-            get(core -> core.control(id -> new ControlRequest.PutLimit(id, name, limit))));
-    map.policies()
-        .forEach((name, policy) -> {
-          PolicyChange change = PolicyChange.restoring(policy);
-          get(core -> core.control(id -> new ControlRequest.ChangePolicy(id, name, change)));
-        });
-    return nodes.call(core -> core.restore(world.random().nextLong()).save(jobs, null));
+    return nodes
+        .call(ClientCore::presentTopology)
+        .thenCompose(topology ->
+            nodes
+                .call(core -> NativeCalls.sweep(core, export, null))
+                .thenCompose(
+                    page -> sleep(0).thenCompose(_ -> restore(topology.map(), page.jobs()))));
   }
 
-  private <T> T get(Function<ClientCore, CompletableFuture<T>> call) {
-    CompletableFuture<T> result = nodes.call(call);
-    await(result);
-    return result.join();
+  private CompletableFuture<?> restore(ClusterMap map, List<JobView> jobs) {
+    nodes.stop();
+    nodes = nodes.successor();
+    List<LongFunction<ControlRequest>> settings = new ArrayList<>();
+    map.defined()
+        .limits()
+        .forEach((name, limit) -> settings.add(id -> new ControlRequest.PutLimit(id, name, limit)));
+    new TreeMap<>(map.policies())
+        .forEach((name, policy) ->
+            settings.add(
+                id -> new ControlRequest.ChangePolicy(id, name, PolicyChange.restoring(policy))));
+    CompletableFuture<?> done = nodes.found();
+    for (LongFunction<ControlRequest> setting : settings) {
+      done = done.thenCompose(_ -> nodes.call(core -> core.control(setting)));
+    }
+    return done.thenCompose(
+        _ -> nodes.call(core -> core.restore(world.random().nextLong()).save(jobs, null)));
   }
 }
