@@ -48,7 +48,7 @@ public final class JobViews {
   /** What goes with a job's newest payload into another shard, where no older one runs. */
   public static JobView exported(JobKey key, Job record, Status status) {
     return status.state() instanceof Leased job && job.rerunAtMillis() != null
-        ? Status.of(PayloadRules.rerunFrom(job, job.lease().endsAtMillis())).toView(key, record)
+        ? Status.of(PayloadRules.rerunElsewhere(job)).toView(key, record)
         : status.toView(key, record);
   }
 
