@@ -24,7 +24,7 @@ final class Possibilities {
   /** What a call does to this ID, at one moment from {@code startNanos} until its answer. */
   record Effect(Exchange exchange, long startNanos, Function<State, Stream<Counted>> rule) {
     /** A bulk operation goes job by job, so it may meet an ID again once that has another. */
-    boolean mayFollow(Branch branch) {
+    private boolean mayFollow(Branch branch) {
       Long counted = branch.counts.get(exchange.number());
       return counted == null
           || (exchange.call() instanceof Call.Bulk bulk

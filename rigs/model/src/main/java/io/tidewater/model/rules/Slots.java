@@ -81,13 +81,27 @@ final class Slots {
     long own = unseen + open.stream().filter(slot -> slot.offer.type().equals(type)).count();
     long sharing =
         unseen + open.stream().filter(slot -> mayShare(queue, slot.offer.type(), when)).count();
-    Span lastSecond = new Span(when.from() - 1_000, when.to());
+
     return (own > 0 && mayKeepPollForOthers(queue, type, when))
         || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
         || (mayShare(queue, type, when)
             && policies.sharedConcurrency(when).anyMatch(n -> sharing >= n))
         || (policies.numbers(queue, type, Field.RATE, when).anyMatch(n -> n > 0)
-            && slots.stream().anyMatch(slot -> slot.granted.overlaps(lastSecond)));
+            && mayAwaitTurn(queue, type, when));
+  }
+
+  /** A rate spaces starts by up to a second, and after a failover the next can come late. */
+  private boolean mayAwaitTurn(String queue, String type, Span when) {
+    long last =
+        slots.stream()
+            .filter(slot ->
+                slot.queue().equals(queue)
+                    && slot.offer.type().equals(type)
+                    && slot.granted.mayBeBy(when))
+            .mapToLong(slot -> slot.granted.to())
+            .max()
+            .orElse(0);
+    return last >= when.from() - 1_000 || timeline.isUpset(new Span(last, when.to()));
   }
 
   /** Polls that have waited side by side are a pool, which keeps slots free for its other types. */
