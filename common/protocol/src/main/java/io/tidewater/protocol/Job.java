@@ -134,6 +134,11 @@ public record Job(
         other);
   }
 
+  /** This later payload, made to say whose place it has taken, for when it goes on alone. */
+  public Job replacing(Job earlier, long clusterId) {
+    return with(Lineage.of(earlier).replacedBy(Lineage.of(this), clusterId));
+  }
+
   /**
    * Tells a payload from all others with its ID, through any redrives and restores. It is stored,
    * so the way in which it is computed must never change.

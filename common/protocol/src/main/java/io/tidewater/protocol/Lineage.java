@@ -22,10 +22,10 @@ public record Lineage(long firstMillis, long first, long payload, Map<Long, Long
   }
 
   /** That of a payload which has taken this one's place in the given cluster. */
-  public Lineage replacedBy(Job newer, long clusterId) {
+  public Lineage replacedBy(Lineage newer, long clusterId) {
     Map<Long, Long> edits = new TreeMap<>(editedAtMillis);
-    edits.put(clusterId, newer.enqueuedAtMillis());
-    return new Lineage(firstMillis, first, newer.identity(), edits);
+    edits.put(clusterId, newer.firstMillis);
+    return new Lineage(firstMillis, first, newer.payload, edits);
   }
 
   /** Of two payloads that were given to one job in different clusters, neither does. */

@@ -51,6 +51,7 @@ final class LogCluster {
   private Map<TypeName, Policy> policies = Map.of();
   private List<ClusterMap.Member> members = List.of();
   private int preferredLeader = 1;
+  private long clusterId = 1;
   private int format = ClusterMap.FORMAT_MAX;
   private long serials;
 
@@ -99,7 +100,7 @@ final class LogCluster {
     topology =
         new Topology(
             new ClusterMap(
-                1,
+                clusterId,
                 topology.map().version() + 1,
                 format,
                 nodes.size(),
@@ -288,6 +289,11 @@ final class LogCluster {
     JobKey key = lookUp(id).getFirst().key();
     var done = new Outcome(new LeaseToken(key, 1, 1, 1), Outcome.Action.COMPLETE, "", 0);
     ask(id, shard -> new ShardRequest.Settle(1, shard, false, List.of(done)));
+  }
+
+  void setClusterId(long id) {
+    clusterId = id;
+    setFormat(format);
   }
 
   void setFormat(int version) {

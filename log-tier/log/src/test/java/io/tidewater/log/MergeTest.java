@@ -4,24 +4,32 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored or salvaged job meets others with its ID, and none is dropped. */
 class MergeTest {
   private final ShardUser source = new ShardUser();
   private final ShardUser target = new ShardUser();
+
+  MergeTest() {
+    source.cluster.setClusterId(2);
+  }
 
   private static void waitASecond(ShardUser... users) {
     for (ShardUser user : users) {
@@ -90,7 +98,112 @@ class MergeTest {
 
     bring(false, backUp());
 
-    assertThat(target.contents()).containsExactlyInAnyOrder("edited DEAD", "first WAITING");
+    assertThat(target.contents()).containsExactly("edited WAITING");
+  }
+
+  @ParameterizedTest(name = "completed here: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoJobsOfOneIdAndMillisecondAreTwo(boolean completed) {
+    target.cluster.rememberRareIdsFor(HOUR);
+    target.enqueue("doc", "ours");
+    JobView ours = target.show("doc");
+    long time = ours.job().enqueuedAtMillis();
+    Job theirs = Job.of(ShardUser.job("doc", "theirs", 0), time, time);
+    if (completed) {
+      target.run("doc", Action.COMPLETE);
+    }
+
+    bring(false, new JobView(ours.key(), theirs, JobView.State.WAITING, 0, time, ""));
+
+    assertThat(target.contents()).hasSize(completed ? 1 : 2).contains("theirs WAITING");
+  }
+
+  @Test
+  void payloadsThatOneJobGotInTwoClustersAreBothKept() {
+    source.enqueue("doc", "first");
+    bring(false, backUp());
+    source.edit("doc", "theirs", 0);
+    target.cluster.world.runFor(10_000);
+    target.edit("doc", "ours", 0);
+
+    bring(false, backUp());
+    bring(false, backUp());
+
+    assertThat(target.contents()).containsExactlyInAnyOrder("theirs DEAD", "ours WAITING");
+  }
+
+  @Test
+  void aRedrivenJobIsFoundAmongManyDeadLettersWithItsId() {
+    source.enqueue("doc", "0");
+    bring(false, backUp());
+    target.cluster.world.runFor(10_000);
+    killAndRedrive(target);
+    for (int i = 1; i < 9; i++) {
+      target.run("doc", Action.FAIL_PERMANENTLY);
+      target.enqueue("doc", "" + i);
+    }
+    List<String> before = target.contents();
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).hasSize(9).isEqualTo(before);
+  }
+
+  /** Edits or redrives the job a few times, and gives a backup of each stage. */
+  private static List<JobView> liveOn(ShardUser user, Random random) {
+    List<JobView> stages = new ArrayList<>(user.sweep(Operation.EXPORT, ALL));
+    for (int steps = random.nextInt(5); steps > 0; steps--) {
+      if (random.nextBoolean()) {
+        user.edit("doc", "edit " + random.nextInt(), 0);
+      } else {
+        killAndRedrive(user);
+      }
+      stages.addAll(user.sweep(Operation.EXPORT, ALL));
+    }
+    return stages;
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 60);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void backupsOfOneJobMakeOneJobInAnyOrderWhateverBecomesOfIt(int seed) {
+    Random random = new Random(seed);
+    target.cluster.rememberRareIdsFor(HOUR);
+    (seed % 2 == 0 ? source : target).cluster.world.runFor(20_000);
+    source.enqueue("doc", "first");
+    List<JobView> stages = liveOn(source, random);
+    Collections.shuffle(stages, random);
+
+    target.restore(stages);
+    assertThat(target.contents()).isEqualTo(source.contents());
+
+    liveOn(target, random);
+    List<String> later = target.contents();
+    target.restore(stages);
+    assertThat(target.contents()).isEqualTo(later);
+
+    target.run("doc", Action.COMPLETE);
+    target.restore(stages);
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @Test
+  void aDeletedDeadLetterReturnsThoughItsPolicyHasChanged() {
+    target.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("doc", "only");
+    source.run("doc", Action.FAIL_PERMANENTLY);
+    bring(false, backUp());
+    target.cluster.world.runFor(10_000);
+    target.sweep(Operation.DELETE_DEAD, ALL);
+    assertThat(target.contents()).isEmpty();
+    target.cluster.rememberRareIdsFor(2 * HOUR);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).containsExactly("only DEAD");
   }
 
   @ParameterizedTest(name = "replaced: {0}")
@@ -189,7 +302,6 @@ class MergeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "merge-returns-redriven-job", withExceptions = AssertionError.class)
   void aSecondMergeLeavesOutARedrivenJobThatIsRememberedAsCompleted() {
     target.cluster.rememberRareIdsFor(HOUR);
     source.enqueue("doc", "once");

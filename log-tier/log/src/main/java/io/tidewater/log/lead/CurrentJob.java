@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,26 +49,84 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
     return ofStandIn != null ? ofStandIn : (newest == null ? job : newest).enqueuedAtMillis();
   }
 
+  boolean hasTimeOf(Job other) {
+    long time = other.enqueuedAtMillis();
+    return time == job.enqueuedAtMillis() || time == enqueuedAtMillis();
+  }
+
+  /** What {@link #loadWithLineage} reads. */
+  int lengthWithLineage() {
+    return length() + (job.version() == null ? 0 : job.length());
+  }
+
   /** Gives the newest versions by their jobs' numbers, but for damaged ones. */
   static void load(
       Proposals proposals, StoreReads reads, List<CurrentJob> jobs, Consumer<Map<Long, Job>> done) {
+    loadRecords(
+        proposals,
+        reads,
+        jobs.stream().flatMap(job -> Stream.ofNullable(job.newest)).toList(),
+        read -> done.accept(newestOf(jobs, read)));
+  }
+
+  /** Likewise, for copies that a merge must know as the same jobs. */
+  static void loadWithLineage(
+      Proposals proposals,
+      StoreReads reads,
+      ClusterMap map,
+      List<CurrentJob> jobs,
+      Consumer<Map<Long, Job>> done) {
+    List<JobRef> replaced =
+        jobs.stream()
+            .map(CurrentJob::job)
+            .filter(job -> job.version() != null && map.hasFormat(5))
+            .toList();
+    List<JobRef> records = new ArrayList<>(replaced);
+    jobs.stream().flatMap(job -> Stream.ofNullable(job.newest)).forEach(records::add);
+    loadRecords(
+        proposals,
+        reads,
+        records,
+        read -> {
+          Map<Long, Job> loaded = newestOf(jobs, read);
+          for (JobRef job : replaced) {
+            Job own = read.get(job.sequence());
+            if (own != null) {
+              loaded.computeIfPresent(
+                  job.sequence(), (_, newest) -> newest.replacing(own, map.clusterId()));
+            }
+          }
+          done.accept(loaded);
+        });
+  }
+
+  private static Map<Long, Job> newestOf(List<CurrentJob> jobs, Map<Long, Job> read) {
     Map<Long, Job> loaded = new HashMap<>();
-    Map<Long, Long> ownerByRecord = new HashMap<>();
-    List<JobRef> records = new ArrayList<>();
     for (CurrentJob current : jobs) {
-      JobRef record = current.newest;
-      Job unapplied = record == null ? null : proposals.unapplied(record.sequence());
+      Job newest = current.newest == null ? null : read.get(current.newest.sequence());
+      if (newest != null) {
+        loaded.put(current.job.sequence(), newest);
+      }
+    }
+    return loaded;
+  }
+
+  private static void loadRecords(
+      Proposals proposals, StoreReads reads, List<JobRef> records, Consumer<Map<Long, Job>> done) {
+    Map<Long, Job> loaded = new HashMap<>();
+    List<JobRef> applied = new ArrayList<>();
+    for (JobRef record : records) {
+      Job unapplied = proposals.unapplied(record.sequence());
       if (unapplied != null) {
-        loaded.put(current.job.sequence(), unapplied);
-      } else if (record != null) {
-        records.add(record);
-        ownerByRecord.put(record.sequence(), current.job.sequence());
+        loaded.put(record.sequence(), unapplied);
+      } else {
+        applied.add(record);
       }
     }
     reads.load(
-        records,
+        applied,
         read -> {
-          read.forEach((record, job) -> loaded.put(ownerByRecord.get(record), job));
+          loaded.putAll(read);
           done.accept(loaded);
         });
   }

@@ -149,10 +149,7 @@ final class Lookups {
     // As of the same moment as their statuses, though the reads may take long.
     Set<Long> dispatched =
         found.stream().filter(this::mayBeRunning).map(JobRef::sequence).collect(Collectors.toSet());
-    CurrentJob.load(
-        leader.proposals,
-        leader.reads,
-        jobs,
+    Consumer<Map<Long, Job>> reply =
         loaded -> {
           if (found.stream()
               .filter(job -> !loaded.containsKey(job.sequence()))
@@ -172,7 +169,13 @@ final class Lookups {
                   .toList();
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
-        });
+        };
+    if (exports) {
+      CurrentJob.loadWithLineage(
+          leader.proposals, leader.reads, leader.topology().map(), jobs, reply);
+    } else {
+      CurrentJob.load(leader.proposals, leader.reads, jobs, reply);
+    }
   }
 
   /** Its payload was replaced or removed during the read, which is no damage. */

@@ -6,7 +6,6 @@ import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.Supersede;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Dead;
-import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.store.entry.JobRef;
@@ -16,14 +15,12 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fits a restored job in among the records with its ID. A job is known by when it was enqueued. It
- * is left out only if it is here already, and of two that would both run, the earlier becomes a
- * dead letter. A redriven job takes the place of what it was before.
+ * Fits a restored job in among the records with its ID. Of two stages of one job, the later is
+ * kept. Of two jobs that would both run, the earlier becomes a dead letter.
  */
 final class Merger {
   private final ShardLeader leader;
@@ -38,32 +35,25 @@ final class Merger {
     proposals = leader.proposals;
   }
 
-  /**
-   * @param origins by number, the {@link Job#originMillis} of the records that may be redriven
-   */
-  void take(JobView view, List<JobRef> sameId, Map<Long, Long> origins) {
-    Job job = view.job();
-    if (view.state() == JobView.State.REMEMBERED) {
-      fitIn(view, sameId);
-      return;
-    }
-    List<JobRef> others = new ArrayList<>();
-    List<JobRef> former = new ArrayList<>();
+  void take(JobView view, List<JobRef> sameId, Kin kin) {
+    List<CurrentJob> others = new ArrayList<>();
+    List<JobRef> earlierStages = new ArrayList<>();
     for (JobRef record : sameId) {
-      if (record.enqueuedAtMillis() > job.enqueuedAtMillis()
-          && hasPayloadOf(job, record, origins)) {
-        return;
+      if (!JobViews.travels(record.state())) {
+        continue;
       }
-      JobRef newest = CurrentJob.among(proposals, record, sameId).newest();
-      boolean isFormer =
-          !record.isLaterPayload()
-              && newest != null
-              && newest.enqueuedAtMillis() < job.enqueuedAtMillis()
-              && hasPayloadOf(job, newest, origins);
-      (isFormer || isLeftByDeleting(view, record) ? former : others).add(record);
+      CurrentJob here = CurrentJob.among(proposals, record, sameId);
+      boolean isStandIn = view.state() == JobView.State.REMEMBERED;
+      switch (isStandIn ? Kin.Relation.ANOTHER_JOB : kin.relationOf(here, view)) {
+        case ANOTHER_JOB -> others.add(here);
+        case EARLIER_STAGE -> earlierStages.add(record);
+        case SAME_OR_LATER_STAGE -> {
+          return;
+        }
+      }
     }
     fitIn(view, others);
-    former.forEach(this::supersede);
+    earlierStages.forEach(this::supersede);
   }
 
   void supersede(JobRef record) {
@@ -71,28 +61,10 @@ final class Merger {
         record, new Supersede(leader.relay().mayBeDispatched(record.sequence())));
   }
 
-  /** A restore brings back a deleted dead letter, which then holds its ID again by itself. */
-  private boolean isLeftByDeleting(JobView view, JobRef record) {
-    return !salvaged
-        && view.state() == JobView.State.DEAD
-        && record.state() instanceof Remembered
-        && record.atMillis() == view.atMillis() + leader.policies().rememberMillis(record.name());
-  }
-
-  private static boolean hasPayloadOf(Job job, JobRef record, Map<Long, Long> origins) {
-    return !record.isStandIn()
-        && origins.getOrDefault(record.sequence(), record.enqueuedAtMillis()) == job.originMillis();
-  }
-
-  private void fitIn(JobView view, List<JobRef> sameId) {
-    Job job = view.job();
+  private void fitIn(JobView view, List<CurrentJob> here) {
+    Job job = leader.topology().map().hasFormat(5) ? view.job() : view.job().with(null);
     JobState state = JobViews.imported(view, leader.clock.wallMillis());
     long time = job.enqueuedAtMillis();
-    List<CurrentJob> here =
-        sameId.stream()
-            .filter(record -> !record.isLaterPayload())
-            .map(record -> CurrentJob.among(proposals, record, sameId))
-            .toList();
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
     if (!(state instanceof Whole arrived)) {
       takeStandIn(job, state, unfinished, here);
@@ -110,7 +82,7 @@ final class Merger {
           displace(unfinished.job());
         }
         proposals.restore(job, arrived);
-        leader.idHolders.forgetStandIns(sameId);
+        leader.idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
       }
     }
   }
@@ -119,17 +91,14 @@ final class Merger {
     return jobs.stream().filter(test).findAny().orElse(null);
   }
 
-  /** Whether a record here is this job, or what has become of it. */
+  /** A salvage undoes no removal, and its later payloads do not say whose they are. */
   private boolean accountsFor(CurrentJob other, Job job, Whole arrived) {
     long time = job.enqueuedAtMillis();
-    long first = other.job().enqueuedAtMillis();
-    long newest = other.enqueuedAtMillis();
-    if (time == first || time == newest) {
-      return true;
-    }
+    boolean isLaterPayload = job.version() != null && other.job().enqueuedAtMillis() < time;
     return salvaged
-        && time < newest
-        && (diedTogether(other, arrived) || (job.version() != null && first < time));
+        && ((other.job().isStandIn() && other.hasTimeOf(job))
+            || (time <= other.enqueuedAtMillis()
+                && (isLaterPayload || diedTogether(other, arrived))));
   }
 
   private static boolean diedTogether(CurrentJob other, Whole arrived) {

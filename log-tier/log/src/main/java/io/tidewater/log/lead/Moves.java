@@ -85,8 +85,12 @@ final class Moves {
           found -> {
             List<CurrentJob> jobs =
                 batch.stream().map(next -> leasedBy(next, found)).filter(Objects::nonNull).toList();
-            CurrentJob.load(
-                proposals, reads, jobs, loaded -> find(batch, now -> decide(batch, now, loaded)));
+            CurrentJob.loadWithLineage(
+                proposals,
+                reads,
+                policies.get().topology().map(),
+                jobs,
+                loaded -> find(batch, now -> decide(batch, now, loaded)));
           });
     }
   }
@@ -139,7 +143,7 @@ final class Moves {
     if (decision.accepted() && !admit(call, copy)) {
       return;
     }
-    transitions.propose(current, job.id(), decision);
+    transitions.propose(current, job, decision);
     reply(call, decision.accepted() ? 1 : 0);
   }
 

@@ -8,7 +8,6 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Job;
@@ -20,9 +19,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,20 +29,18 @@ import org.jspecify.annotations.Nullable;
 /** Takes requests with jobs from a backup or from salvaged files. */
 final class Restores {
   /** An ID may have any number of dead letters, and each that is read takes memory. */
-  private static final int REDRIVEN_READS_MAX = 4;
-
-  /** More than two records of one payload differ in length. */
-  private static final int REDRIVEN_BYTES_MAX = 64;
+  private static final int READ_BYTES = 1 << 20;
 
   private final ShardLeader leader;
   private final Proposals proposals;
   private final Merger merger;
   private final LogMessage.@Nullable History history;
-  private final Map<Long, Long> origins = new HashMap<>();
+  private final Kin kin;
 
   Restores(ShardLeader leader, @Nullable SalvagerLink salvager) {
     merger = new Merger(leader, salvager != null);
     history = salvager == null ? null : salvager.from();
+    kin = new Kin(leader::policies);
     this.leader = leader;
     proposals = leader.proposals;
   }
@@ -65,47 +60,40 @@ final class Restores {
         request.jobs().stream()
             .map(view -> ScopedId.of(view.job().queue(), view.job().id()))
             .toList();
-    Consumer<IdMatches> decide = matches -> decide(call, request, ids, matches);
+    readKin(request, ids, matches -> decide(call, request, ids, matches));
+  }
+
+  /** The reads also show damage, and a job that is left out may be the last whole copy. */
+  private void readKin(Restore request, List<ScopedId> ids, Consumer<IdMatches> done) {
     leader.reads.findIds(
         ids,
         matches -> {
-          Set<JobRef> twins = twinsOf(request, ids, matches);
-          if (twins.isEmpty()) {
-            decide.accept(matches);
+          Set<JobRef> unread = nextUnread(request, ids, matches);
+          if (unread.isEmpty()) {
+            done.accept(matches);
           } else {
-            // Only a read shows damage, and the job that is left out may be the last whole copy.
             leader.reads.load(
-                twins,
+                unread,
                 loaded -> {
-                  loaded.forEach((sequence, job) -> origins.put(sequence, job.originMillis()));
-                  leader.reads.findIds(ids, decide);
+                  kin.note(unread, loaded);
+                  readKin(request, ids, done);
                 });
           }
         });
   }
 
-  /** The records here that the request's jobs may be left out for, or take the place of. */
-  private static Set<JobRef> twinsOf(Restore request, List<ScopedId> ids, IdMatches matches) {
-    Set<JobRef> twins = new TreeSet<>(Comparator.comparingLong(JobRef::sequence));
+  private Set<JobRef> nextUnread(Restore request, List<ScopedId> ids, IdMatches matches) {
+    Set<JobRef> unread = new TreeSet<>(Comparator.comparingLong(JobRef::sequence));
+    long bytes = 0;
     for (int i = 0; i < ids.size(); i++) {
-      Job job = request.jobs().get(i).job();
-      List<JobRef> sameId = matches.of(ids.get(i));
-      sameId.stream()
-          .filter(record -> record.enqueuedAtMillis() == job.enqueuedAtMillis())
-          .forEach(twins::add);
-      sameId.stream()
-          .filter(record -> mayBeRedriven(job, record))
-          .sorted(Comparator.comparingLong(JobRef::enqueuedAtMillis).reversed())
-          .limit(REDRIVEN_READS_MAX)
-          .forEach(twins::add);
+      for (JobRef record : kin.unread(request.jobs().get(i).job(), matches.of(ids.get(i)))) {
+        bytes += unread.add(record) ? record.length() : 0;
+        if (bytes >= READ_BYTES) {
+          return unread;
+        }
+      }
     }
-    return twins;
-  }
-
-  private static boolean mayBeRedriven(Job job, JobRef record) {
-    return record.enqueuedAtMillis() > job.originMillis()
-        && !record.isStandIn()
-        && Math.abs(record.length() - JobRecords.lengthOf(job)) <= REDRIVEN_BYTES_MAX;
+    return unread;
   }
 
   private @Nullable String problemOf(JobView view) {
@@ -215,14 +203,14 @@ final class Restores {
     }
     List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
     if (ruin == null) {
-      merger.take(view, sameId, origins);
+      merger.take(view, sameId, kin);
     } else if (ruin.isLaterPayload()) {
       sameId.addAll(proposals.withId(id, damaged));
       mendPayload(view.job(), ruin, sameId);
     } else {
       merger.supersede(ruin);
       sameId.removeIf(record -> record.sequence() == ruin.sequence());
-      merger.take(view, sameId, origins);
+      merger.take(view, sameId, kin);
     }
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));

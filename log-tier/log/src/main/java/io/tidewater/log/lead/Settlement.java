@@ -266,12 +266,30 @@ public final class Settlement {
           if (job != null && hashRange.serves(job.hash())) {
             Decision decision = transitions.decide(job, eventOf(next, job));
             if (decision.leavesStandIn()) {
-              transitions.propose(CurrentJob.of(proposals, job, found::get), record.id(), decision);
-              reply(next, decision.accepted());
+              remember(next, CurrentJob.of(proposals, job, found::get), record, decision);
               return;
             }
           }
           waiting.add(next);
+        });
+  }
+
+  /** A stand-in names the job's newest payload too, which may take another read. */
+  private void remember(Pending next, CurrentJob job, Job record, Decision decision) {
+    Long version = job.job().version();
+    if (version == null || version.equals(record.version())) {
+      transitions.propose(job, record, decision);
+      reply(next, decision.accepted());
+      return;
+    }
+    long clusterId = policies.get().topology().map().clusterId();
+    CurrentJob.load(
+        proposals,
+        reads,
+        List.of(job),
+        loaded -> {
+          Job newest = loaded.get(next.sequence());
+          completeAndRemember(next, newest == null ? null : newest.replacing(record, clusterId));
         });
   }
 

@@ -153,7 +153,11 @@ final class Sweeps {
         chosen.add(current);
         if (loads(request, current.job())) {
           bytes +=
-              request.operation() == Operation.PURGE ? current.job().length() : current.length();
+              switch (request.operation()) {
+                case PURGE -> current.job().length();
+                case EXPORT, REDRIVE -> current.lengthWithLineage();
+                default -> current.length();
+              };
         }
       }
     }
@@ -217,9 +221,10 @@ final class Sweeps {
     if (operation.lists() && !request.dryRun()) {
       lookups.replyWithJobs(call, current, "", operation == Operation.EXPORT, cursor);
     } else if (operation == Operation.REDRIVE) {
-      CurrentJob.load(
+      CurrentJob.loadWithLineage(
           proposals,
           leader.reads,
+          leader.topology().map(),
           toLoad,
           loaded -> redrive(call, request, chosen, loaded, cursor));
     } else if (operation == Operation.DELETE_DEAD && !toLoad.isEmpty()) {

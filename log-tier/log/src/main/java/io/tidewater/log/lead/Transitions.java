@@ -17,6 +17,7 @@ import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.TypeName;
 import java.util.Map;
 import java.util.Objects;
@@ -77,17 +78,23 @@ final class Transitions {
     propose(job, decision, null);
   }
 
+  /** For a removal. Its stand-in names no payload, so that a restore brings the job back. */
   void propose(CurrentJob job, String id, Decision decision) {
-    boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), id, decision);
-    propose(job.job(), decision, isWanted ? standInFor(job, id) : null);
+    propose(job.job(), decision, decision.leavesStandIn() ? standInFor(job, id) : null);
+  }
+
+  /** For a completion. Its stand-in names the payload, so that a restore leaves the job out. */
+  void propose(CurrentJob job, Job payload, Decision decision) {
+    boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
+    Lineage lineage =
+        isWanted && policies.get().topology().map().hasFormat(5) ? Lineage.of(payload) : null;
+    propose(job.job(), decision, isWanted ? standInFor(job, payload.id()).with(lineage) : null);
   }
 
   /** A dead letter may be completed just after its ID has gone to another record. */
-  private boolean isRetaken(JobRef job, String id, Decision decision) {
+  private boolean isRetaken(JobRef job, String id) {
     JobRef added = proposals.addedWithId(job.name().queue(), id);
-    return decision.count() == Count.COMPLETED
-        && added != null
-        && (added.isUnfinished() || added.isStandIn());
+    return added != null && (added.isUnfinished() || added.isStandIn());
   }
 
   /** Changes that follow, up to the next job or status, commit with it. */
@@ -139,8 +146,8 @@ final class Transitions {
   }
 
   /**
-   * A restore knows a job by the time of its first payload or of its newest, so its stand-in is
-   * enqueued at the one and due at the other.
+   * A merge orders the jobs of one ID by time, so a stand-in is enqueued when its job was, and due
+   * when its newest payload was.
    */
   private static Job standInFor(CurrentJob current, String id) {
     TypeName name = current.job().name();

@@ -1,0 +1,130 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.Remembered.After;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Lineage;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which of the records with a restored job's ID are of that same job. */
+final class Kin {
+  /** What a record here is to the job that arrives. */
+  enum Relation {
+    ANOTHER_JOB,
+    EARLIER_STAGE,
+    SAME_OR_LATER_STAGE
+  }
+
+  /** A damaged record has no lineage, and nor has a stand-in from before cluster format 5. */
+  private record Known(@Nullable Lineage lineage, boolean redriven) {
+    static final Known NOTHING = new Known(null, false);
+
+    boolean hasPayloadOf(Lineage other) {
+      return lineage != null && lineage.payload() == other.payload();
+    }
+  }
+
+  private final Supplier<Policies> policies;
+  private final Map<Long, Known> bySequence = new HashMap<>();
+
+  Kin(Supplier<Policies> policies) {
+    this.policies = policies;
+  }
+
+  /**
+   * The records that must still be read. An ID may have any number of dead letters, so those from
+   * before the job are left out, and all are if it is found under its own time.
+   */
+  List<JobRef> unread(Job job, List<JobRef> sameId) {
+    if (sameId.isEmpty()) {
+      return sameId;
+    }
+    Lineage lineage = Lineage.of(job);
+    List<JobRef> twins =
+        sameId.stream()
+            .filter(record -> record.enqueuedAtMillis() == job.enqueuedAtMillis())
+            .filter(record -> isUnread(record) || known(record).hasPayloadOf(lineage))
+            .toList();
+    return (twins.isEmpty() ? sameId : twins)
+        .stream()
+            .filter(this::isUnread)
+            .filter(record ->
+                !record.isDead()
+                    || record.enqueuedAtMillis()
+                        >= Math.min(lineage.firstMillis(), job.enqueuedAtMillis()))
+            .toList();
+  }
+
+  void note(Collection<JobRef> records, Map<Long, Job> loaded) {
+    for (JobRef record : records) {
+      Job job = loaded.get(record.sequence());
+      bySequence.put(
+          record.sequence(),
+          job == null || (record.isStandIn() && job.lineage() == null)
+              ? Known.NOTHING
+              : new Known(Lineage.of(job), job.redrivenFromMillis() != null));
+    }
+  }
+
+  Relation relationOf(CurrentJob here, JobView arrived) {
+    Job job = arrived.job();
+    Lineage lineage = Lineage.of(job);
+    Known own = known(here.job());
+    Known newest = known(here.newest());
+    if (here.job().isStandIn() && own.lineage == null) {
+      return seemsToStandFor(here, arrived) ? Relation.SAME_OR_LATER_STAGE : Relation.ANOTHER_JOB;
+    }
+    if (newest.hasPayloadOf(lineage)) {
+      boolean redrivenSince =
+          job.redrivenFromMillis() != null
+              && (!newest.redriven || job.enqueuedAtMillis() > here.enqueuedAtMillis());
+      return redrivenSince && !here.job().isStandIn()
+          ? Relation.EARLIER_STAGE
+          : Relation.SAME_OR_LATER_STAGE;
+    }
+    if (own.hasPayloadOf(lineage)) {
+      return Relation.SAME_OR_LATER_STAGE;
+    }
+    if (own.lineage == null || newest.lineage == null) {
+      return Relation.ANOTHER_JOB;
+    }
+    Lineage present =
+        here.job().version() == null
+            ? own.lineage
+            : own.lineage.replacedBy(newest.lineage, policies.get().topology().map().clusterId());
+    if (present.replaces(lineage)) {
+      return Relation.SAME_OR_LATER_STAGE;
+    }
+    return lineage.replaces(present) ? Relation.EARLIER_STAGE : Relation.ANOTHER_JOB;
+  }
+
+  /**
+   * An earlier release left only times, and did not say whether the job completed or was deleted as
+   * a dead letter, which a restore brings back.
+   */
+  private boolean seemsToStandFor(CurrentJob standIn, JobView arrived) {
+    return standIn.job().state() instanceof Remembered(long untilMillis, After after)
+        && after == After.UNKNOWN
+        && standIn.hasTimeOf(arrived.job())
+        && !(arrived.state() == JobView.State.DEAD
+            && untilMillis
+                == arrived.atMillis() + policies.get().rememberMillis(standIn.job().name()));
+  }
+
+  private boolean isUnread(JobRef record) {
+    return !bySequence.containsKey(record.sequence());
+  }
+
+  private Known known(@Nullable JobRef record) {
+    return record == null
+        ? Known.NOTHING
+        : bySequence.getOrDefault(record.sequence(), Known.NOTHING);
+  }
+}
