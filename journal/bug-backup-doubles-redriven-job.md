@@ -12,7 +12,7 @@ That also covers a dead letter that was read before its redrive, and a merge tha
 
 **Wrong guesses.** The backup cannot pass over the successors of what it has read, as it would need a list of those jobs. Nor may a restore drop every earlier job with the ID: that can be another job, which died.
 
-**What stays.** Only the same payload gives way. If `run_again` changed it between the two reads, the old payload is kept as `displaced`, since a merge cannot tell that from an edit in its own cluster.
+**What stays.** Only the same payload gives way. If `run_again` changed it between the two reads, the old payload is kept as `displaced`, since a merge cannot tell that from an edit in its own cluster. [Lineages](payload-identity.md) have since ended that.
 
 **Cost.** About ten bytes for each redriven job. A restore reads up to four more records for a job whose ID is in use.
 

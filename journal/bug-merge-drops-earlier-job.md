@@ -6,6 +6,6 @@
 
 **Fix.** `Merger` leaves a job out only if that very job is there, known by its time of enqueue. The earlier of two becomes a dead letter, and its dispatcher is told. A remembered ID now has its job's time, not that of the completion, so it tells which job it stands for.
 
-**Cost.** Some of those dead letters had in fact finished. Two jobs with one ID that were enqueued in the same millisecond still count as one.
+**Cost.** Some of those dead letters had in fact finished. Two jobs with one ID that were enqueued in the same millisecond counted as one, until [payloads had an identity](payload-identity.md).
 
 **Test.** `MergeTest.theEarlierOfTwoUnfinishedJobsBecomesADeadLetter` and `aJobIsNotDroppedForALaterOneThatHasFinished`; `EditedJobTest.aJobThatGivesWayToARestoredOneIsTakenFromItsDispatcher`.
