@@ -10,6 +10,6 @@
 
 **Cost.** Removing a job that has run for a second logs its queue's fence, limited or not. No limit bounds such slots, so a shard keeps 1,024 of them for a queue.
 
-**What remains.** An unlimited job that is removed in its first second has no lease on record, and a later concurrency does not count it.
+**Second fix.** That cap, and a job that was removed in its first second, before its lease was on record, still let a later concurrency be passed. [The state `Ending`](job-lifecycle.md#removed-jobs-that-still-run) has no cap, and lasts until the dispatcher has said whether the job had started.
 
-**Tests.** `ChangedLimitTest.aFirstConcurrencyCountsAJobThatWasRemovedWhileItRan` and `SilentShardLimitTest.soDoesOneThatWasCancelledWhileItsLimitWasLifted` failed before.
+**Tests.** `ChangedLimitTest.aFirstConcurrencyCountsAJobThatWasRemovedWhileItRan` and `SilentShardLimitTest.soDoesOneThatWasCancelledWhileItsLimitWasLifted` failed before the first fix. `EndingJobTest.aJobThatIsRemovedInItsFirstSecondKeepsItsSlot` and `anyNumberKeepTheirSlots` failed before the second.

@@ -16,6 +16,11 @@ The clients first renewed after a third of the lease, so a shutdown or a crash b
 **Cost.** One more commit for each job that can expire.
 
 **What no fix can tell.** A job that is lost before that renewal is recorded looks just like one that never arrived. Recording first would only turn this round: a job that was recorded and never begun would start after its expiry. The clients [send it first](bug-node-blocking-handler-expires.md).
-An expiry that is set while a job runs does not hasten its renewal.
+
+**An expiry that is set later.** A job that went out with no expiry sends no early renewal, so it still expired if it was cut short and a policy was set. The dispatcher now counts such a delivery as a start,
+and says so when it records, releases or loses the lease. It does not for a job that it knows never arrived.
+Two other ways were weighed, and not built. Asking workers to renew when an expiry is set cannot reach pollers. Marking only the leases that are open at that moment misses a job that was cut short just before.
+The price is that a job which a worker gave back unstarted, before there was an expiry, will run. Such a release also stores a status now.
+`ExpiryTest.aJobThatWasHandedOutWithNoExpiryRunsAgainThoughOneIsSet` failed before in all five forms.
 
 **Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it. `ConformanceTest.aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire` failed before for each client.

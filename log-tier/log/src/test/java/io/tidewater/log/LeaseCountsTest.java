@@ -2,35 +2,74 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.lead.Reporter;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaseCountsTest {
+  private static final Selection RARE = new Selection("q", "rare", 0, Long.MAX_VALUE, List.of());
+
+  private final LogCluster cluster = new LogCluster(1, 16_000_000);
+  private long epochs;
+
   @Test
   void aColdLeaseIsCountedThoughMemoryHasForgottenItsType() {
-    LogCluster cluster = new LogCluster(1, 16_000_000);
+    start();
+    spill(1_500);
+
+    assertThat(count()).isEqualTo(Map.of("rare", 1));
+  }
+
+  @ParameterizedTest(name = "removed at format {0}, counted at {1}, among {2} types")
+  @CsvSource({"4,4,1", "4,5,1", "5,5,1", "5,5,1500"})
+  void soIsThatOfARemovedJobAfterARestartUntilItsWorkerReports(int first, int then, int types) {
+    cluster.setFormat(first);
+    LeaseToken lease = start();
+    ShardUser user = new ShardUser(cluster);
+    assertThat(user.pages(Operation.PURGE, RARE).getFirst().count()).isOne();
+    cluster.setFormat(then);
+    spill(types);
+    cluster.world.runFor(3_000);
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(1);
+
+    assertThat(cluster.lookUp("running")).isEmpty();
+    assertThat(user.sweep(Operation.EXPORT, RARE)).isEmpty();
+    assertThat(count()).isEqualTo(Map.of("rare", 1));
+    user.report(lease, Outcome.Action.COMPLETE, 0);
+    assertThat(count()).isEmpty();
+  }
+
+  private LeaseToken start() {
     cluster.enqueue(new NewJob("running", "q", "rare", 0, 0, Map.of(), new byte[1]));
-    var lease = new LeaseToken(cluster.lookUp("running").getFirst().key(), 1, 1, 1);
-    var extend = new Outcome(lease, Outcome.Action.EXTEND, "", 3_600_000);
-    cluster
-        .host(1)
-        .execute(node ->
-            Objects.requireNonNull(node.leader)
-                .settlement()
-                .settle(extend, Reporter.dispatcher(_ -> true), _ -> {}));
+    ShardUser user = new ShardUser(cluster);
+    LeaseToken lease = user.lease("running");
+    user.record(lease, ShardUser.HOUR);
+    return lease;
+  }
+
+  private void spill(int types) {
     for (int i = 0; i < 1_500; i++) {
-      cluster.enqueue(new NewJob("job" + i, "q", "type" + i, 0, 0, Map.of(), new byte[1_000]));
+      String type = "type" + i % types;
+      cluster.enqueue(new NewJob("job" + i, "q", type, 0, 0, Map.of(), new byte[1_000]));
     }
+  }
+
+  private Map<String, Integer> count() {
     cluster.setRarePolicy(Policy.EMPTY.withConcurrency(1));
     List<LimitMessage.Count> counts = new ArrayList<>();
     cluster
@@ -51,10 +90,10 @@ class LeaseCountsTest {
           node.log.receive(
               2,
               new LimitMessage.CountLeases(
-                  1, "q", new Epoch(1, term, 1, null), term, 0, null, null));
+                  1, "q", new Epoch(1, term, ++epochs, null), term, 0, null, null));
         });
     cluster.world.await("the count", () -> !counts.isEmpty(), 1_000);
 
-    assertThat(counts.getFirst().open()).isEqualTo(Map.of("rare", 1));
+    return counts.getFirst().open();
   }
 }

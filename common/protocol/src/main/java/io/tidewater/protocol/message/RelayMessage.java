@@ -271,7 +271,7 @@ public sealed interface RelayMessage extends Message {
    *     it is extended, and is a suspect's that runs beside others
    * @param losses those with which a suspect's expired lease began, as its record may show fewer
    * @param leaseMillis the length with which an extended lease began
-   * @param renewed its worker has extended it, and so has begun the job
+   * @param begun its worker has renewed the lease, or was given the job with no expiry
    */
   record Report(
       long id,
@@ -279,7 +279,7 @@ public sealed interface RelayMessage extends Message {
       boolean sharedLoss,
       @Extension(value = 150, advisory = true) @Nullable Integer losses,
       @Extension(value = 151, advisory = true) @Nullable Long leaseMillis,
-      @Extension(value = 211, advisory = true) @Nullable Boolean renewed) {}
+      @Extension(value = 211, advisory = true) @Nullable Boolean begun) {}
 
   /** The report is durable ({@code OK}), or had no effect ({@code STALE}). */
   record Verdict(long id, Outcome.Status status) {}

@@ -112,6 +112,7 @@ public final class Leases {
             taker,
             millis,
             now);
+    lease.presumeBegun(!job.isRetry() && job.expiresAtMillis() == BufferedJob.NEVER);
     if (startClaim != null) {
       lease.awaitStart(startClaim);
       startClaim.onDecision((granted, at) -> startDecided(lease, granted, at));
@@ -150,7 +151,9 @@ public final class Leases {
     }
   }
 
+  /** For a job that is known not to have started. */
   private void release(Lease lease, long now) {
+    lease.presumeBegun(false);
     apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
   }
 

@@ -40,6 +40,9 @@ public final class Lease extends HeldJob {
   private boolean hadCompany;
   private boolean renewed;
 
+  /** Its job went out with no expiry, so its worker will send no renewal to show that it began. */
+  private boolean presumedBegun;
+
   /** Whether its job's last loss turned out to be no crash. */
   private boolean wasOnlyLate;
 
@@ -185,8 +188,13 @@ public final class Lease extends HeldJob {
     renewed |= token.epoch() == null || recorded;
   }
 
-  boolean wasRenewed() {
-    return renewed;
+  public void presumeBegun(boolean begun) {
+    presumedBegun = begun;
+  }
+
+  /** Whether its job counts as begun once the shard has taken a report, which may record it. */
+  boolean isBegunAfter(boolean recording) {
+    return renewed || (presumedBegun && (recording || token.epoch() == null));
   }
 
   public void markOnlyLate() {

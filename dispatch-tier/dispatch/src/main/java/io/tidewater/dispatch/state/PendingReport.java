@@ -60,10 +60,13 @@ public final class PendingReport {
   /** An extension names the time that remains, however late it is sent. */
   Report toSend(long now) {
     firstSentAt = timesSent++ == 0 ? now : firstSentAt;
-    if (outcome.action() != Outcome.Action.EXTEND) {
+    boolean isExtension = outcome.action() == Outcome.Action.EXTEND;
+    // A completion, a failure or a snooze settles the matter of its expiry by itself.
+    Boolean begun = (!outcome.holdsJobBack() && lease.isBegunAfter(isExtension)) ? true : null;
+    if (!isExtension) {
       boolean isSuspects = outcome.action() == Outcome.Action.EXPIRE && lease.isSuspect();
       return new Report(
-          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, null);
+          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, begun);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
@@ -72,7 +75,7 @@ public final class PendingReport {
         lease.hadCompany(),
         null,
         lease.lengthMillis(),
-        lease.wasRenewed() ? true : null);
+        begun);
   }
 
   public void await(Answer answer, int index) {

@@ -43,7 +43,7 @@ public record Reporter(
   boolean showsStart(Outcome outcome) {
     return report == null
         ? outcome.action() == Action.EXTEND && outcome.precedesStart() == null
-        : Boolean.TRUE.equals(report.renewed());
+        : Boolean.TRUE.equals(report.begun());
   }
 
   OfRun eventOf(Outcome outcome, Run run, boolean dispatched) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lease that costs no attempt leaves a job's deadline where it was. */
@@ -151,6 +152,28 @@ class ExpiryTest {
     cluster.tellDispatcher(Outcome.of(lease, Action.COMPLETE));
 
     assertAllExpired(1);
+  }
+
+  /** Its worker was not told to renew the lease as it began, so only the delivery shows that. */
+  @ParameterizedTest(name = "it has run for {0} ms, is lost: {1}, before the expiry is set: {2}")
+  @CsvSource({"0,false,true", "0,false,false", "2000,false,true", "0,true,false", "0,true,true"})
+  void aJobThatWasHandedOutWithNoExpiryRunsAgainThoughOneIsSet(
+      long runMillis, boolean isLost, boolean endsFirst) {
+    IntStream.range(0, 2).forEach(i -> cluster.enqueue("job-" + i));
+    List<LeaseToken> leases = cluster.lease(List.of(), 2, 4_000);
+    assertThat(leases).hasSize(2);
+    cluster.world.runFor(runMillis);
+    Runnable setExpiry = () -> new Rules(cluster).setPolicy("a", Policy.EMPTY.withExpiry(1L));
+    if (!endsFirst) {
+      setExpiry.run();
+    }
+    if (!isLost) {
+      leases.forEach(lease -> cluster.tellDispatcher(Outcome.of(lease, Action.RELEASE)));
+    }
+    cluster.world.runFor(6_000);
+    setExpiry.run();
+
+    assertThat(leaseOne().attempt()).isEqualTo(1);
   }
 
   @Test

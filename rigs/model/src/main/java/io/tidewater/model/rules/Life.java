@@ -91,7 +91,8 @@ final class Life {
       return Stream.of();
     }
     Job keyed = offer.key() == null ? job : job.keyed(offer.key());
-    return Stream.of(state.with(start(keyed, poll, offer.token(), offer.leaseMillis(), now)));
+    return arrive(start(keyed, poll, offer.token(), offer.leaseMillis(), now), now)
+        .map(state::with);
   }
 
   /** The job went to a poll whose caller never saw it. */
@@ -99,7 +100,16 @@ final class Life {
     Job job = state.live();
     return job == null || !mayStart(job, poll, now)
         ? Stream.of()
-        : leaseLengths(job, poll, now).map(millis -> state.with(start(job, poll, "", millis, now)));
+        : leaseLengths(job, poll, now)
+            .map(millis -> start(job, poll, "", millis, now))
+            .flatMap(sent -> Stream.concat(Stream.of(sent), arrive(sent, now)))
+            .map(state::with);
+  }
+
+  /** A job that has no expiry when a worker gets it counts as begun. */
+  private Stream<Job> arrive(Job job, Span now) {
+    return lifetimes(job, now)
+        .map(millis -> millis == 0 ? job.with(job.tries().expiringFrom(null)) : job);
   }
 
   /** Promise 5: a poll that was open for all of this second got nothing, which needs a reason. */

@@ -171,16 +171,7 @@ final class Slots {
     }
     // A lease from before the limit is not on record in its first second.
     Span young = new Span(other.granted.from(), timeline.doneBy(other.granted.to()));
-    return other.poll.precedes(slot.poll)
-        && !timeline.has(Upset::losesDispatcher, young)
-        && history.stream()
-            .noneMatch(each -> removes(each.call()) && timeline.of(each).overlaps(young));
-  }
-
-  private static boolean removes(Call call) {
-    return call instanceof Call.Cancel
-        || (call instanceof Call.Bulk bulk && bulk.sweep() == Call.Sweep.PURGE)
-        || (call instanceof Call.Report report && report.action() == Action.COMPLETE);
+    return other.poll.precedes(slot.poll) && !timeline.has(Upset::losesDispatcher, young);
   }
 
   private boolean hasUnseenLeases(Span when) {
