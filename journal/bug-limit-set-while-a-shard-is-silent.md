@@ -1,6 +1,6 @@
-# A concurrency that is set while a shard is silent does not count that shard's leases
+# A concurrency that is set while a shard is silent did not count that shard's leases
 
-**Open.** It is what remains of [silent-shard-forgets-late-limited-lease](bug-silent-shard-forgets-late-limited-lease.md), and was found while fixing that.
+**Fixed.** It was what remained of [silent-shard-forgets-late-limited-lease](bug-silent-shard-forgets-late-limited-lease.md), and was found while fixing that.
 
 **How it shows.** A job is leased with no concurrency, its shard loses its majority, and a concurrency of 1 is set. A second job starts while the first lease is open.
 By the code, the same holds if the shard falls silent just after the limit is set, before most shards have logged a horizon for the lease.
@@ -12,7 +12,8 @@ By the code, the same holds if the shard falls silent just after the limit is se
 - Keep a horizon for every lease. Then unlimited jobs would depend on other shards.
 - Give out no slot until every shard has been counted once since the limit was set. That needs a record of that count in the map, and a new limit would stop its jobs for as long as any shard is silent.
 
-There is no third way. A silent shard may be alive beyond a partition, where it does not hear of the limit and goes on granting leases, as it must without the control group.
-The others cannot tell that from a dead shard. So they either start nothing until it returns, or risk passing the limit. Stopping was judged worse, since a concurrency is often first set during an outage.
+A silent shard may be alive beyond a partition, where it does not hear of the limit and goes on granting leases. So the others either start nothing until it returns, or risk passing the limit.
 
-**Test.** `SilentShardLimitTest.soDoesOneWhoseShardWasSilentBeforeItsLimit`, expected to fail.
+**Fix.** They go on, but the limit is [not confirmed](edits-in-force.md) until every shard has it and has its open leases under a horizon.
+
+**Test.** `SilentShardLimitTest.aLimitIsNotConfirmedUntilItCountsTheLeasesOfEveryShard`.

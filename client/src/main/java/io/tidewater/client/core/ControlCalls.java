@@ -124,6 +124,13 @@ final class ControlCalls implements Part {
     waiting.clear();
   }
 
+  private static String notInForceAt(List<Integer> shards) {
+    return "the change is stored, but not yet in force at "
+        + (shards.size() == 1 ? "shard " + shards.get(0) : "shards " + shards)
+        + ", whose jobs may go on as before. It spreads by itself; send it again to have it"
+        + " confirmed";
+  }
+
   private final class Try extends Call {
     private final Pending pending;
     private final Peer peer;
@@ -158,6 +165,8 @@ final class ControlCalls implements Part {
           return;
         }
         inFlight.fail(pending, rejected.code(), rejected.message());
+      } else if (reply instanceof Refusal.Redirect stored && stored.awaitedShards() != null) {
+        inFlight.fail(pending, Failure.NOT_IN_FORCE, notInForceAt(stored.awaitedShards()));
       } else if (reply instanceof ControlReply answer
           && cluster.topology().map().version() >= pending.mapVersionMin) {
         if (inFlight.finish(pending)) {

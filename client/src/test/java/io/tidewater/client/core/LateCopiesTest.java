@@ -106,6 +106,19 @@ final class LateCopiesTest {
     assertThat(done).isNotDone();
   }
 
+  @Test
+  void anEditThatIsOnlyStoredFailsAsOfUnknownEffect() {
+    var done = cluster.core.control(id -> new ControlRequest.PutLimit(id, "mail", null));
+    var first = cluster.expect(ControlRequest.PutLimit.class, 10);
+    first.answer(new Refusal.Redirect(first.message().requestId(), 0, 0, List.of(3)));
+    cluster.run(5);
+    Failure failure = done.handle((reply, thrown) -> Failure.of(thrown)).getNow(null);
+    assertThat(failure)
+        .hasMessageContaining("stored, but not yet in force at shard 3")
+        .returns(Failure.NOT_IN_FORCE, Failure::code)
+        .returns(true, Failure::mayBeDone);
+  }
+
   private void answer(Arrival<? extends Request> arrival, List<JobView> jobs) {
     arrival.answer(
         new ShardReply.Page(arrival.message().requestId(), jobs.size(), jobs, new byte[0]));

@@ -105,6 +105,7 @@ public final class Dispatcher implements Component {
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
     gossip.topologyChanged(now());
+    sessions.mapChanged(topology.map().version());
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message) {

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -241,6 +242,23 @@ public final class LogTier implements Component {
   public void topologyChanged(Topology topology) {
     policies = new Policies(topology);
     salvage.beforeOpening();
+  }
+
+  /** Works towards having this version in force at the shards led here, and says what is so far. */
+  public List<InForce> enforceMap(long version) {
+    return replicas.values().stream()
+        .flatMap(replica -> replica.openLeader().stream())
+        .map(leader -> leader.enforceMap(version))
+        .toList();
+  }
+
+  /** The other voters of the shards that this node leads, and cannot serve without a later map. */
+  public List<Integer> nodesWithLaterMaps() {
+    return replicas.entrySet().stream()
+        .filter(each -> each.getValue().leadsWithoutMap())
+        .flatMap(each -> Objects.requireNonNull(groups.get(each.getKey())).voters().stream())
+        .filter(node -> node != platform.self())
+        .toList();
   }
 
   public void receive(int from, LogMessage message) {

@@ -274,6 +274,9 @@ final class Replica implements StateMachine {
       lastFollowed = group.leader();
     }
     if (leader != null) {
+      leader.attachIfOpen(context.relays());
+    }
+    if (leader != null && !leader.lacksMap()) {
       leader.tick();
       importIfChild(leader);
     } else if ((checkpointer.isOutOfSpace() || group.waitsForSpace())
@@ -312,6 +315,10 @@ final class Replica implements StateMachine {
     stoppedLeading();
     pending.redirectAll();
     checkpointer.stop(whenIdle);
+  }
+
+  boolean leadsWithoutMap() {
+    return leader != null && leader.lacksMap();
   }
 
   boolean leadsOpenShard() {

@@ -182,6 +182,11 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
+  public long enforceMap(long version) {
+    return sessions.enforceMap(version);
+  }
+
+  @Override
   public void forEachOldestDue(ObjLongConsumer<TypeName> visitor) {
     long now = platform.clock().wallMillis();
     lanes.forEach(lane -> {

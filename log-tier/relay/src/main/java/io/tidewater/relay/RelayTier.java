@@ -52,6 +52,15 @@ public final class RelayTier implements Component {
     relays.values().forEach(Relay::topologyChanged);
   }
 
+  /** Those that get no jobs until they have a later map. */
+  public List<Integer> dispatchersWithOldMaps() {
+    return relays.values().stream()
+        .flatMap(relay -> relay.sessions().all().stream())
+        .filter(Session::hasOldMap)
+        .map(Session::node)
+        .toList();
+  }
+
   /** A node spoke of something else. {@code answers}: in reply to this node. */
   public void heardFrom(int node, boolean answers) {
     detector.heardFrom(node, answers);

@@ -41,6 +41,7 @@ final class Session {
   private final Reports reports;
   private final Credit credit;
   private final Drops drops;
+  private final DispatcherMap map;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean busy;
@@ -63,6 +64,7 @@ final class Session {
     reports = new Reports(this, relay.sessions(), leader, inFlight);
     credit = new Credit(this, platform.clock(), inFlight, outbox);
     drops = new Drops(inherited);
+    map = new DispatcherMap(leader.loggedMapVersion());
     hasUnknownJobs = inherited;
     markBusy();
     confirmRound();
@@ -70,6 +72,7 @@ final class Session {
 
   private void startRound() {
     credit.revoke();
+    map.forget();
     outbox.clear();
     drops.moveTo(drops.areOwed() ? Drops.NEXT_ROUND : 0, now());
     confirmRound();
@@ -96,9 +99,20 @@ final class Session {
   }
 
   void receive(RelayMessage.ToShard message) {
+    if (map.isTooOld()) {
+      // It counts as silent until it has another, so that its queues can move on.
+      if (message instanceof Demand demand && demand.mapVersion() != null) {
+        startRound();
+      }
+      return;
+    }
     switch (message) {
-      case Opened opened when opened.round() == round && phase == Phase.OPENING ->
+      case Opened opened when opened.round() == round && phase == Phase.OPENING -> {
+        map.opened(opened.mapVersion());
+        if (!map.isTooOld()) {
           reconcile(opened);
+        }
+      }
       case Reopen reopen when reopen.round() == round -> startRound();
       // The answer to the opening was lost, and the dispatcher will not repeat it.
       case Demand demand
@@ -185,6 +199,7 @@ final class Session {
   private void accept(Demand demand) {
     received++;
     heard();
+    map.changed(demand.mapVersion());
     credit.grant(demand.creditBytes());
     if (demand.feedsTaken() != null) {
       drops.taken(demand.feedsTaken());
@@ -371,6 +386,21 @@ final class Session {
 
   boolean mayHoldJobs() {
     return jobs > 0 || hasUnknownJobs;
+  }
+
+  /** The latest version of the map, up to this one, by which the dispatcher is sure to start jobs. */
+  long enforceMap(long version) {
+    if (phase == Phase.OPEN || mayHoldJobs() || drops.areOwed()) {
+      map.require(Math.min(version, map.version()));
+      return Math.min(version, map.version());
+    }
+    // It has nothing to start, and will get nothing without that map. So a dead one delays nobody.
+    map.require(version);
+    return version;
+  }
+
+  boolean hasOldMap() {
+    return map.isTooOld();
   }
 
   Drops drops() {

@@ -158,6 +158,15 @@ final class Sessions {
     }
   }
 
+  /** See {@link ShardLeader.Listener#enforceMap}. */
+  long enforceMap(long version) {
+    long enforced = isAnyLapsing() ? 0 : version;
+    for (Session session : byNode.values()) {
+      enforced = Math.min(enforced, session.enforceMap(version));
+    }
+    return enforced;
+  }
+
   /** Whether a dispatcher other than the one that has this job could still start it. */
   boolean mayBeDoubled(long sequence) {
     return sequence < doubledBelow;

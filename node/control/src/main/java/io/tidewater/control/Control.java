@@ -148,6 +148,7 @@ public final class Control implements Component {
         }
       }
       case ControlMessage.Answer answer -> forwarder.receive(answer);
+      case ControlMessage.Stored stored -> forwarder.receive(stored);
       case ControlMessage.FetchState _ -> {
         if (control != null && control.map().version() > 0) {
           platform.network().send(from, control.state());
@@ -251,6 +252,12 @@ public final class Control implements Component {
     if (leading != null) {
       leading.flush();
     }
+    enforceMap();
+  }
+
+  /** Also follows the shards' commits, which an edit may be waiting for. */
+  public void enforceMap() {
+    heartbeats.enforce();
   }
 
   /** Exists for one term of this node's leadership. */

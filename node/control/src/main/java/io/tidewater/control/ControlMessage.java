@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.MapDelta;
@@ -27,6 +28,7 @@ public sealed interface ControlMessage extends Message {
    * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
    * @param roomBytes for more jobs, by its quota or its file system, whichever has less
    * @param shardsKept of how many it has a replica or set-aside files; null from earlier releases
+   * @param inForce at the shards that it led when a version was last awaited; null likewise
    */
   @Tag(75)
   record Heartbeat(
@@ -45,7 +47,8 @@ public sealed interface ControlMessage extends Message {
       List<Integer> finishedSplits,
       Load load,
       @Extension(value = 146, advisory = true) @Nullable Integer shardsKept,
-      @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits)
+      @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits,
+      @Extension(value = 490, advisory = true) @Nullable List<InForce> inForce)
       implements Beat {
     int shardsKeptOrNone() {
       return shardsKept == null ? 0 : shardsKept;
@@ -81,6 +84,7 @@ public sealed interface ControlMessage extends Message {
    * @param wantsHeartbeat whether to answer at once
    * @param moved where the sender has found nodes that are not where its map says
    * @param finishedSplits children that serve their ranges, though the map has yet to say so
+   * @param awaited an edit is not confirmed until this version is in force at every shard
    */
   @Tag(76)
   record Update(
@@ -92,7 +96,8 @@ public sealed interface ControlMessage extends Message {
       @Nullable ClusterMap whole,
       List<MapDelta> deltas,
       @Extension(value = 141, advisory = true) @Nullable Map<Integer, String> moved,
-      @Extension(value = 144, advisory = true) @Nullable List<Integer> finishedSplits)
+      @Extension(value = 144, advisory = true) @Nullable List<Integer> finishedSplits,
+      @Extension(value = 491, advisory = true) @Nullable Long awaited)
       implements Beat {
     @Override
     public Traffic traffic() {
@@ -149,6 +154,15 @@ public sealed interface ControlMessage extends Message {
   record Answer(
       long id, long mapVersion, @Nullable ControlReply reply, Refusal.@Nullable Rejected rejection)
       implements ControlMessage {}
+
+  /** Answers a repeated {@link Forward} whose edit is committed, and waits for these shards. */
+  @Tag(490)
+  record Stored(long id, List<Integer> shards) implements ControlMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
 
   /** From a replica of the control group that is too far behind for the log. */
   @Tag(82)

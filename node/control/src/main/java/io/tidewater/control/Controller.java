@@ -44,6 +44,7 @@ final class Controller {
   private final Roster roster;
   private final Operations operations;
   private final RecentEdits recentEdits = new RecentEdits();
+  private final Confirmations confirmations = new Confirmations();
   private final ArrayDeque<Asked> queued = new ArrayDeque<>();
   private final List<Decided> decided = new ArrayList<>();
 
@@ -82,6 +83,8 @@ final class Controller {
   void receive(Heartbeat heartbeat) {
     ClusterMap.Member sender = heartbeat.member();
     roster.record(heartbeat, cache.topology(), platform.clock().monotonicMillis());
+    confirmations.note(heartbeat);
+    confirmWhatIsInForce();
     heartbeats.update(
         book.routeTo(sender.id(), sender.address()),
         heartbeat.mapVersion(),
@@ -91,8 +94,11 @@ final class Controller {
 
   void receive(int from, Forward forward) {
     Answer answer = remembered.get(forward.id());
+    List<Integer> awaited = confirmations.shardsAwaitedBy(forward.id(), cache.map());
     if (answer != null) {
       platform.network().send(from, answer);
+    } else if (!awaited.isEmpty()) {
+      platform.network().send(from, new ControlMessage.Stored(forward.id(), awaited));
     } else if (!remembered.containsKey(forward.id()) && queued.size() < REMEMBERED_MAX / 2) {
       remembered.put(forward.id(), null);
       queued.add(new Asked(from, forward));
@@ -133,6 +139,7 @@ final class Controller {
     if (!decided.isEmpty() && cache.version() >= proposedVersion) {
       decided.forEach(this::answer);
       decided.clear();
+      confirmWhatIsInForce();
     }
     if (!queued.isEmpty() && canPropose()) {
       Draft draft = new Draft(cache.map());
@@ -145,6 +152,9 @@ final class Controller {
           answer(new Decided(asked, _ -> stale(edit)));
         } else {
           decided.add(new Decided(asked, operations.decide(request, draft)));
+          if (bindsShards(request)) {
+            heartbeats.await(cache.version() + 1);
+          }
         }
       }
       if (draft.hasChanges()
@@ -156,6 +166,20 @@ final class Controller {
         flush();
       }
     }
+  }
+
+  private void confirmWhatIsInForce() {
+    confirmations.release(cache.map(), platform.clock().monotonicMillis());
+    if (confirmations.isEmpty() && decided.isEmpty()) {
+      heartbeats.await(null);
+    }
+  }
+
+  /** Also where it changes nothing, as it may repeat an edit that was never confirmed. */
+  private static boolean bindsShards(ControlRequest.ForLeader request) {
+    return request instanceof ControlRequest.ChangePolicy
+        || request instanceof ControlRequest.PutLimit
+        || request instanceof ControlRequest.PutSchedule;
   }
 
   private static Reply stale(ControlRequest.Edit edit) {
@@ -188,11 +212,21 @@ final class Controller {
         reply instanceof Refusal.Rejected rejection
             ? new Answer(forward.id(), cache.version(), null, rejection)
             : new Answer(forward.id(), cache.version(), (ControlReply) reply, null);
+    Runnable send = () -> send(decision.asked(), answer);
+    if (answer.reply() != null && bindsShards(forward.request())) {
+      confirmations.hold(forward.id(), cache.version(), platform.clock().monotonicMillis(), send);
+    } else {
+      send.run();
+    }
+  }
+
+  private void send(Asked asked, Answer answer) {
+    Forward forward = asked.forward();
     if (Operations.writes(forward.request())) {
       remembered.replace(forward.id(), answer);
     } else {
       remembered.remove(forward.id());
     }
-    platform.network().send(decision.asked().node(), answer);
+    platform.network().send(asked.node(), answer);
   }
 }

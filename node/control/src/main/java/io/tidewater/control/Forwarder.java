@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import java.util.List;
 import io.tidewater.control.ControlMessage.Answer;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.TypeName;
@@ -22,15 +23,25 @@ final class Forwarder {
   private static final class Pending {
     final Link client;
     final ControlMessage.Forward forward;
-    final long deadlineMillis;
+    final long sinceMillis;
     long sendAtMillis = Long.MIN_VALUE;
     int sends;
     @Nullable Answer answer;
 
-    Pending(Link client, ControlMessage.Forward forward, long deadlineMillis) {
+    /** Once its edit is known to be stored. */
+    @Nullable List<Integer> awaitedShards;
+
+    Pending(Link client, ControlMessage.Forward forward, long sinceMillis) {
       this.client = client;
       this.forward = forward;
-      this.deadlineMillis = deadlineMillis;
+      this.sinceMillis = sinceMillis;
+    }
+
+    long waitMillis() {
+      if (awaitedShards != null) {
+        return Confirmations.WAIT_MILLIS;
+      }
+      return forward.request() instanceof ControlRequest.GetPolicy ? READ_WAIT_MILLIS : WAIT_MILLIS;
     }
   }
 
@@ -51,9 +62,8 @@ final class Forwarder {
       return;
     }
     long nowMillis = platform.clock().monotonicMillis();
-    long waitMillis = request instanceof ControlRequest.GetPolicy ? READ_WAIT_MILLIS : WAIT_MILLIS;
     var forward = new ControlMessage.Forward(platform.random().nextLong(), request);
-    Pending entry = new Pending(client, forward, nowMillis + waitMillis);
+    Pending entry = new Pending(client, forward, nowMillis);
     pending.put(forward.id(), entry);
     send(entry, nowMillis);
   }
@@ -68,6 +78,13 @@ final class Forwarder {
     }
   }
 
+  void receive(ControlMessage.Stored stored) {
+    Pending entry = pending.get(stored.id());
+    if (entry != null) {
+      entry.awaitedShards = stored.shards();
+    }
+  }
+
   void tick() {
     if (!pending.isEmpty()) {
       long nowMillis = platform.clock().monotonicMillis();
@@ -78,13 +95,16 @@ final class Forwarder {
   /** Returns true once the client has its reply. */
   private boolean advance(Pending entry, long nowMillis) {
     Answer answer = entry.answer;
-    boolean late = nowMillis >= entry.deadlineMillis;
+    boolean late = nowMillis - entry.sinceMillis >= entry.waitMillis();
     if (answer != null) {
       // The reply waits for the map, so that the client finds its change in force on this node.
       if (!late && cache.version() < answer.mapVersion()) {
         return false;
       }
       entry.client.send(answer.reply() != null ? answer.reply() : refusalOf(entry, answer));
+    } else if (late && entry.awaitedShards != null) {
+      long id = entry.forward.request().requestId();
+      entry.client.send(new Refusal.Redirect(id, 0, cache.version(), entry.awaitedShards));
     } else if (late) {
       entry.client.send(unanswered(entry.forward.request()));
     } else if (nowMillis >= entry.sendAtMillis) {
@@ -97,7 +117,8 @@ final class Forwarder {
   /** A rejection says that nothing was done, but an earlier leader may have made the edit. */
   private Reply refusalOf(Pending entry, Answer answer) {
     Refusal.Rejected rejection = Objects.requireNonNull(answer.rejection());
-    return entry.sends > 1 && rejection.code().equals(ControlRequest.Edit.STALE)
+    return entry.awaitedShards != null
+            || (entry.sends > 1 && rejection.code().equals(ControlRequest.Edit.STALE))
         ? unanswered(entry.forward.request())
         : rejection;
   }

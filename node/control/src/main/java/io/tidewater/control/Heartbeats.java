@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.InForce;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.platform.Platform;
@@ -29,6 +30,9 @@ final class Heartbeats {
   private final long boot;
   private final List<Integer> seeds;
   private @Nullable Heartbeat last;
+  private @Nullable Long awaited;
+  private List<InForce> inForce = List.of();
+  private long compareAtMillis = Long.MIN_VALUE;
   private long sentAtMillis;
   private long dueAtMillis;
   private long spreadAtMillis = Long.MIN_VALUE;
@@ -87,6 +91,23 @@ final class Heartbeats {
     dueAtMillis = Math.min(dueAtMillis, sentAtMillis + RETRY_MILLIS);
   }
 
+  /** For the control group's leader: has every shard put this version in force. Null for none. */
+  void await(@Nullable Long version) {
+    awaited = version;
+  }
+
+  /** Moves the awaited version towards being in force here, and tells the leader of each step. */
+  void enforce() {
+    if (awaited == null || leader == 0) {
+      return;
+    }
+    List<InForce> before = inForce;
+    inForce = tiers.enforceMap(awaited);
+    if (!inForce.equals(before)) {
+      sendTo(leader);
+    }
+  }
+
   void receive(int from, Update update) {
     int route = book.routeTo(from, update.address());
     long versionBefore = cache.version();
@@ -99,6 +120,8 @@ final class Heartbeats {
     if (fromLeader && cache.version() <= update.version()) {
       leader = from;
       everLed = true;
+      // The leader's own wish may be later than what it told itself.
+      awaited = from == self.id() ? awaited : update.awaited();
       unanswered = 0;
       dueAtMillis = sentAtMillis + intervalMillis(cache.map());
       if (!behind) {
@@ -121,6 +144,11 @@ final class Heartbeats {
       seeds.stream().limit(SEEDS_ASKED_AT_START).forEach(this::sendTo);
     }
     spreadFinishedSplits(nowMillis);
+    if (nowMillis >= compareAtMillis) {
+      compareAtMillis = nowMillis + RETRY_MILLIS;
+      // A heartbeat leaves both ends with the later of their maps.
+      tiers.nodesToCompareMapsWith().forEach(this::sendTo);
+    }
     if (nowMillis >= dueAtMillis || hasNews() || (unanswered == 0 && load.hasNews())) {
       if (unanswered >= MISSES_MAX) {
         leader = 0;
@@ -168,7 +196,8 @@ final class Heartbeats {
             tiers.finishedSplits(),
             load.read(sentAtMillis),
             replicas.shardsKept(),
-            calledOff.isEmpty() ? null : calledOff);
+            calledOff.isEmpty() ? null : calledOff,
+            inForce);
     deputies.send(node, last);
   }
 
@@ -186,7 +215,8 @@ final class Heartbeats {
             changes.whole(),
             changes.deltas(),
             knownLeader == 0 ? movedMembers() : null,
-            cache.finishedSplits()));
+            cache.finishedSplits(),
+            awaited));
   }
 
   /** With no leader to change the map, two nodes that have both moved need word of each other. */

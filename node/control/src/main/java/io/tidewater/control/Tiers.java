@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Group;
 import io.tidewater.platform.Activity;
 import io.tidewater.protocol.NodeStats;
@@ -14,6 +15,12 @@ import java.util.function.Consumer;
 public interface Tiers {
   /** Comes before any shard that the new map lists is opened. */
   void topologyChanged(Topology topology);
+
+  /** Works towards having this version in force at the shards led here, and says what is so far. */
+  List<InForce> enforceMap(long version);
+
+  /** Jobs wait because this node's map is too old, or that of one of these. */
+  Set<Integer> nodesToCompareMapsWith();
 
   Set<Integer> shardsOnDisk();
 

@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.InForce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.consensus.Checkpoint;
@@ -157,6 +158,19 @@ final class TestNode implements Program, Tiers {
   @Override
   public void topologyChanged(Topology topology) {
     cluster.sawMap(topology.map());
+  }
+
+  @Override
+  public List<InForce> enforceMap(long version) {
+    return shards.keySet().stream()
+        .filter(shard -> shard(shard).canPropose())
+        .map(shard -> new InForce(shard, Long.MAX_VALUE, map().version()))
+        .toList();
+  }
+
+  @Override
+  public Set<Integer> nodesToCompareMapsWith() {
+    return Set.of();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.tidewater.protocol.message;
 
+import org.jspecify.annotations.Nullable;
+import io.tidewater.protocol.wire.Extension;
+import java.util.List;
 import io.tidewater.protocol.wire.Tag;
 
 /** Replies that any request may get. */
@@ -7,9 +10,16 @@ public sealed interface Refusal extends Reply {
   /**
    * This node does not serve the request now, and may or may not have carried it out. Send it again
    * to {@code leader}, or to another replica if that is 0.
+   *
+   * @param awaitedShards present if the request's edit is stored, but not yet in force at these
    */
   @Tag(10)
-  record Redirect(long requestId, int leader, long mapVersion) implements Refusal {}
+  record Redirect(long requestId, int leader, long mapVersion,
+      @Extension(value = 492, advisory = true) @Nullable List<Integer> awaitedShards) implements Refusal {
+    public Redirect(long requestId, int leader, long mapVersion) {
+      this(requestId, leader, mapVersion, null);
+    }
+  }
 
   /** The request was not carried out, and repeating it will not help. */
   @Tag(11)

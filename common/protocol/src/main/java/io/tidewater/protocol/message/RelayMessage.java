@@ -64,9 +64,12 @@ public sealed interface RelayMessage extends Message {
   /**
    * Names every job that is buffered, leased or has an unsettled report. The first demand then
    * repeats those reports. A repeated {@link Open} of the present round is ignored.
+   *
+   * @param mapVersion that of the dispatcher's map; null from earlier releases
    */
   @Tag(101)
-  record Opened(int shard, long round, List<Held> held) implements ToShard {}
+  record Opened(int shard, long round, List<Held> held,
+      @Extension(value = 493, advisory = true) @Nullable Long mapVersion) implements ToShard {}
 
   /** The dispatcher is not in this round, or lost track of it. */
   @Tag(102)
@@ -130,6 +133,7 @@ public sealed interface RelayMessage extends Message {
    *     the hold
    * @param returned jobs dropped from the buffer unstarted
    * @param feedsTaken the number of the last feed, in a round's first demand and after each drop
+   * @param mapVersion that of the dispatcher's map, if it has changed
    */
   @Tag(105)
   record Demand(
@@ -142,7 +146,8 @@ public sealed interface RelayMessage extends Message {
       List<Report> reports,
       List<Pull> pulls,
       List<ListTypes> lists,
-      @Extension(value = 152, advisory = true) @Nullable Long feedsTaken)
+      @Extension(value = 152, advisory = true) @Nullable Long feedsTaken,
+      @Extension(value = 494, advisory = true) @Nullable Long mapVersion)
       implements ToShard {
     public Demand(
         int shard,
@@ -154,7 +159,7 @@ public sealed interface RelayMessage extends Message {
         List<Report> reports,
         List<Pull> pulls,
         List<ListTypes> lists) {
-      this(shard, round, number, creditBytes, holds, returned, reports, pulls, lists, null);
+      this(shard, round, number, creditBytes, holds, returned, reports, pulls, lists, null, null);
     }
 
     public static Demand of(Beat beat) {

@@ -44,6 +44,7 @@ public final class Sessions {
   private final Leases leases;
   private final Credit credit;
   private final List<Session> speakers = new ArrayList<>();
+  private long mapVersion;
   private long creditDividedAt = Nanos.NEVER;
 
   public Sessions(
@@ -60,6 +61,12 @@ public final class Sessions {
     this.intake = intake;
     this.leases = leases;
     this.credit = new Credit(memory);
+  }
+
+  /** Follows the catalog's change, as the shards take it to mean that the policies apply here. */
+  public void mapChanged(long version) {
+    mapVersion = version;
+    table.all().forEach(session -> session.tellOfMap(version));
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message, long now) {
@@ -216,7 +223,7 @@ public final class Sessions {
         .jobs()
         .values()
         .forEach(job -> held.add(new Held(job.key().sequence(), job.type().fullName())));
-    network.send(from, new Opened(open.shard(), open.round(), held));
+    network.send(from, new Opened(open.shard(), open.round(), held, mapVersion));
   }
 
   /** Null if leases fill the memory. The relay asks again, and in time turns to another node. */

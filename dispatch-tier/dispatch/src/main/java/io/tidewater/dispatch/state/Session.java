@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Beat;
 import io.tidewater.protocol.message.RelayMessage.Demand;
@@ -65,6 +66,7 @@ public final class Session {
   private long demandNumber;
   private boolean speaking;
   private boolean confirmsFeeds;
+  private @Nullable Long newMapVersion;
 
   /** The session adds itself to {@code speakers} when it has something to send. */
   Session(int shard, int index, List<Session> speakers) {
@@ -198,6 +200,11 @@ public final class Session {
     speak();
   }
 
+  public void tellOfMap(long version) {
+    newMapVersion = version;
+    speak();
+  }
+
   public void recall() {
     recalled = true;
   }
@@ -300,8 +307,10 @@ public final class Session {
             toReport,
             unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls),
             unsentLists.isEmpty() ? List.of() : List.copyOf(unsentLists),
-            confirmsFeeds ? feedNumber : null);
+            confirmsFeeds ? feedNumber : null,
+            newMapVersion);
     confirmsFeeds = false;
+    newMapVersion = null;
     holds.clear();
     returned.clear();
     unsentReports.clear();

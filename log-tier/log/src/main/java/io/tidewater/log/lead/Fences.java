@@ -122,6 +122,10 @@ final class Fences {
     uncoveredEnds.merge(queue, endMillis, Math::max);
   }
 
+  boolean coversAll() {
+    return uncoveredEnds.isEmpty();
+  }
+
   /**
    * Tells until when this shard needs its horizon.
    *

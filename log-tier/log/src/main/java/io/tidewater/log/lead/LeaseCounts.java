@@ -90,7 +90,9 @@ final class LeaseCounts {
   /** Which policies had a concurrency, in the map with this version. */
   private Map<TypeName, Boolean> coveredPolicies = Map.of();
 
-  private long coveredMapVersion = -1;
+  private long seenMapVersion = -1;
+  private long coveredMapVersion;
+  private int searches;
 
   LeaseCounts(
       long term,
@@ -225,17 +227,32 @@ final class LeaseCounts {
    */
   private void coverNewlyLimited() {
     ClusterMap map = policies.get().topology().map();
-    if (map.version() == coveredMapVersion) {
+    if (map.version() == seenMapVersion) {
       return;
     }
-    coveredMapVersion = map.version();
+    seenMapVersion = map.version();
     Map<TypeName, Boolean> before = coveredPolicies;
     coveredPolicies =
         map.policies().keySet().stream().collect(Collectors.toMap(name -> name, this::isLimited));
     if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
       Consumer<JobRef> cover = job -> fences.cover(job.name().queue(), job.atMillis());
-      proposals.afterCommit(() -> openLeases.list(this::isLimited, cover, formatFourSlots::cover));
+      Runnable done =
+          () -> {
+            formatFourSlots.cover();
+            searches--;
+          };
+      searches++;
+      proposals.afterCommit(() -> openLeases.list(this::isLimited, cover, done));
     }
+  }
+
+  /** The latest map whose limits would count this shard's leases even if it fell silent. */
+  long coveredMapVersion() {
+    coverNewlyLimited();
+    if (searches == 0 && fences.coversAll()) {
+      coveredMapVersion = seenMapVersion;
+    }
+    return coveredMapVersion;
   }
 
   void tick() {

@@ -88,9 +88,7 @@ final class Schedules {
 
   /** A split's child takes over the notes, which must not pass a tick that is now its own. */
   private boolean mayMakeJobs() {
-    Ticked ticked = ticked();
-    return (ticked == null || ticked.mapVersion() <= map.version())
-        && !leader.hashRange().awaitsHeir()
+    return !leader.hashRange().awaitsHeir()
         && proposals.hasRoomForJobs()
         && leader.group.majorityRoom() == Room.AVAILABLE;
   }
@@ -102,12 +100,15 @@ final class Schedules {
       map = ClusterMap.NONE;
       return;
     }
+    // A schedule's deletion may have been confirmed during the read.
+    follow(leader.topology().map());
     // One copy serves the step, since an entry is encoded before the next one gets a tick.
     Map<String, Long> last = new TreeMap<>(lastTicks());
     last.keySet().retainAll(map.defined().schedules().keySet());
     for (Next tick : ticks) {
       ScopedId id = tick.jobId();
-      if (leader.owns(id.hash())) {
+      if (leader.owns(id.hash())
+          && tick.scheduled().equals(map.defined().schedules().get(tick.name()))) {
         NewJob job = tick.scheduled().schedule().job().withId(id.id());
         long sequence = proposals.nextSequence();
         admission.admitScheduled(job, tick.atMillis(), id, withId);

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
@@ -71,6 +72,14 @@ public final class ShardLeader implements Issuer.Host {
       action.run();
     }
 
+    /**
+     * Returns the latest version of the map, up to this one, such that no dispatcher will start the
+     * shard's jobs by an earlier one.
+     */
+    default long enforceMap(long version) {
+      return version;
+    }
+
     /** Asks dispatchers to return the jobs that they have not started. */
     void recallBuffered();
 
@@ -122,6 +131,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Withheld withheld;
   private final Issuer issuer;
   private final Schedules schedules;
+  private final MapInForce mapInForce;
   private final Expiry expiry;
   private final List<Janitor> forgetters;
   private @Nullable Listener relay;
@@ -206,6 +216,7 @@ public final class ShardLeader implements Issuer.Host {
             random,
             admission);
     loggedStarts = new LoggedStarts(this, platform.network());
+    mapInForce = new MapInForce(proposals, store, leaseCounts, policies);
     schedules = new Schedules(this, admission);
     Predicate<JobRef> expired = job -> job.isStandIn() && job.atMillis() <= clock.wallMillis();
     Consumer<JobRef> forget = standIn -> transitions.apply(standIn, new TimeUp());
@@ -217,10 +228,10 @@ public final class ShardLeader implements Issuer.Host {
 
   /**
    * The relay starts only once the shard serves a range, since a split's child holds copies before
-   * that.
+   * that. Nor does anything serve by a map that is older than the one logged.
    */
   public void attachIfOpen(Function<ShardLeader, Listener> relays) {
-    if (relay == null && store.range() != null) {
+    if (relay == null && store.range() != null && !lacksMap()) {
       bounds.open();
       relay = relays.apply(this);
       store.listen(relay);
@@ -355,6 +366,18 @@ public final class ShardLeader implements Issuer.Host {
   @Override
   public long term() {
     return term;
+  }
+
+  public long loggedMapVersion() {
+    return MapInForce.loggedIn(store.range());
+  }
+
+  public boolean lacksMap() {
+    return topology().map().version() < loggedMapVersion();
+  }
+
+  public InForce enforceMap(long version) {
+    return mapInForce.advanceTo(version, relay());
   }
 
   public boolean isOpen() {

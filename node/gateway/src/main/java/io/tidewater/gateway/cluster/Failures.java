@@ -53,7 +53,7 @@ public final class Failures {
 
   private static HttpError of(String code, String message, boolean mayBeDone) {
     if (mayBeDone) {
-      return new HttpError(503, "unknown", message);
+      return new HttpError(503, code.equals("not_in_force") ? code : "unknown", message);
     }
     return switch (code) {
       case "invalid" -> HttpError.invalid(message);

@@ -413,7 +413,7 @@ components:
               cursor: {type: string}
   responses:
     Error:
-      description: The request was refused or, with 503, its result is unknown
+      description: The request was refused or, with 503, its result is unknown. The code `not_in_force` says that a change is stored, but that some shard does not go by it yet
       content:
         application/json:
           schema:

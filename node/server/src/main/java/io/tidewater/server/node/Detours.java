@@ -84,6 +84,7 @@ final class Detours implements Network {
         || message instanceof ControlMessage.Via
         || message instanceof ControlMessage.Forward
         || message instanceof ControlMessage.Answer
+        || message instanceof ControlMessage.Stored
         || message instanceof ControlMessage.Gather
         || message instanceof ControlMessage.Gathering
         || message instanceof ControlMessage.Gathered

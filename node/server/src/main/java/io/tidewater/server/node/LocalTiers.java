@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import java.util.TreeSet;
+import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Group;
 import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
@@ -28,6 +30,18 @@ record LocalTiers(
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     dispatcher.topologyChanged(topology);
+  }
+
+  @Override
+  public List<InForce> enforceMap(long version) {
+    return log.enforceMap(version);
+  }
+
+  @Override
+  public Set<Integer> nodesToCompareMapsWith() {
+    Set<Integer> nodes = new TreeSet<>(log.nodesWithLaterMaps());
+    nodes.addAll(relays.dispatchersWithOldMaps());
+    return nodes;
   }
 
   @Override

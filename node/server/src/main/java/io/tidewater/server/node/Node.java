@@ -375,6 +375,7 @@ public final class Node implements Side {
       log.flush();
       consensus.flush();
       relays.flush();
+      control.enforceMap();
     }
   }
 }

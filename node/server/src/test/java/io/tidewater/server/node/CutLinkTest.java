@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.message.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Pacing;
@@ -113,8 +114,7 @@ class CutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "pause-misses-cut-off-pair", withExceptions = AssertionError.class)
-  void aPauseAppliesAtNodesThatAreCutOffWithAShardsMajority() {
+  void aPauseIsNotConfirmedUntilItReachesNodesThatAreCutOffWithAShardsMajority() {
     SmallCluster cluster = eightNodes();
     int leader = controlLeader(cluster);
     Topology topology = cluster.node(leader).topology();
@@ -131,15 +131,17 @@ class CutLinkTest {
     cluster.world.runFor(8_000);
 
     var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
-    cluster.ask(leader, new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), pause));
-    cluster.world.runFor(3_000);
+    var request = new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), pause);
+    assertThat(((Refusal.Redirect) cluster.ask(leader, request)).awaitedShards()).isNotEmpty();
+    cluster.world.network().heal();
+    assertThat(cluster.ask(leader, request)).isInstanceOf(ControlReply.class);
 
     var poll = new WorkerRequest.Poll(1, queue, List.of(), 1, 500, 30_000);
     var reply = cluster.ask(topology.dispatchersOf(queue, 1).getFirst(), poll);
     assertThat(reply instanceof WorkerReply.Deliveries given ? given.jobs() : List.of()).isEmpty();
   }
 
-  private static String queueDispatchedBy(Topology topology, IntPredicate node) {
+  static String queueDispatchedBy(Topology topology, IntPredicate node) {
     return IntStream.range(0, 100)
         .mapToObj(i -> "q" + i)
         .filter(name -> node.test(topology.dispatchersOf(name, 1).getFirst()))
@@ -147,7 +149,7 @@ class CutLinkTest {
         .orElseThrow();
   }
 
-  private static void enqueueHundred(SmallCluster cluster, String queue) {
+  static void enqueueHundred(SmallCluster cluster, String queue) {
     for (int i = 0; i < 100; i++) {
       cluster.enqueue(new NewJob("job" + i, queue, "t", 0, 0, Map.of(), new byte[1]));
     }

@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -369,16 +371,20 @@ final class SilentShardLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "limit-set-while-a-shard-is-silent",
-      withExceptions = AssertionError.class)
-  void soDoesOneWhoseShardWasSilentBeforeItsLimit() {
+  void aLimitIsNotConfirmedUntilItCountsTheLeasesOfEveryShard() {
     String id = idAwayFromControl();
     cluster.enqueue(id);
     long endMillis = extendFar(cluster.lease(0).getFirst());
     ids().forEach(cluster::enqueue);
     forgetAndSilence(id);
-    limit(SmallCluster.QUEUE, "a", 1);
+    var change = new PolicyChange(Policy.EMPTY.withConcurrency(1), List.of());
+    var request = new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), change);
+    assertThat(((Refusal.Redirect) cluster.ask(1, request)).awaitedShards())
+        .contains(shardOf(id).id());
+
+    cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
+    assertThat(cluster.ask(1, request)).isInstanceOf(ControlReply.class);
+    loseShardOf(id);
 
     assertNextStartFollows(endMillis);
   }

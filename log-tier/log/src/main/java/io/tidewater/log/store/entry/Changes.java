@@ -256,6 +256,9 @@ public record Changes(
     }
   }
 
-  /** The last tick of each schedule that made a job here, among the schedules of a map. */
+  /**
+   * The oldest map by which the shard may be served, and the last tick of each of its schedules
+   * that made a job here.
+   */
   public record Ticked(long mapVersion, Map<String, Long> lastMillis) {}
 }

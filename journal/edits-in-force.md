@@ -1,0 +1,38 @@
+# When an edit is confirmed
+
+An edit of a policy, limit or schedule was confirmed as soon as the control group had it. Two nodes that were cut off with a shard's majority then
+[started 841 paused jobs](bug-pause-misses-cut-off-pair.md), and a new concurrency [missed a silent shard's leases](bug-limit-set-while-a-shard-is-silent.md).
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| Nodes hold the map on a lease | All jobs stop whenever the control group is down |
+| Wait for every node | One dead node forbids every pause |
+| Wait until each shard's leader has the map | Its successor, or a dispatcher that comes back, may have an older one |
+| The client, or the node that it called, asks every shard | It needs a connection to each leader, its own search for leaders and its own way round a cut link. Older clients would get nothing |
+| Every shard logs every version of the map | A node that missed a change of no concern to jobs would be kept from serving |
+| A dispatcher that hears of a later map stops until it has it | Thousands of edits in a row would stall a dispatcher that lags a little |
+| **The control leader names an awaited version in its updates, and heartbeats say what is in force** | Each edit costs each shard a log entry, and each leader a heartbeat |
+
+A version is in force at a shard once three things hold. Each has a test that failed with it taken out.
+
+1. It is in the shard's log. A later leader serves nothing without that map, and opens no round with a dispatcher that lacks it.
+2. Each dispatcher has said that it has the map, or has lapsed. One with no jobs and no open round is not waited for, or the retries of a dead one would delay every edit.
+3. The open leases of newly limited types are under a horizon.
+
+Nothing new is stored. A shard already logged a map version with each tick of a schedule, for the same reason, and a split's child inherits it.
+The new messages are advisory, so no cluster format is needed. A leader of an earlier release counts once it has the map.
+
+All edits wait, not only those that pause or limit, since one rule is simpler to state. An edit that changes nothing waits too, as it may repeat one that failed.
+
+## The answer when a shard is silent
+
+It is a `Redirect` that names the shards, because an older client would take a `Rejected` to mean that nothing was done. That client resends until its timeout, and reports an unknown result.
+A new one fails after 8 s with `not_in_force`. Resending was the first plan, but the Java client's timeout is a minute, which is too long to keep an operator from the news that the pause holds elsewhere.
+
+## Found on the way
+
+A leader chose a schedule's ticks, read the index, and then made them by the map that it had before the read. It could thus make one after the deletion was confirmed, and log the older version again. It now looks again. No test reaches that window.
