@@ -39,6 +39,9 @@ public final class Balancer {
   private static final int TYPES_TOLD_MAX = 256;
   private static final int SUPPLY_SHARDS = 1_000;
 
+  /** A queue with more is looked at less often, or that would take the whole thread. */
+  private static final int TYPES_LOOKED_AT_PER_ROUND = 8_192;
+
   /** After so many shortages that go unanswered, the next peer is told as well. */
   private static final int MISSES_A_PLACER = 3;
 
@@ -68,7 +71,7 @@ public final class Balancer {
   private final Map<JobQueue, Integer> misses = new HashMap<>();
 
   private long toldAt = Nanos.NEVER;
-  private int timesTold;
+  private int rounds;
 
   public Balancer(int self, Network network, Catalog catalog, Takers takers) {
     this.self = self;
@@ -84,15 +87,16 @@ public final class Balancer {
     pollsWanted.forEach((pool, want) -> redirectPolls(pool, want.node(), now));
     if (now - toldAt >= TELL_EVERY) {
       toldAt = now;
-      timesTold++;
+      rounds++;
       misses.keySet().removeIf(queue -> now - queue.hungryAt() > SATED_AFTER);
       for (JobQueue queue : catalog.queues()) {
         if (now < RESTART_NOTICED && !queue.restartTold() && !queue.types().isEmpty()) {
           tellOfRestart(queue);
         }
+        int everyRounds = 1 + queue.types().size() / TYPES_LOOKED_AT_PER_ROUND;
         // In a narrow queue every worker already comes to the first.
-        if (queue.peers().wide() || queue.peers().first() != self) {
-          tell(queue, now);
+        if ((queue.peers().wide() || queue.peers().first() != self) && rounds % everyRounds == 0) {
+          tell(queue, rounds / everyRounds, now);
         }
       }
     }
@@ -143,7 +147,7 @@ public final class Balancer {
     }
   }
 
-  private void tell(JobQueue queue, long now) {
+  private void tell(JobQueue queue, int turn, long now) {
     Map<Integer, List<String>> bySupply = new TreeMap<>();
     List<String> stranded = new ArrayList<>();
     int shards = shardsOf(queue);
@@ -163,14 +167,14 @@ public final class Balancer {
       return;
     }
     List<Need> needs = new ArrayList<>();
-    bySupply.forEach((supply, types) -> needs.add(new Need(nextPartOf(types), supply)));
-    var shortage = new Shortage(queue.name(), nextPartOf(stranded), needs);
+    bySupply.forEach((supply, types) -> needs.add(new Need(partOf(types, turn), supply)));
+    var shortage = new Shortage(queue.name(), partOf(stranded, turn), needs);
     int placers = Math.ceilDiv(misses.merge(queue, 1, Integer::sum), MISSES_A_PLACER);
     queue.peers().nodes().stream().limit(placers).forEach(node -> network.send(node, shortage));
   }
 
-  private List<String> nextPartOf(List<String> types) {
-    int from = timesTold % Math.max(1, Math.ceilDiv(types.size(), TYPES_TOLD_MAX)) * TYPES_TOLD_MAX;
+  private static List<String> partOf(List<String> types, int turn) {
+    int from = turn % Math.max(1, Math.ceilDiv(types.size(), TYPES_TOLD_MAX)) * TYPES_TOLD_MAX;
     return List.copyOf(types.subList(from, Math.min(from + TYPES_TOLD_MAX, types.size())));
   }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * ConcurrencySearch} holds back the types that overload their downstream.
  */
 public final class SlotController<D extends Demand> {
+  /** A review visits every waiting flow, and among very many it would take the whole thread. */
+  private static final long REVIEW_GAP_PER_FLOW = NOISE / 4_096;
+
   private final Slots slots;
   private final Shares shares;
   private final WaitingFlows<D> waiting;
@@ -77,7 +80,7 @@ public final class SlotController<D extends Demand> {
 
   /** Precedes each round of starts. Time alone makes jobs overdue, and types behind. */
   public void review(long now) {
-    if (now - reviewedAt < NOISE) {
+    if (now - reviewedAt < Math.max(NOISE, waiting.count() * REVIEW_GAP_PER_FLOW)) {
       return;
     }
     reviewedAt = now;
