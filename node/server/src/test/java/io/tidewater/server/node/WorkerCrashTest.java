@@ -34,6 +34,7 @@ class WorkerCrashTest {
   private final SmallCluster cluster = new SmallCluster(1);
   private final Map<String, Integer> completedAtAttempt = new TreeMap<>();
   private final List<Integer> poisonAttempts = new ArrayList<>();
+  private final List<Boolean> poisonRanAlone = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({"false,false,0", "true,false,0", "false,true,0", "true,true,0", "false,true,1"})
@@ -56,8 +57,17 @@ class WorkerCrashTest {
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
     assertThat(poisonAttempts)
-        .isEqualTo(retries > 0 ? List.of(1, 1, 1, 2) : Collections.nCopies(failovers ? 2 : 3, 1));
+        .isEqualTo(retries > 0 ? attemptsUntilChargedTwice() : Collections.nCopies(failovers ? 2 : 3, 1));
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
+  }
+
+  /** Two losses are free. After them, just those cost an attempt in which it ran alone. */
+  private List<Integer> attemptsUntilChargedTwice() {
+    List<Integer> attempts = new ArrayList<>(List.of(1, 1));
+    for (int attempt = 1; attempt <= 2; attempt += poisonRanAlone.get(attempts.size() - 1) ? 1 : 0) {
+      attempts.add(attempt);
+    }
+    return attempts;
   }
 
   /** Such a worker polls whenever a slot is free, so its jobs of many polls run together. */
@@ -160,6 +170,7 @@ class WorkerCrashTest {
     replies.clear();
     for (Delivery job : jobs) {
       if (job.job().id().equals(POISON)) {
+        poisonRanAlone.add(jobs.size() == 1);
         poisonAttempts.add(job.lease().attempt());
         link.close();
         return false;
