@@ -1,4 +1,4 @@
-# Open: a poller that does not name its queues is charged for another dispatcher's job
+# A poller that did not name its queues was charged for another dispatcher's job
 
 **Found by** reading the fix for [poller-of-two-dispatchers](bug-poller-of-two-dispatchers.md).
 
@@ -10,6 +10,15 @@
 
 - A gateway could supply the header for a name that it has seen poll two queues. But the header also says that the worker renews its leases. Without that, every such worker's hung job would run nine times for each attempt.
 - A gateway could tell one dispatcher of the other's lease. But that lease may begin later, or come through another gateway.
-- Before each charge, a dispatcher could ask all others whether that name or address has a lease open or lost there. That would be right. It needs a message to every dispatcher, and a verdict for when one is silent.
 
-**Test.** `CrashSuspectsTest.norIfThePollerDoesNotSayHowManyQueuesItHas`, expected to fail.
+**Fix.** Before it charges such a poller's lone loss, a dispatcher asks all the others (`Inquests`). Each judges the lease as it would one of its own: it is spared if the same name and address lost a lease there since it began, or has one open that has not yet spared this job.
+Unnamed pollers now count together by address across queues, as their ID had the queue hashed in.
+
+- A dispatcher that is silent for 1.2 s, has restarted, or has left the map since the lease began, spares the job. Below cluster format 5 silence does not, since an earlier release never answers.
+- A dispatcher forgets a poller as soon as it has no lease and no poll. So it keeps the last loss of 1,024 that have left, for leases that expire later elsewhere. Past that it answers in doubt.
+- Once a type has been lost in this way, its suspects start after a random wait, as those of pollers with the header do. Otherwise two would go on being delivered together. The mark is on the type, because a restarted process usually has a new name.
+
+**Cost.** Each charge waits one round trip. While such leases expire, a dispatcher sends each other one up to ten messages a second. Unnamed pollers behind one address excuse each other's hangs in all queues, not only in one.
+A plain poller cannot keep two dispatchers' suspects apart, as the project's clients do. So a job that runs for much longer than the 8 s of that wait can still be lost nine times beside one culprit, and is then charged.
+
+**Tests.** In `CrashSuspectsTest`: `aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher`, `norIfThatDispatcherHasCrashed` and `aJobThatHangsIsSparedOnlyOnceForALongOneOfItsPollerElsewhere`.

@@ -33,6 +33,11 @@ public record WorkerTag(
     return new WorkerTag(JobKey.hashOf(queue + '\0' + name + '\0' + address), name, address, max);
   }
 
+  /** Like a poller's ID, but the same in all its queues. */
+  public long process() {
+    return ofPoller("", name, address, 0).id;
+  }
+
   /** The name is cut to fit. */
   public static String nameOf(String text) {
     return Excerpt.of(text, CHARS_MAX);

@@ -1,5 +1,7 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.state.Pollers;
+import io.tidewater.dispatch.lease.Inquests;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -61,6 +63,7 @@ public final class Dispatcher implements Component {
   private final Gossip gossip;
   private final Expiries expiries;
   private final Leases leases;
+  private final Inquests inquests;
   private final EarlierLeases earlierLeases;
   private final Outbox outbox;
   private final Scheduler scheduler;
@@ -89,19 +92,22 @@ public final class Dispatcher implements Component {
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
     gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
-    leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays);
+    var pollers = new Pollers();
+    inquests = new Inquests(self, platform.network(), pollers);
+    leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays, inquests);
     earlierLeases = new EarlierLeases(leases);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
     sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases);
-    takers = new Takers(self, platform.random(), memory, catalog, agenda, strays, prefetcher);
+    takers = new Takers(self, platform.random(), memory, catalog, agenda, strays, pollers, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays);
     balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
   }
 
   public void topologyChanged(Topology topology) {
     leases.mapChanged(topology.map());
+    inquests.mapChanged(topology.map(), now());
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
     gossip.topologyChanged(now());
@@ -119,6 +125,8 @@ public final class Dispatcher implements Component {
       case DispatchMessage.Restarted restarted -> balancer.receive(from, restarted);
       case DispatchMessage.Shortage shortage -> balancer.receive(from, shortage, now());
       case DispatchMessage.Transfers transfers -> balancer.receive(from, transfers, now());
+      case DispatchMessage.PollersLost question -> inquests.receive(from, question, now());
+      case DispatchMessage.LossesJudged answer -> inquests.receive(from, answer);
     }
   }
 

@@ -1,13 +1,13 @@
 package io.tidewater.protocol.message;
 
+import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
 
-/** Between the dispatchers of one queue. Each is repeated while it is true, so any may be lost. */
+/** Between dispatchers. Each is repeated while it is true, so any may be lost. */
 public sealed interface DispatchMessage extends Message {
-  String queue();
-
   /**
    * To the dispatcher that places the queue's workers: the sender has jobs that wait for some. Long
    * lists are sent in parts.
@@ -46,4 +46,28 @@ public sealed interface DispatchMessage extends Message {
   /** How many overdue jobs in a row these types have had; 0 for one that is on time again. */
   @Tag(184)
   record Strikes(String queue, Map<String, Integer> byType) implements DispatchMessage {}
+
+  /** These pollers' leases have expired at the sender. May a job from the receiver be to blame? */
+  @Tag(491)
+  record PollersLost(List<LostLease> leases) implements DispatchMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
+  /** Its times count back from the message's. {@code poller} is a {@link WorkerTag#process}. */
+  record LostLease(
+      long id, long poller, JobKey job, long startedNanosAgo, long lostNanosAgo, long lengthMillis) {}
+
+  /** Answers a {@link PollersLost}, by the leases' IDs. */
+  @Tag(492)
+  record LossesJudged(Map<Long, Loss> losses) implements DispatchMessage {}
+
+  /** Whose fault an expired lease may be. */
+  enum Loss {
+    OWN,
+    SHARED,
+    NOT_YET_KNOWN
+  }
 }

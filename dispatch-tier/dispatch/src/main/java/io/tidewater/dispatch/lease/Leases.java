@@ -52,7 +52,7 @@ public final class Leases {
   private final FaultyWorkers faultyWorkers;
   private final Dropped dropped;
   private final LateJobs lateJobs;
-  private final Losses losses = new Losses();
+  private final Losses losses;
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
@@ -71,7 +71,7 @@ public final class Leases {
   private long lastReportId;
 
   public Leases(
-      int self, Clock clock, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
+      int self, Clock clock, long firstLeaseId, Memory memory, Agenda agenda, Strays strays, Inquests inquests) {
     this.self = self;
     this.clock = clock;
     this.lastLeaseId = firstLeaseId;
@@ -79,6 +79,7 @@ public final class Leases {
     this.agenda = agenda;
     this.strays = strays;
     faultyWorkers = new FaultyWorkers(agenda);
+    losses = new Losses(inquests);
     dropped = new Dropped(memory);
     lateJobs = new LateJobs(memory);
   }

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch.lease;
 
-import io.tidewater.dispatch.state.Company.Loss;
+import io.tidewater.dispatch.state.Company;
+import io.tidewater.protocol.message.DispatchMessage.Loss;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Taker;
@@ -8,9 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** Expired leases, until it is known whether another job may be to blame. That takes up to 1 s. */
+/** Expired leases, until it is known whether another job may be to blame. */
 final class Losses {
   private final Map<Lease, Long> lostAt = new LinkedHashMap<>();
+  private final Inquests inquests;
+
+  Losses(Inquests inquests) {
+    this.inquests = inquests;
+  }
 
   void add(Lease lease, long now) {
     lostAt.put(lease, now);
@@ -21,6 +27,7 @@ final class Losses {
 
   void forget(Lease lease) {
     lostAt.remove(lease);
+    inquests.forget(lease);
   }
 
   /** Gives up each lease that can be judged by now, with whether its loss is shared. */
@@ -28,12 +35,18 @@ final class Losses {
     lostAt
         .entrySet()
         .removeIf(lost -> {
-          Loss loss = lossOf(lost.getKey(), lost.getValue(), now);
-          if (loss != Loss.NOT_YET_KNOWN) {
-            report.accept(lost.getKey(), loss == Loss.SHARED);
+          Lease lease = lost.getKey();
+          Loss loss = lossOf(lease, lost.getValue(), now);
+          if (loss == Loss.OWN
+              && lease.taker().hidesItsSources()
+              && !isOwnForSure(lease, lost.getValue())) {
+            inquests.open(lease, lost.getValue());
+          } else if (loss != Loss.NOT_YET_KNOWN) {
+            report.accept(lease, loss == Loss.SHARED);
           }
           return loss != Loss.NOT_YET_KNOWN;
         });
+    inquests.tick(report, now);
   }
 
   private static Loss lossOf(Lease lease, long lostAt, long now) {
@@ -46,12 +59,12 @@ final class Losses {
         taker.pool().key().polled()
             ? taker.hasOtherSources()
             : !workerLives(lease, lostAt) && (taker.hasOtherSources() || !lease.isSuspect());
-    return hadUnseenCompany ? Loss.SHARED : taker.company().judge(lease, lostAt, now);
+    return hadUnseenCompany ? Loss.SHARED : taker.company().judge(new Company.Lost(lease, lostAt), now);
   }
 
   /** One that has lost power, or is frozen, closes no connection. */
   private static boolean workerLives(Lease lease, long lostAt) {
-    return !lease.taker().worker().mayHaveDiedBy(lostAt - lease.tellingSilence());
+    return !lease.taker().worker().mayHaveDiedBy(lostAt - Lease.tellingSilence(lease.lengthMillis()));
   }
 
   /** SQS counts every receive, and a live worker gives up a job that has run for too long. */

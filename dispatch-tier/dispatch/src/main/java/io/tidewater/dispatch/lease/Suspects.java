@@ -129,7 +129,7 @@ public final class Suspects {
         taker.pool().key().polled()
             ? taker.busy() == 0
                 && (together > 1
-                    || !taker.hasOtherSources()
+                    || !taker.mayRunOthersBeside(job.type())
                     || now - job.arrivedAt() >= staggerOf(job.relayed()))
             : together > 1
                 || now - Math.max(job.arrivedAt(), taker.admittedAt())

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.protocol.message.DispatchMessage.Loss;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.LinkedHashSet;
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * fleet behind a proxy, and so does a Java process that leases by hand.
  */
 public final class Company {
-  /** Whose fault an expired lease may be. */
-  public enum Loss {
-    OWN,
-    SHARED,
-    NOT_YET_KNOWN
+  /** An expired lease, of this dispatcher or another. */
+  public record Lost(long leaseId, JobKey job, long startedAt, long at, long lengthMillis) {
+    public Lost(Lease lease, long at) {
+      this(lease.token().leaseId(), lease.key(), lease.startedAt(), at, lease.lengthMillis());
+    }
   }
 
   /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */
@@ -39,6 +40,7 @@ public final class Company {
   private @Nullable JobKey spared;
 
   private int timesSpared;
+  private long sparedLeaseId;
   private long sparedAt = Nanos.NEVER;
 
   public Company(boolean mayBeFleet) {
@@ -114,31 +116,37 @@ public final class Company {
     lastLossAt = Math.max(lastLossAt, at);
   }
 
-  /** For a lease that has stopped, and whose loss was noted at the given time. */
-  public Loss judge(Lease lease, long lostAt, long now) {
-    if (lastSharedLossAt > lease.startedAt()) {
-      return Loss.SHARED;
-    }
-    if (leases.isEmpty() || leases.getFirst().startedAt() >= lostAt) {
+  long lastLossAt() {
+    return lastLossAt;
+  }
+
+  /** For a lease that has stopped, and whose loss has been noted. */
+  public Loss judge(Lost lost, long now) {
+    return lastSharedLossAt > lost.startedAt ? Loss.SHARED : judgeByOpenLeases(lost, now);
+  }
+
+  Loss judgeByOpenLeases(Lost lost, long now) {
+    if (leases.isEmpty() || leases.getFirst().startedAt() >= lost.at) {
       return Loss.OWN;
     }
     // In a fleet some short job is always open, which says nothing of a crash.
-    long silence = mayBeFleet ? lease.tellingSilence() : 0;
+    long silence = mayBeFleet ? Lease.tellingSilence(lost.lengthMillis) : 0;
     if (now - leases.getFirst().startedAt() < silence) {
       return Loss.NOT_YET_KNOWN;
     }
-    return trySpare(lease.key(), lostAt) ? Loss.SHARED : Loss.OWN;
+    return lost.leaseId == sparedLeaseId || trySpare(lost) ? Loss.SHARED : Loss.OWN;
   }
 
   /** A run can crash its process only once, so each open lease explains one loss at most. */
-  private boolean trySpare(JobKey job, long lostAt) {
-    int times = job.equals(spared) ? timesSpared : 0;
+  private boolean trySpare(Lost lost) {
+    int times = lost.job.equals(spared) ? timesSpared : 0;
     if (times >= leases.size()) {
       return false;
     }
-    spared = job;
+    spared = lost.job;
+    sparedLeaseId = lost.leaseId;
     timesSpared = times + 1;
-    sparedAt = lostAt;
+    sparedAt = lost.at;
     return true;
   }
 }

@@ -51,6 +51,7 @@ public final class JobType implements Throttle.Owner {
   private int nextClaim;
 
   private final Acquittals acquittals = new Acquittals();
+  private boolean lostWithForeignJobs;
 
   /** Crash suspects. They stand apart, so that the rest need not wait for them. */
   private @Nullable SequencedSet<BufferedJob> suspects;
@@ -132,6 +133,15 @@ public final class JobType implements Throttle.Owner {
 
   public Acquittals acquittals() {
     return acquittals;
+  }
+
+  /** Whether a poller has lost one of its jobs while it had some from another dispatcher. */
+  boolean wasLostWithForeignJobs() {
+    return lostWithForeignJobs;
+  }
+
+  public void markLostWithForeignJobs() {
+    lostWithForeignJobs = true;
   }
 
   public void changePolicy(PolicyInForce next) {

@@ -93,7 +93,7 @@ public final class Lease extends HeldJob {
   }
 
   /** So long a silence before its end may be that of a crash. */
-  public long tellingSilence() {
+  public static long tellingSilence(long lengthMillis) {
     return Math.min(Nanos.SECOND, lengthMillis * Nanos.MILLI / 4);
   }
 
@@ -165,7 +165,7 @@ public final class Lease extends HeldJob {
   }
 
   boolean hadCompany() {
-    return hadCompany || (isSuspect() && taker.hasOtherSources());
+    return hadCompany || (isSuspect() && taker.mayRunOthersBeside(type()));
   }
 
   public void awaitStart(StartClaim newClaim) {

@@ -118,6 +118,16 @@ public final class Taker {
     return queues != null && (queues > 1 || pool.queue().peers().wide());
   }
 
+  /** Also true of a poller that has not said, where this type's pollers have been found to. */
+  public boolean mayRunOthersBeside(JobType type) {
+    return hasOtherSources() || (hidesItsSources() && type.wasLostWithForeignJobs());
+  }
+
+  /** Whether only the other dispatchers can tell what else its process runs. */
+  public boolean hidesItsSources() {
+    return poller != null && tag != null && tag.queues() == null;
+  }
+
   public boolean renewsAsPoller() {
     return poller != null && tag != null && tag.queues() != null;
   }

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.worker;
 
+import io.tidewater.dispatch.state.Pollers;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.lease.Strays;
@@ -41,6 +42,7 @@ public final class Takers {
   private final Catalog catalog;
   private final Agenda agenda;
   private final Strays strays;
+  private final Pollers pollers;
   private final Prefetcher prefetcher;
   private final Map<Link, Worker> byLink = new LinkedHashMap<>();
   private final TreeSet<Taker> polls =
@@ -51,8 +53,6 @@ public final class Takers {
   /** In order of arrival. */
   private final SequencedSet<Taker> all = new LinkedHashSet<>();
 
-  private final Map<Long, Company> pollers = new HashMap<>();
-  private int prunePollersAt;
   private long takersMade;
   private long tidiesAt;
   private long drawEndsAt;
@@ -67,6 +67,7 @@ public final class Takers {
       Catalog catalog,
       Agenda agenda,
       Strays strays,
+      Pollers pollers,
       Prefetcher prefetcher) {
     this.self = self;
     this.random = random;
@@ -75,6 +76,7 @@ public final class Takers {
     this.catalog = catalog;
     this.agenda = agenda;
     this.strays = strays;
+    this.pollers = pollers;
     this.prefetcher = prefetcher;
   }
 
@@ -111,7 +113,7 @@ public final class Takers {
       byLink.put(link, worker);
     }
     var taker = new Taker(worker, id, pool, takersMade++, now);
-    taker.identify(tag, key.polled() ? pollerOf(tag) : null);
+    taker.identify(tag, key.polled() ? pollers.companyOf(tag) : null);
     worker.takers().put(id, taker);
     pool.takers().add(taker);
     all.add(taker);
@@ -151,20 +153,6 @@ public final class Takers {
       List.copyOf(worker.takers().values()).forEach(taker -> end(taker, now));
       memory.free(Use.WORKERS, Worker.BYTES);
     }
-  }
-
-  /** A gateway's connection carries many pollers, and one of them may poll several queues. */
-  private Company pollerOf(@Nullable WorkerTag tag) {
-    if (tag == null) {
-      return new Company(false);
-    }
-    if (pollers.size() > prunePollersAt) {
-      pollers.values().removeIf(Company::isAway);
-      prunePollersAt = 2 * pollers.size();
-    }
-    boolean named = !tag.name().isEmpty() && !tag.address().isEmpty();
-    long id = named ? WorkerTag.ofPoller("", tag.name(), tag.address(), 0).id() : tag.id();
-    return pollers.computeIfAbsent(id, _ -> new Company(!named));
   }
 
   public void end(Taker taker, long now) {

@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.world.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
@@ -322,37 +324,68 @@ class CrashSuspectsTest {
     }
   }
 
-  @Test
-  void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher() {
-    assertSparedBesideAnotherDispatchersJob(2);
+  @ParameterizedTest(name = "named ''{0}'', saying {1} queues, the other lease lasting {2} ms")
+  @CsvSource({"process,2,3000", "process,,3000", "'',,3000", "process,,500", "'',,60000"})
+  void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher(
+      String name, @Nullable Integer queues, long otherMillis) {
+    String elsewhere = enqueueHereAndElsewhere();
+    take(SmallCluster.QUEUE, name, queues, LEASE_MILLIS);
+    take(elsewhere, name, queues, otherMillis);
+    cluster.world.runFor(1_500);
+    // A dispatcher forgets the pollers that have left as others come.
+    take(elsewhere, "another", null, 60_000);
+    cluster.world.runFor(2 * LEASE_MILLIS);
+    assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
   }
 
-  @Test
-  @ExpectedToFail(value = "poller-without-header", withExceptions = AssertionError.class)
-  void norIfThePollerDoesNotSayHowManyQueuesItHas() {
-    assertSparedBesideAnotherDispatchersJob(null);
+  @ParameterizedTest(name = "which is back: {0}")
+  @ValueSource(booleans = {false, true})
+  void norIfThatDispatcherHasCrashed(boolean returns) {
+    String elsewhere = enqueueHereAndElsewhere();
+    take(SmallCluster.QUEUE, "process", null, 10_000);
+    take(elsewhere, "process", null, 10_000);
+    cluster.world.runFor(1_500);
+    cluster.host(dispatcherOf(elsewhere)).crash();
+    if (returns) {
+      cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
+    }
+    cluster.world.runFor(11_000);
+    assertThat(cluster.lease(0)).extracting(LeaseToken::attempt).containsExactly(1);
   }
 
-  private void assertSparedBesideAnotherDispatchersJob(@Nullable Integer queues) {
-    Topology topology = cluster.node(1).topology();
-    ToIntFunction<String> dispatcher = queue -> topology.dispatchersOf(queue, 1).getFirst();
+  @ParameterizedTest(name = "the long job is at {0}")
+  @CsvSource({"process,1", "another,0"})
+  void aJobThatHangsIsSparedOnlyOnceForALongOneOfItsPollerElsewhere(String holder, int spared) {
+    take(enqueueHereAndElsewhere(), holder, null, 600_000);
+    for (int losses = 1; losses <= spared + 1; losses++) {
+      take(SmallCluster.QUEUE, "process", null, LEASE_MILLIS);
+      cluster.world.runFor(LEASE_MILLIS + STEP_MILLIS);
+      assertThat(stateOf("good") == JobView.State.DEAD).isEqualTo(losses > spared);
+    }
+  }
+
+  /** Returns a queue of another dispatcher's. */
+  private String enqueueHereAndElsewhere() {
     String elsewhere =
         IntStream.range(0, 100)
             .mapToObj(i -> "queue" + i)
-            .filter(any -> dispatcher.applyAsInt(any) != dispatcher.applyAsInt(SmallCluster.QUEUE))
+            .filter(any -> dispatcherOf(any) != dispatcherOf(SmallCluster.QUEUE))
             .findFirst()
             .orElseThrow();
     cluster.enqueue("good");
     cluster.enqueue(new NewJob("poison", elsewhere, "a", 0, 0, Map.of(), new byte[1]));
-    for (String queue : List.of(SmallCluster.QUEUE, elsewhere)) {
-      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1).withQueues(queues);
-      cluster.ask(
-          dispatcher.applyAsInt(queue),
-          new WorkerRequest.Poll(1, queue, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
-    }
-    cluster.world.runFor(2 * LEASE_MILLIS);
+    return elsewhere;
+  }
 
-    assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
+  private void take(String queue, String name, @Nullable Integer queues, long leaseMillis) {
+    WorkerTag tag = WorkerTag.ofPoller(queue, name, "host", 1).withQueues(queues);
+    cluster.ask(
+        dispatcherOf(queue),
+        new WorkerRequest.Poll(1, queue, List.of(), 1, 1_000, leaseMillis, false, 0, tag));
+  }
+
+  private int dispatcherOf(String queue) {
+    return cluster.node(1).topology().dispatchersOf(queue, 1).getFirst();
   }
 
   @ParameterizedTest(name = "it has ended: {0}")
