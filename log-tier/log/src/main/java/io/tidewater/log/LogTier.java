@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -29,6 +28,7 @@ import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Histogram;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;

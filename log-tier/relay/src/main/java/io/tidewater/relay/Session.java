@@ -388,7 +388,9 @@ final class Session {
     return jobs > 0 || hasUnknownJobs;
   }
 
-  /** The latest version of the map, up to this one, by which the dispatcher is sure to start jobs. */
+  /**
+   * The latest version of the map, up to this one, by which the dispatcher is sure to start jobs.
+   */
   long enforceMap(long version) {
     if (phase == Phase.OPEN || mayHoldJobs() || drops.areOwed()) {
       map.require(Math.min(version, map.version()));

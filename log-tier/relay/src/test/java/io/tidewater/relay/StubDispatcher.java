@@ -85,7 +85,8 @@ final class StubDispatcher implements Program {
             .network()
             .send(
                 from,
-                new RelayMessage.Opened(open.shard(), open.round(), List.copyOf(heldOf(round)), null));
+                new RelayMessage.Opened(
+                    open.shard(), open.round(), List.copyOf(heldOf(round)), null));
         demand(round, creditBytes, List.of(), List.of());
       }
       case RelayMessage.Close close -> rounds.remove(close.shard());

@@ -3,8 +3,8 @@ package io.tidewater.control;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.InForce;
-import java.util.LinkedHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -60,10 +60,15 @@ final class Confirmations {
     Held edit = held.get(id);
     return edit == null
         ? List.of()
-        : map.shards().stream().filter(shard -> !has(shard, edit)).map(ClusterMap.Shard::id).toList();
+        : map.shards().stream()
+            .filter(shard -> !has(shard, edit))
+            .map(ClusterMap.Shard::id)
+            .toList();
   }
 
-  /** A parent cannot speak for hashes that it has given away, so the map must first name the child. */
+  /**
+   * A parent cannot speak for hashes that it has given away, so the map must first name the child.
+   */
   private boolean has(ClusterMap.Shard shard, Held edit) {
     InForce report = byShard.get(shard.id());
     return report != null

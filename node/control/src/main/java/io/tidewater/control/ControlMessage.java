@@ -1,8 +1,8 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.message.ControlReply;

@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import java.util.List;
 import io.tidewater.control.ControlMessage.Answer;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.TypeName;
@@ -9,6 +8,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.InForce;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
 import java.util.List;

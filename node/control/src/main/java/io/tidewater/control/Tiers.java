@@ -1,8 +1,8 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Group;
 import io.tidewater.platform.Activity;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;

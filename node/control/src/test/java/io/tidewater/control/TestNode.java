@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.InForce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.consensus.Checkpoint;
@@ -13,6 +12,7 @@ import io.tidewater.platform.Activity;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;

@@ -1,7 +1,7 @@
 package io.tidewater.protocol.message;
 
-import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,12 @@ public sealed interface DispatchMessage extends Message {
 
   /** Its times count back from the message's. {@code poller} is a {@link WorkerTag#process}. */
   record LostLease(
-      long id, long poller, JobKey job, long startedNanosAgo, long lostNanosAgo, long lengthMillis) {}
+      long id,
+      long poller,
+      JobKey job,
+      long startedNanosAgo,
+      long lostNanosAgo,
+      long lengthMillis) {}
 
   /** Answers a {@link PollersLost}, by the leases' IDs. */
   @Tag(492)

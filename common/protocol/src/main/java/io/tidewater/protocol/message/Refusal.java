@@ -1,9 +1,9 @@
 package io.tidewater.protocol.message;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.wire.Extension;
-import java.util.List;
 import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Replies that any request may get. */
 public sealed interface Refusal extends Reply {
@@ -14,8 +14,12 @@ public sealed interface Refusal extends Reply {
    * @param awaitedShards present if the request's edit is stored, but not yet in force at these
    */
   @Tag(10)
-  record Redirect(long requestId, int leader, long mapVersion,
-      @Extension(value = 492, advisory = true) @Nullable List<Integer> awaitedShards) implements Refusal {
+  record Redirect(
+      long requestId,
+      int leader,
+      long mapVersion,
+      @Extension(value = 492, advisory = true) @Nullable List<Integer> awaitedShards)
+      implements Refusal {
     public Redirect(long requestId, int leader, long mapVersion) {
       this(requestId, leader, mapVersion, null);
     }

@@ -68,8 +68,12 @@ public sealed interface RelayMessage extends Message {
    * @param mapVersion that of the dispatcher's map; null from earlier releases
    */
   @Tag(101)
-  record Opened(int shard, long round, List<Held> held,
-      @Extension(value = 493, advisory = true) @Nullable Long mapVersion) implements ToShard {}
+  record Opened(
+      int shard,
+      long round,
+      List<Held> held,
+      @Extension(value = 493, advisory = true) @Nullable Long mapVersion)
+      implements ToShard {}
 
   /** The dispatcher is not in this round, or lost track of it. */
   @Tag(102)

@@ -99,7 +99,8 @@ public final class Inquests {
               now - each.lostNanosAgo(),
               each.lengthMillis());
       // Time counts from this dispatcher's start, and it knows nothing of an earlier life.
-      losses.put(each.id(), lost.startedAt() < 0 ? Loss.SHARED : pollers.judge(each.poller(), lost, now));
+      losses.put(
+          each.id(), lost.startedAt() < 0 ? Loss.SHARED : pollers.judge(each.poller(), lost, now));
     }
     network.send(from, new LossesJudged(losses));
   }

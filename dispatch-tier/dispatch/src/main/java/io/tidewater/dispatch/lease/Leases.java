@@ -71,7 +71,13 @@ public final class Leases {
   private long lastReportId;
 
   public Leases(
-      int self, Clock clock, long firstLeaseId, Memory memory, Agenda agenda, Strays strays, Inquests inquests) {
+      int self,
+      Clock clock,
+      long firstLeaseId,
+      Memory memory,
+      Agenda agenda,
+      Strays strays,
+      Inquests inquests) {
     this.self = self;
     this.clock = clock;
     this.lastLeaseId = firstLeaseId;

@@ -1,10 +1,10 @@
 package io.tidewater.dispatch.lease;
 
 import io.tidewater.dispatch.state.Company;
-import io.tidewater.protocol.message.DispatchMessage.Loss;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Taker;
+import io.tidewater.protocol.message.DispatchMessage.Loss;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -59,12 +59,17 @@ final class Losses {
         taker.pool().key().polled()
             ? taker.hasOtherSources()
             : !workerLives(lease, lostAt) && (taker.hasOtherSources() || !lease.isSuspect());
-    return hadUnseenCompany ? Loss.SHARED : taker.company().judge(new Company.Lost(lease, lostAt), now);
+    return hadUnseenCompany
+        ? Loss.SHARED
+        : taker.company().judge(new Company.Lost(lease, lostAt), now);
   }
 
   /** One that has lost power, or is frozen, closes no connection. */
   private static boolean workerLives(Lease lease, long lostAt) {
-    return !lease.taker().worker().mayHaveDiedBy(lostAt - Lease.tellingSilence(lease.lengthMillis()));
+    return !lease
+        .taker()
+        .worker()
+        .mayHaveDiedBy(lostAt - Lease.tellingSilence(lease.lengthMillis()));
   }
 
   /** SQS counts every receive, and a live worker gives up a job that has run for too long. */

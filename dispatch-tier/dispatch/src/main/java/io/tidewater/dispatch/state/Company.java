@@ -1,7 +1,7 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.protocol.message.DispatchMessage.Loss;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.message.DispatchMessage.Loss;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

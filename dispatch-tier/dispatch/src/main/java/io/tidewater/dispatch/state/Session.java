@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.state;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Beat;
 import io.tidewater.protocol.message.RelayMessage.Demand;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** This side of the conversation with one shard, and what it has yet to say. */
 public final class Session {

@@ -1,16 +1,15 @@
 package io.tidewater.dispatch.worker;
 
-import io.tidewater.dispatch.state.Pollers;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
-import io.tidewater.dispatch.state.Company;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Pollers;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
@@ -20,7 +19,6 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

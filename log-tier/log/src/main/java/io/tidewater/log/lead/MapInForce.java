@@ -45,7 +45,8 @@ final class MapInForce {
     Range range = Objects.requireNonNull(proposals.range());
     if (later > loggedIn(range)) {
       Ticked ticked = range.ticked();
-      proposals.setRange(range.with(new Ticked(later, ticked == null ? Map.of() : ticked.lastMillis())));
+      proposals.setRange(
+          range.with(new Ticked(later, ticked == null ? Map.of() : ticked.lastMillis())));
     }
   }
 }

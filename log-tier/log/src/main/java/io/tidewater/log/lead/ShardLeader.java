@@ -1,6 +1,5 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
@@ -18,6 +17,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Operation;

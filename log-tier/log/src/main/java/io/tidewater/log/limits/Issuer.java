@@ -50,6 +50,7 @@ public final class Issuer {
 
   private final Host host;
   private final Platform platform;
+  private final long startMillis;
   private final Map<String, QueueAccount> accounts = new LinkedHashMap<>();
   private final Set<String> stoodInFor = new HashSet<>();
 
@@ -63,6 +64,7 @@ public final class Issuer {
   public Issuer(Host host, Platform platform) {
     this.host = host;
     this.platform = platform;
+    startMillis = platform.clock().wallMillis();
   }
 
   public void receive(int from, PermitsWanted wanted) {
@@ -134,7 +136,12 @@ public final class Issuer {
         queue,
         _ ->
             new QueueAccount(
-                queue, host, platform, latest -> epochAfter(queue, latest), this::admitsBucket));
+                queue,
+                host,
+                platform,
+                startMillis,
+                latest -> epochAfter(queue, latest),
+                this::admitsBucket));
   }
 
   /** Dispatchers keep the types of faster rates, and so bound their number. */

@@ -94,6 +94,12 @@ final class QueueAccount {
    */
   private @Nullable Long fullUntilMillis;
 
+  /**
+   * When the last issuer was deposed, if it was this shard's leader. Any other goes on until
+   * counted.
+   */
+  private @Nullable Long lastIssuerEndMillis;
+
   private long horizonMillis;
   private @Nullable List<Distant> distant;
   private long usedAtMillis;
@@ -113,6 +119,7 @@ final class QueueAccount {
       String queue,
       Issuer.Host host,
       Platform platform,
+      long termStartMillis,
       Function<@Nullable Epoch, Epoch> epochAfter,
       DoublePredicate admitsBucket) {
     this.queue = queue;
@@ -120,7 +127,10 @@ final class QueueAccount {
     this.platform = platform;
     this.epochAfter = epochAfter;
     this.admitsBucket = admitsBucket;
-    census = new Census(queue, epochAfter.apply(host.epochOf(queue)), host, platform);
+    Epoch last = host.epochOf(queue);
+    boolean succeeds = last != null && last.shard() == host.shard() && last.term() < host.term();
+    lastIssuerEndMillis = succeeds ? termStartMillis : null;
+    census = new Census(queue, epochAfter.apply(last), host, platform);
     slowRates = new SlowRates(queue, census.epoch, host, platform);
   }
 
@@ -341,6 +351,7 @@ final class QueueAccount {
   private void recountAfter(Epoch latest) {
     if (!latest.equals(census.epoch)) {
       fullUntilMillis = null;
+      lastIssuerEndMillis = null;
     }
     census = new Census(queue, epochAfter.apply(latest), host, platform);
     slowRates = new SlowRates(queue, census.epoch, host, platform);
@@ -399,7 +410,8 @@ final class QueueAccount {
       // No issuer hands out starts past the horizons of most shards.
       boolean wasIssuing =
           census.inherited().stream().anyMatch(any -> any.untilMillis() > wallMillis - 1_000);
-      fullUntilMillis = wasIssuing ? wallMillis + StartBucket.SAVINGS_MILLIS : 0;
+      long endMillis = lastIssuerEndMillis == null ? wallMillis : lastIssuerEndMillis;
+      fullUntilMillis = wasIssuing ? endMillis + StartBucket.SAVINGS_MILLIS : 0;
       buckets.clear();
     }
     StartBucket bucket = buckets.get(want.limit());

@@ -1,11 +1,10 @@
 package io.tidewater.server.node;
 
-import java.util.TreeSet;
-import io.tidewater.protocol.InForce;
 import io.tidewater.consensus.Group;
 import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
 import io.tidewater.platform.Activity;
+import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
@@ -13,6 +12,7 @@ import io.tidewater.relay.RelayTier;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

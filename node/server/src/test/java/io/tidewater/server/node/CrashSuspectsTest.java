@@ -1,25 +1,23 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.LeaseToken;
-import io.tidewater.world.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Connection;
+import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

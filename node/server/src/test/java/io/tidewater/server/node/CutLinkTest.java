@@ -1,6 +1,5 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.message.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Pacing;
@@ -12,6 +11,7 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link between two nodes is cut, so every shard keeps its leader and a majority. */
 class CutLinkTest {

@@ -1,25 +1,25 @@
 package io.tidewater.server.node;
 
-import io.tidewater.consensus.ConsensusMessage;
-import io.tidewater.protocol.message.WorkerRequest;
-import io.tidewater.protocol.message.WorkerReply;
-import io.tidewater.protocol.message.Refusal;
-import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.Schedule;
-import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.NodeStats;
-import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.Delivery;
-import io.tidewater.protocol.ClusterMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.control.ControlMessage;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -134,9 +134,7 @@ class InForceTest {
     cluster
         .world
         .network()
-        .tap((from, _, message) ->
-            from == OUTSIDER
-                || !asksForVotes(message, shard));
+        .tap((from, _, message) -> from == OUTSIDER || !asksForVotes(message, shard));
     cluster.host(shard.preferredLeader()).crash();
     cluster.world.runFor(10_000);
     assertThat(replica(OUTSIDER, shard).leader()).isEqualTo(OUTSIDER);

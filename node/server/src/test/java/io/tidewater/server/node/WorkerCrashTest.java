@@ -57,14 +57,17 @@ class WorkerCrashTest {
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
     assertThat(poisonAttempts)
-        .isEqualTo(retries > 0 ? attemptsUntilChargedTwice() : Collections.nCopies(failovers ? 2 : 3, 1));
+        .isEqualTo(
+            retries > 0 ? attemptsUntilChargedTwice() : Collections.nCopies(failovers ? 2 : 3, 1));
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
   }
 
   /** Two losses are free. After them, just those cost an attempt in which it ran alone. */
   private List<Integer> attemptsUntilChargedTwice() {
     List<Integer> attempts = new ArrayList<>(List.of(1, 1));
-    for (int attempt = 1; attempt <= 2; attempt += poisonRanAlone.get(attempts.size() - 1) ? 1 : 0) {
+    for (int attempt = 1;
+        attempt <= 2;
+        attempt += poisonRanAlone.get(attempts.size() - 1) ? 1 : 0) {
       attempts.add(attempt);
     }
     return attempts;
