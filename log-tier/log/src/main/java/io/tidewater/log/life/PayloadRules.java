@@ -25,7 +25,7 @@ public final class PayloadRules {
   private PayloadRules() {}
 
   static Decision replace(Leased job, Replace replace) {
-    Payload payload = payloadOf(replace, job.payload().fellDueAtMillis());
+    Payload payload = payloadOf(replace, null);
     Job newest = replace.payload();
     return take(newest, new Leased(job.lease(), newest.dueAtMillis(), job.past(), payload));
   }
