@@ -52,7 +52,14 @@ final class Life {
       return when(exchange.allows(new Answer.Invalid()), state);
     }
     if (job != null) {
-      return (call.runAgain() ? replace(job, payload, now).map(state::with) : Stream.of(state))
+      // A poll may hold the job for a moment and give it back, and the job has then started.
+      Job rerun = job.with(payload).with(Tries.none(due)).in(Waiting.from(now));
+      boolean mayBeOut =
+          job.phase() instanceof Waiting waiting
+              && due(job, waiting).mayBeBy(now)
+              && slots.isPolled(queue, exchange);
+      Stream<Job> replaced = Stream.concat(replace(job, payload, now), when(mayBeOut, rerun));
+      return (call.runAgain() ? replaced.map(state::with) : Stream.of(state))
           .filter(_ -> exchange.allows(new Answer.Duplicate(job.type())));
     }
     Span held = heldUntil(state, state.dead(), now);

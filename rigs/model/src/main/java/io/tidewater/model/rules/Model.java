@@ -143,7 +143,7 @@ public final class Model {
           when known
               && call.queue().equals(name.queue())
               && isAlone(exchange)
-              && !timeline.has(_ -> true, now) ->
+              && !timeline.isUpset(now) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
       case Call.Disturb(var upset) when upset == Call.Upset.RESTORE ->
           plain(exchange, state -> life.restore(state, now));

@@ -49,9 +49,13 @@ final class Slots {
   }
 
   private static Exchange asWorkerSawIt(Exchange any) {
-    return any.call() instanceof Call.Forward forward && any.allows(new Answer.Ok())
+    return any.call() instanceof Call.Forward forward
         ? new Exchange(
-            any.number(), any.startNanos(), any.endNanos(), forward.completion(), any.answer())
+            any.number(),
+            any.startNanos(),
+            any.endNanos(),
+            forward.completion(),
+            any.answer() instanceof Answer.Ok ? any.answer() : new Answer.Unknown())
         : any;
   }
 
@@ -62,6 +66,15 @@ final class Slots {
   /** Whether jobs may have been leased to this poll that its caller never got. */
   boolean mayHaveLostJobs(Exchange poll) {
     return poll.isUnknown() || timeline.has(_ -> true, timeline.of(poll));
+  }
+
+  boolean isPolled(String queue, Exchange during) {
+    return history.stream()
+        .anyMatch(each ->
+            each.call() instanceof Call.Poll poll
+                && poll.queue().equals(queue)
+                && !each.precedes(during)
+                && !during.precedes(each));
   }
 
   /** Whether another lease may have been open, and so may have been lost along with this one. */
@@ -82,7 +95,7 @@ final class Slots {
     long sharing =
         unseen + open.stream().filter(slot -> mayShare(queue, slot.offer.type(), when)).count();
 
-    return (own > 0 && mayKeepPollForOthers(queue, type, when))
+    return (own > 0 && (mayKeepPollForOthers(queue, type, when) || mayBeBackedOff(queue, when)))
         || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
         || (mayShare(queue, type, when)
             && policies.sharedConcurrency(when).anyMatch(n -> sharing >= n))
@@ -102,6 +115,15 @@ final class Slots {
             .max()
             .orElse(0);
     return last >= when.from() - 1_000 || timeline.isUpset(new Span(last, when.to()));
+  }
+
+  /** Once a slow job has ended, the dispatcher may try running fewer at once. */
+  private boolean mayBeBackedOff(String queue, Span when) {
+    return slots.stream()
+        .anyMatch(slot ->
+            slot.queue().equals(queue)
+                && slot.surely.to() <= when.to()
+                && slot.maybe.to() - slot.maybe.from() > 1_000);
   }
 
   /** Polls that have waited side by side are a pool, which keeps slots free for its other types. */

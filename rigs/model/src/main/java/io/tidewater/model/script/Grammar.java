@@ -31,28 +31,28 @@ public final class Grammar {
   private static final Option BESIDE = new Option("&", 20, "");
   private static final Option BACK = new Option("back", 15, "1 2 3");
   private static final Option CLEAR = new Option("clear", 15, "");
-  private static final Option OLDER = new Option("older", 15, TIMES);
-  private static final Option NEWER = new Option("newer", 15, TIMES);
+  private static final Option OLDER = new Option("older", 20, "1 200 2000");
+  private static final Option NEWER = new Option("newer", 20, TIMES);
   private static final Option[] BULK = {
     QUEUE,
     TYPE,
     OLDER,
     NEWER,
     new Option("keys", 20, "a a b c"),
-    new Option("dry-run", 15, ""),
+    new Option("dry-run", 20, ""),
     BESIDE
   };
 
   private static final List<Verb> POLICIES =
       List.of(
           policy("set-retry", 3, "none 0 200 2000 60000 0,0,0 200,5000"),
-          policy("set-lease", 1, TIMES),
+          policy("set-lease", 2, TIMES),
           policy("set-remember", 2, TIMES),
-          policy("set-expires", 1, TIMES),
-          policy("set-paused", 1, "1 0"),
+          policy("set-expires", 2, TIMES),
+          policy("set-paused", 2, "1 1 0"),
           policy("set-concurrency", 2, "1 1 2"),
-          policy("set-rate", 1, "1 2 50"),
-          policy("set-limit", 1, "1"),
+          policy("set-rate", 2, "1 2 50"),
+          policy("set-limit", 2, "1"),
           new Verb("resize-limit", 1, new Option("to", 100, "1 2")));
 
   private static final List<Verb> CALLS =
@@ -87,8 +87,8 @@ public final class Grammar {
           new Verb("snooze", 6, new Option("for", 100, TIMES), BACK, BESIDE),
           new Verb("forward", 4, QUEUE, BACK, BESIDE),
           new Verb("look", 16, ID, QUEUE, BESIDE),
-          new Verb("cancel", 6, ID, new Option("by-key", 25, ""), QUEUE, BESIDE),
-          new Verb("purge", 4, BULK),
+          new Verb("cancel", 6, ID, new Option("by-key", 35, ""), QUEUE, BESIDE),
+          new Verb("purge", 5, BULK),
           new Verb("retry-now", 8, BULK),
           new Verb("redrive", 7, BULK),
           new Verb("delete-dead", 4, BULK),
@@ -221,7 +221,7 @@ public final class Grammar {
   }
 
   private int emphasisOf(String name) {
-    return emphasis.computeIfAbsent(name, _ -> anyOf(List.of(0, 0, 1, 1, 3)));
+    return emphasis.computeIfAbsent(name, _ -> anyOf(List.of(0, 1, 1, 3)));
   }
 
   private <T> T anyOf(List<T> choices) {

@@ -32,10 +32,13 @@ public final class ScriptsMain implements Callable<Integer> {
   private long first = ThreadLocalRandom.current().nextLong(1L << 40);
 
   @Option(names = "--count", description = "How many scripts to draw. Default: ${DEFAULT-VALUE}.")
-  private long count = 1_500;
+  private long count = 5_000;
 
   @Option(names = "--failures", description = "Stop after this many. Default: ${DEFAULT-VALUE}.")
   private int failuresMax = 3;
+
+  @Option(names = "--quick", description = "Stop as soon as every pair of features has met.")
+  private boolean quick;
 
   @Option(names = "--without", split = ",", description = "Verbs and options to leave out.")
   private Set<String> without = Set.of();
@@ -70,7 +73,10 @@ public final class ScriptsMain implements Callable<Integer> {
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
         .forEach(_ -> {
-          for (long n; failed.size() < failuresMax && (n = drawn.getAndIncrement()) < count; ) {
+          for (long n;
+              failed.size() < failuresMax
+                  && !(quick && pairs.unmet().isEmpty())
+                  && (n = drawn.getAndIncrement()) < count; ) {
             Trial trial = play(Grammar.draw(first + n, this::allows));
             pairs.add(trial);
             if (trial.failure() != null) {

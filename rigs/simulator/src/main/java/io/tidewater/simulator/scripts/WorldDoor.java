@@ -49,7 +49,7 @@ public final class WorldDoor implements Door {
       world.network().useCodec(Node.codec());
     }
     // One node is quicker, and has all IDs in one shard.
-    nodes = new Nodes(world, 1, shape % 2 == 0 ? 3 : 1);
+    nodes = new Nodes(world, 1, shape % 3 == 0 ? 3 : 1);
     lastUpset = nodes.found();
   }
 

@@ -33,7 +33,7 @@ class ScriptsTest {
 
   @Test
   void drawnScriptsPassAndEveryPairOfFeaturesMeets() {
-    assertThat(new CommandLine(new ScriptsMain()).execute("--seed", "0")).isZero();
+    assertThat(new CommandLine(new ScriptsMain()).execute("--seed", "0", "--quick")).isZero();
   }
 
   @Test
