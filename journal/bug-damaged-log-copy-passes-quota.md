@@ -6,6 +6,7 @@
 
 **Fix.** Only the files from where writing resumes are copied. The others get a second name, and the log treats them as it does kept segments: it never writes them again, and makes a new reserve. The ballast pays for that.
 
-**What it leaves.** A file system with no hard links still gets a whole copy.
+**Without hard links** the copy was still whole, and passed a full quota by 6% in a test. It must now fit the quota, or the log is moved instead. Bounding the copy alone was not enough, as the log then made a new reserve beside it, so room for that is set apart first.
+The log's mark moves with it. Otherwise an only copy would take damage in its last batch for a torn write, and go on without an operator.
 
-**Tests.** `FullStartTest.theCopyOfADamagedLogStaysWithinAQuotaThatHasNoReserveLeft` and `aDamagedLogWhoseFilesAreAllInUseGoesOnWithinSuchAQuota`.
+**Tests.** `FullStartTest.theCopyOfADamagedLogStaysWithinAQuotaThatHasNoReserveLeft` and `aDamagedLogWhoseFilesAreAllInUseGoesOnWithinSuchAQuota`; `SalvageTest.aFullOnlyCopyWithNoHardLinksKeepsItsDamagedLogWithinItsQuota`.

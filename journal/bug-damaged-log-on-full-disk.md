@@ -8,4 +8,6 @@
 
 **Cost.** A full node with one copy stays down until someone frees room. One with peers fetches all its replicas again.
 
-**Tests.** `DamagedLogTest.withNoRoomForACopyOfTheLogTheNodeStopsAndCutsNothing`; `SalvageTest.aFullNodeWithPeersMovesItsDamagedLogAsideAndDeletesNoneOfIt`.
+**Since then** a node with one copy [moves its log too](bug-damaged-log-copy-passes-quota.md), and no longer stops.
+
+**Tests.** `DamagedLogTest.withNoRoomForACopyOfTheLogTheNodeMovesItAndCutsNothing`; `SalvageTest.aFullNodeWithPeersMovesItsDamagedLogAsideAndDeletesNoneOfIt`.

@@ -7,3 +7,5 @@
 **Fix.** It keeps one for each loss, a few bytes each. Below cluster format 4 there is none, and such a disk's finished jobs run again.
 
 **Test.** `SalvageTest.norDoesADiskThatWasAwayThroughTwoLosses`.
+
+**Since then** the record of what survived has given way to [salvaged dead letters](salvaged-dead-letters.md).

@@ -16,6 +16,6 @@ If a loss was accepted, or the map has lost the shard, the replica diverges, and
 
 **Cost.** A removal takes one more commit. While the shard has no leader, its former replicas keep their disk space.
 
-**What it leaves.** A node that has been removed stops at its start and touches nothing, so its disk is kept but not salvaged.
+**What it leaves.** A node that has been removed stops at its start and touches nothing, so its disk is kept but not salvaged. Any member salvages its files if they are put under `damaged/`, as the manual now says.
 
 **Test.** `ReturningDiskTest.itsJobsComeBackThoughItsReplicasHaveMovedMeanwhile`, and the seeded stories in that class.

@@ -12,3 +12,5 @@ A child that opens with what is left of its copies also no longer claims that al
 **Cost.** One more `Survival` for each split. Like the others it needs cluster format 4.
 
 **Test.** `SplitAndLossTest.childrenThatGoOnFromAnEarlierStateRunEachJobOnce`.
+
+**Since then** the record of what survived has given way to [salvaged dead letters](salvaged-dead-letters.md).

@@ -14,3 +14,5 @@ The number is that of the last entry applied before the loss, not of the log's e
 It may also run again if it is among the last few jobs before the loss, or if a salvage that is out of room is interrupted.
 
 **Tests.** `SalvageTest.aDiskThatTurnsUpBringsBackNoJobThatHasFinishedSinceTheLoss`; `DamagedIndexTest.aSalvageThatIsInterruptedRunsNoCompletedJobAgain` and `aCompletionIsNotConfirmedForAJobThatWasSalvagedUnderAnotherKey`.
+
+**Since then** the record of what survived has given way to [salvaged dead letters](salvaged-dead-letters.md).

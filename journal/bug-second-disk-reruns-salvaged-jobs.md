@@ -4,7 +4,7 @@
 
 **Cause.** Nothing recorded what a salvage had delivered, and a leader knows a job only until it finishes.
 
-**Fix.** A salvage ends by giving each owner of its hashes a [`Survival`](bug-split-defeats-survival.md) for the numbers that it covered. Salvages of one shard take turns, so the next sees that record. It says only what can be proved:
+**The first fix.** A salvage ends by giving each owner of its hashes a [`Survival`](bug-split-defeats-survival.md) for the numbers that it covered. Salvages of one shard take turns, so the next sees that record. It says only what can be proved:
 
 | Doubt | Rule |
 |---|---|
@@ -22,7 +22,9 @@
 
 **Tests.** In `LostDisksTest`: `theSecondDiskBringsBackOnlyWhatTheFirstLacked`, `salvagesThatStartTogetherRunNoJobTwice` and `aDeposedLeadersNumbersHideNoJobOfItsSuccessor`.
 
-**Still open**, and expected to fail there: `theSecondDiskRerunsNothingThoughTheFirstHadADamagedLog`, `theSecondDiskRerunsNothingThoughTheFirstHadADamagedIndex` and `aSalvageThatIsRestartedRerunsNothing`. In the last, the same disk brings the finished job back, as a salvage keeps no record of how far it had got.
+**Left open** by that: `theSecondDiskRerunsNothingThoughTheFirstHadADamagedLog`, `theSecondDiskRerunsNothingThoughTheFirstHadADamagedIndex` and `aSalvageThatIsRestartedRerunsNothing`. In the last, the same disk brings the finished job back, as a salvage keeps no record of how far it had got.
 
 **Designed, not built.** The owner could log the numbers that it has taken, as a bounded list of runs in the entry that has the jobs. That would cover a restart, a lost turn and most damage.
 A wrong number there would lose a job, as a kept segment or a log with a hole can hold a deposed leader's record under the number of a confirmed one. So a number could count only if it is from a spill file, matches its slot in the index, or lies in an unbroken run of entries that has its own commit.
+
+**Fixed** by bringing salvaged jobs back as [dead letters](salvaged-dead-letters.md). The records and the turns are gone, and those three tests pass.

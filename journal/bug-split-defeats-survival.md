@@ -12,3 +12,5 @@ The same mistake could lose jobs. Records in a damaged batch name no shard, and 
 **Cost.** A node that was merely behind sends its whole old backlog, and `status` counts those jobs. They need no room. A damaged job that an operator has removed stays removed.
 
 **Test.** `LostDisksTest.jobsThatASplitHasMovedStayFinished`.
+
+**Since then** the record of what survived has given way to [salvaged dead letters](salvaged-dead-letters.md).

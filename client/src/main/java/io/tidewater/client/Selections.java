@@ -32,11 +32,13 @@ public final class Selections {
    * Those of a selection that died, or if unfinished were enqueued, from one time until another.
    */
   public static Selection between(Selection selection, Instant from, Instant until) {
-    return new Selection(
-        selection.queue(),
-        selection.type(),
-        Math.max(selection.fromMillis(), from.toEpochMilli()),
-        Math.min(selection.toMillis(), until.toEpochMilli()),
-        selection.keys());
+    Selection all =
+        new Selection(
+            selection.queue(),
+            selection.type(),
+            Math.max(selection.earliestMillis(), from.toEpochMilli()),
+            Math.min(selection.toMillis(), until.toEpochMilli()),
+            selection.keys());
+    return selection.salvagedFromMillis() == null ? all : all.onlySalvaged();
   }
 }

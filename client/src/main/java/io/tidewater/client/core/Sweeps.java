@@ -176,7 +176,8 @@ final class Sweeps {
               all.type(),
               all.fromMillis(),
               all.toMillis(),
-              own.isEmpty() ? keys : own);
+              own.isEmpty() ? keys : own,
+              all.salvagedFromMillis());
       return new ShardRequest.Sweep(
           requestId,
           shard,

@@ -1,6 +1,8 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each node's figures, with the types taken out of them and summed, in order of name.
@@ -16,7 +18,13 @@ public record ClusterStats(
     long unfinished,
     long dead,
     List<NodeStats.LogType> logTypes,
-    List<NodeStats.DispatchType> dispatchTypes) {
+    List<NodeStats.DispatchType> dispatchTypes,
+    @Extension(value = 454, advisory = true) @Nullable Long salvaged) {
+  /** Those of the dead letters that a salvage has made. */
+  public long salvagedCount() {
+    return salvaged == null ? 0 : salvaged;
+  }
+
   /** Cluster time, by which the jobs' times are to be read. */
   public long timeMillis() {
     return nodes.stream().mapToLong(NodeStats::timeMillis).max().orElse(0);

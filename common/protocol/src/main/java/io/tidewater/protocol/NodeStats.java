@@ -71,7 +71,24 @@ public record NodeStats(
       long term,
       long unfinished,
       long dead,
-      String trouble) {}
+      String trouble,
+      @Extension(value = 453, advisory = true) @Nullable Long salvaged) {
+    public Replica(
+        int shard,
+        boolean leading,
+        int leader,
+        long term,
+        long unfinished,
+        long dead,
+        String trouble) {
+      this(shard, leading, leader, term, unfinished, dead, trouble, null);
+    }
+
+    /** Those of the dead letters that a salvage has made. */
+    public long salvagedCount() {
+      return salvaged == null ? 0 : salvaged;
+    }
+  }
 
   /**
    * A type as the log sees it. The last four count from when the present leader took over.

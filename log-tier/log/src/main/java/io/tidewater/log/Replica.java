@@ -13,7 +13,6 @@ import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.SalvagerLink;
-import io.tidewater.log.salvage.Turn;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.checkpoint.Checkpointer;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +60,6 @@ final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final Repair repair;
   private final PendingRequests pending;
-  private final Turn salvageTurn;
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
@@ -87,7 +84,6 @@ final class Replica implements StateMachine {
             context.quota());
     group.admitBySpace(context.quota());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
-    salvageTurn = new Turn(platform.clock());
     pending = new PendingRequests(group, platform, () -> topology().map().version());
   }
 
@@ -102,10 +98,6 @@ final class Replica implements StateMachine {
     catchUp.abandon();
     appliedAtMillis = platform.clock().monotonicMillis();
     store.apply(index, data, walPosition);
-    // A later epoch may commit what a deposed leader left, under numbers that the lost one reused.
-    if (!group.acceptedLossSince(group.applied().term())) {
-      store.noteCommittedIn(group.epoch());
-    }
     if (leader != null) {
       leader.attachIfOpen(context.relays());
       leader.applied(index);
@@ -203,10 +195,9 @@ final class Replica implements StateMachine {
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
       case LogMessage.Fetched fetched -> repair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
-          receive(
-              new SalvagerLink(platform.network(), from, shard, group.epoch(), jobs.from()),
-              jobs.request());
-      case LogMessage.SalvageEnded ended -> answer(from, ended);
+          receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
+      case LogMessage.SalvageEnded ended ->
+          platform.network().send(from, new LogMessage.Restored(shard, ended.id(), 1, 0));
       case LogMessage.LossQuery query -> answer(from, query);
       case LogMessage.LossAnswer _, LogMessage.Restored _ -> {}
     }
@@ -220,31 +211,10 @@ final class Replica implements StateMachine {
 
   /** After a commit, a majority has every job that the leader has. */
   private void answer(int asker, LogMessage.LossQuery query) {
-    if (query.salvaging() != null) {
-      salvageTurn.renew(query.id());
-    } else if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
-      boolean lost = group.acceptedLossSince(query.term());
-      if (lost && query.leaving() == null && !salvageTurn.tryTake(query.id(), topology())) {
-        return;
-      }
-      var answer = new LogMessage.LossAnswer(shard, query.id(), lost);
+    if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
+      var answer =
+          new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
       leader.afterCommit(() -> platform.network().send(asker, answer));
-    }
-  }
-
-  private void answer(int salvager, LogMessage.SalvageEnded ended) {
-    IntConsumer reply =
-        count ->
-            platform
-                .network()
-                .send(
-                    salvager,
-                    new LogMessage.Restored(
-                        shard, ended.id(), count, group.leader(), group.epoch()));
-    if (leader != null && leader.survivals().note(ended)) {
-      leader.afterCommit(() -> reply.accept(1));
-    } else {
-      reply.accept(0);
     }
   }
 
@@ -344,6 +314,7 @@ final class Replica implements StateMachine {
     if (!salvage.isEmpty()) {
       trouble = trouble.isEmpty() ? salvage : trouble + "; " + salvage;
     }
+    long salvaged = store.salvagedCount();
     return new NodeStats.Replica(
         shard,
         leadsOpenShard(),
@@ -351,7 +322,8 @@ final class Replica implements StateMachine {
         group.term(),
         store.unfinishedCount(),
         store.deadCount(),
-        trouble);
+        trouble,
+        salvaged == 0 ? null : salvaged);
   }
 
   long unfinishedLed() {

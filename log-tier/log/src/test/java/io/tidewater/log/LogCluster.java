@@ -296,6 +296,17 @@ final class LogCluster {
     setFormat(format);
   }
 
+  /** Its one dead letter. */
+  void redrive(String id) {
+    var letter = new Selection("", "", 0, Long.MAX_VALUE, List.of(lookUp(id).getFirst().key()));
+    long last = Objects.requireNonNull(topology.shardOf(JobKey.hashOf(id))).lastHash();
+    ask(
+        id,
+        shard ->
+            new ShardRequest.Sweep(
+                1, shard, Operation.REDRIVE, letter, false, 1, new byte[0], last));
+  }
+
   void setFormat(int version) {
     format = version;
     publish(topology.map().shards(), List.of());
@@ -357,6 +368,12 @@ final class LogCluster {
     return host(id).program().log.replicas().stream()
         .mapToLong(NodeStats.Replica::unfinished)
         .sum();
+  }
+
+  /** Unfinished or dead. */
+  long jobsOn(int id) {
+    return unfinishedOn(id)
+        + host(id).program().log.replicas().stream().mapToLong(NodeStats.Replica::dead).sum();
   }
 
   long spilledBytesOn(int id) {

@@ -83,7 +83,7 @@ class LossInMidCopyTest {
     save("a-job-of-two-kilobytes-", 1_500);
     cluster.world.runFor(10_000);
     letNodeTwoFetchNearlyAll();
-    long fetched = cluster.unfinishedOn(2);
+    long fetched = cluster.jobsOn(2);
     if (restarts) {
       cluster.host(2).crash();
     }
@@ -93,15 +93,14 @@ class LossInMidCopyTest {
     }
     holdsCopies = false;
     acceptLoss();
-    acceptLoss();
     saved.addAll(save("later", 50));
     cluster.world.runFor(20_000);
 
     for (int node : List.of(1, 2, 3)) {
       cluster.lead(node);
       assertThat(saved).filteredOn(id -> cluster.lookUp(id).isEmpty()).isEmpty();
-      assertThat(cluster.unfinishedOn(node)).isEqualTo(cluster.unfinishedOn(2));
-      assertThat(cluster.unfinishedOn(node)).isGreaterThan(fetched / 2);
+      assertThat(cluster.jobsOn(node)).isEqualTo(cluster.jobsOn(2));
+      assertThat(cluster.jobsOn(node)).isGreaterThan(fetched / 2);
     }
   }
 
@@ -130,21 +129,17 @@ class LossInMidCopyTest {
     cluster.world.runFor(10_000);
     List.of(2, 3).forEach(node -> cluster.host(node).start());
     cluster.world.runFor(10_000);
-    assertThat(List.of(2, 3)).allMatch(node -> cluster.unfinishedOn(node) > 100);
+    assertThat(List.of(2, 3)).allMatch(node -> cluster.jobsOn(node) > 100);
     for (int node : List.of(1, 4, 5)) {
       cluster.host(node).crash();
       cluster.host(node).drive().wipe();
     }
     holdsCopies = false;
-    for (int round = 0; round < 2; round++) {
-      acceptLoss();
-      cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(2)));
-      cluster.world.runFor(5_000);
-    }
-
-    cluster.world.runFor(20_000);
+    acceptLoss();
+    cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(2)));
+    cluster.world.runFor(25_000);
     assertThat(saved).filteredOn(id -> cluster.lookUp(id).isEmpty()).isEmpty();
-    assertThat(cluster.unfinishedOn(1)).isGreaterThan(1_000);
+    assertThat(cluster.jobsOn(1)).isGreaterThan(1_000);
   }
 
   private void checkThatARestartedReplicaCatchesUp() {
@@ -189,7 +184,7 @@ class LossInMidCopyTest {
             !(holdsCopies && message instanceof LogMessage.Page page && page.ending() != null));
     cluster.host(2).start();
     cluster.world.runFor(10_000);
-    assertThat(cluster.unfinishedOn(2)).isGreaterThan(100);
+    assertThat(cluster.jobsOn(2)).isGreaterThan(100);
   }
 
   private void checkThatNodeTwoGetsEveryJobAfterTheLoss() {

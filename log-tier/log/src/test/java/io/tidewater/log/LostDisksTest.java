@@ -25,7 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Disks that turn up after an accepted loss bring back all that is lacking, and nothing else. */
+/**
+ * Disks that turn up after an accepted loss bring back all that is lacking, and run nothing twice.
+ */
 class LostDisksTest {
   private final LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
 
@@ -102,6 +104,21 @@ class LostDisksTest {
     }
   }
 
+  private void checkSalvaged(List<String> ids) {
+    for (String id : ids) {
+      assertThat(cluster.lookUp(id))
+          .as(id)
+          .singleElement()
+          .returns(JobView.Cause.SALVAGED, JobView::cause)
+          .returns(LogCluster.payloadOf(id), view -> view.job().payload());
+    }
+  }
+
+  private void redriveAndComplete(String id) {
+    cluster.redrive(id);
+    cluster.complete(id);
+  }
+
   private void checkGone(List<String> ids) {
     assertThat(ids).filteredOn(id -> !cluster.lookUp(id).isEmpty()).isEmpty();
   }
@@ -119,7 +136,7 @@ class LostDisksTest {
     putBack(2, disks.get(1));
 
     checkWhole(ids.subList(0, 10));
-    checkGone(ids.subList(10, 20));
+    checkSalvaged(ids.subList(10, 20));
   }
 
   @ParameterizedTest(name = "in a later payload: {0}")
@@ -171,13 +188,13 @@ class LostDisksTest {
 
     putBack(3, early);
 
-    checkGone(ids.subList(0, 30));
+    checkSalvaged(ids.subList(0, 30));
     checkWhole(ids.subList(30, 40));
   }
 
   @ParameterizedTest(name = "with a split between them: {0}")
   @ValueSource(booleans = {false, true})
-  void theSecondDiskBringsBackOnlyWhatTheFirstLacked(boolean splits) throws IOException {
+  void theSecondDiskBringsWhatTheFirstLackedAndRerunsNothing(boolean splits) throws IOException {
     cluster.host(3).crash();
     List<String> spilled = save("a", 40);
     rollTheLog();
@@ -188,7 +205,8 @@ class LostDisksTest {
     acceptLoss();
     putBack(1, disks.get(0));
     checkGone(List.of("a0"));
-    spilled.subList(1, 40).forEach(cluster::complete);
+    spilled.subList(1, 40).forEach(this::redriveAndComplete);
+    logged.forEach(cluster::redrive);
     logged.forEach(cluster::cancel);
     if (splits) {
       split(spilled);
@@ -196,19 +214,17 @@ class LostDisksTest {
 
     putBack(2, disks.get(1));
 
-    checkWhole(List.of("a0"));
-    checkGone(spilled.subList(1, 40));
-    checkGone(logged);
+    checkSalvaged(List.of("a0"));
+    checkSalvaged(spilled.subList(1, 40));
+    checkSalvaged(logged);
   }
 
   @Test
-  @ExpectedToFail(value = "second-disk-reruns-salvaged-jobs", withExceptions = AssertionError.class)
   void theSecondDiskRerunsNothingThoughTheFirstHadADamagedLog() throws IOException {
     checkSecondDiskAfterDamage(/* inLog= */ true);
   }
 
   @Test
-  @ExpectedToFail(value = "second-disk-reruns-salvaged-jobs", withExceptions = AssertionError.class)
   void theSecondDiskRerunsNothingThoughTheFirstHadADamagedIndex() throws IOException {
     checkSecondDiskAfterDamage(/* inLog= */ false);
   }
@@ -232,15 +248,13 @@ class LostDisksTest {
     }
     cluster.host(1).start();
     awaitSalvage();
-    ids.forEach(cluster::complete);
+    ids.forEach(this::redriveAndComplete);
 
     putBack(2, disks.get(1));
-
-    checkGone(ids);
+    checkSalvaged(ids);
   }
 
   @Test
-  @ExpectedToFail(value = "second-disk-reruns-salvaged-jobs", withExceptions = AssertionError.class)
   void aSalvageThatIsRestartedRerunsNothing() {
     cluster.host(3).crash();
     String first = save("a-job-of-two-kilobytes-", 1_000).getFirst();
@@ -251,12 +265,12 @@ class LostDisksTest {
       cluster.world.runFor(5);
     }
     cluster.host(1).crash();
-    cluster.complete(first);
+    redriveAndComplete(first);
 
     cluster.host(1).start();
     awaitSalvage();
 
-    checkGone(List.of(first));
+    checkSalvaged(List.of(first));
   }
 
   @Test
@@ -276,7 +290,7 @@ class LostDisksTest {
     assertThat(cluster.lookUp("x")).hasSize(1);
     putBack(2, disks.get(1));
 
-    checkWhole(later);
+    checkSalvaged(later);
   }
 
   @Test
@@ -429,10 +443,12 @@ class LostDisksTest {
       for (int tries = 0; tries < 1_000 && cluster.lookUp(id).isEmpty(); tries++) {
         cluster.world.runFor(5);
       }
-      cluster.complete(id);
+      redriveAndComplete(id);
     }
     awaitSalvage();
 
-    checkGone(ids);
+    assertThat(ids)
+        .flatMap(cluster::lookUp)
+        .allMatch(view -> view.cause() == JobView.Cause.SALVAGED);
   }
 }

@@ -10,11 +10,20 @@ import static io.tidewater.log.Disasters.textOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.Seals;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
@@ -24,6 +33,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,7 +47,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
   /** What a look-up must show again. A job's key does change. */
-  private record Seen(String payload, long enqueuedAt, int attempts, long at, String error) {}
+  private record Seen(String payload, long enqueuedAt, int attempts, long at, String error) {
+    Seen asLetter() {
+      return new Seen(payload, enqueuedAt, attempts, 0, "salvaged");
+    }
+  }
 
   private final Map<String, List<Seen>> expected = new TreeMap<>();
 
@@ -46,12 +60,19 @@ class SalvageTest {
   }
 
   private static Seen seen(JobView view) {
-    return new Seen(
-        new String(view.job().payload(), StandardCharsets.UTF_8),
-        view.job().enqueuedAtMillis(),
-        view.attempts(),
-        view.atMillis(),
-        view.lastError());
+    Seen seen =
+        new Seen(
+            new String(view.job().payload(), StandardCharsets.UTF_8),
+            view.job().enqueuedAtMillis(),
+            view.attempts(),
+            view.atMillis(),
+            view.lastError());
+    return view.cause() == JobView.Cause.SALVAGED ? seen.asLetter() : seen;
+  }
+
+  private void expectLettersFor(String idPattern) {
+    expected.replaceAll(
+        (id, seen) -> id.matches(idPattern) ? seen.stream().map(Seen::asLetter).toList() : seen);
   }
 
   /** Waiting, delayed, failed, replaced and cancelled jobs, and IDs that are used twice. */
@@ -76,7 +97,11 @@ class SalvageTest {
     assertThat(cluster.hosts).noneMatch(Disasters::hasSetAside);
     expected.forEach((id, seen) -> assertThat(lookUp(cluster, id)).as(id).isEqualTo(seen));
     cluster.world.runFor(1_000);
-    long unfinished = expected.values().stream().mapToLong(List::size).sum();
+    long unfinished =
+        expected.values().stream()
+            .flatMap(List::stream)
+            .filter(seen -> !seen.equals(seen.asLetter()))
+            .count();
     cluster.hosts.forEach(
         host -> assertThat(cluster.unfinishedOn(host.id())).isEqualTo(unfinished));
   }
@@ -94,7 +119,8 @@ class SalvageTest {
         .collect(Collectors.joining());
   }
 
-  private LogCluster withTwoIndexesLostAndTheThirdCopyBehind(long seed, int count) {
+  private LogCluster withTwoIndexesLostAndTheThirdCopyBehind(long seed, boolean salvages) {
+    int count = salvages ? 600 : 45;
     LogCluster cluster = cluster(seed, 1, 2, 3);
     load(cluster, "a", count);
     cluster.world.runFor(1_000);
@@ -103,7 +129,11 @@ class SalvageTest {
     // The third copy still has the first job of this ID.
     cluster.cancel("a41");
     cluster.enqueue("a41");
-    expected.put("a41", lookUp(cluster, "a41"));
+    if (salvages) {
+      expectLettersFor("b.*");
+    } else {
+      expected.put("a41", lookUp(cluster, "a41"));
+    }
     loseIndex(cluster.host(1));
     loseIndex(cluster.host(2));
     cluster.hosts.forEach(Host::start);
@@ -199,19 +229,24 @@ class SalvageTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4})
   void theFilesOfTwoDamagedReplicasAreKeptAndBringBackEveryJobOnce(long seed) {
-    LogCluster cluster = withTwoIndexesLostAndTheThirdCopyBehind(seed, 600);
+    LogCluster cluster = withTwoIndexesLostAndTheThirdCopyBehind(seed, /* salvages= */ true);
 
     cluster.world.runFor(20_000);
     assertThat(cluster.hosts.subList(0, 2)).allMatch(Disasters::hasSetAside);
     assertThat(troubleOn(cluster.host(1))).contains("may be gone", "damaged/1");
 
     acceptRisk(cluster);
+
     checkWhole(cluster);
+    assertThat(new ShardUser(cluster).sweep(Operation.LIST_DEAD, ShardUser.ALL))
+        .map(view -> view.job().id())
+        .filteredOn(id -> id.startsWith("a"))
+        .containsExactly("a41");
   }
 
   @Test
   void logsThatReachBackToTheStartNeedNoOperator() {
-    checkWhole(withTwoIndexesLostAndTheThirdCopyBehind(1, 45));
+    checkWhole(withTwoIndexesLostAndTheThirdCopyBehind(1, /* salvages= */ false));
   }
 
   @Test
@@ -234,6 +269,7 @@ class SalvageTest {
     load(cluster, "a", 600);
     cluster.world.runFor(1_000);
     cluster.hosts.forEach(Disasters::loseIndex);
+    expectLettersFor(".*");
     cluster.hosts.forEach(Host::start);
     cluster.world.runFor(3_000);
 
@@ -378,7 +414,7 @@ class SalvageTest {
     cluster.world.runUntil(() -> troubles(cluster).isEmpty(), 120_000);
     cluster.world.runFor(1_000);
     assertThat(troubles(cluster)).isEmpty();
-    assertThat(cluster.unfinishedOn(1)).isEqualTo(unfinished);
+    assertThat(cluster.jobsOn(1)).isEqualTo(unfinished);
   }
 
   @Test
@@ -523,12 +559,13 @@ class SalvageTest {
     cluster.host(1).drive().rollBackTo(kept);
     cluster.host(1).start();
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    expectLettersFor("b.*");
     checkWhole(cluster);
   }
 
   @ParameterizedTest(name = "after a restart: {0}")
   @ValueSource(booleans = {false, true})
-  void aDiskThatTurnsUpBringsBackNoJobThatHasFinishedSinceTheLoss(boolean restarts) {
+  void aDiskThatTurnsUpRunsNoJobThatHasFinishedSinceTheLoss(boolean restarts) {
     LogCluster cluster = cluster(1, 1, 2, 3);
     load(cluster, "a", 100);
     cluster.world.runFor(1_000);
@@ -543,7 +580,7 @@ class SalvageTest {
     acceptRisk(cluster);
     for (int i = 50; i < 100; i++) {
       cluster.complete("a" + i);
-      expected.put("a" + i, List.of());
+      expectLettersFor("a" + i);
     }
     load(cluster, "c", 600);
 
@@ -552,6 +589,7 @@ class SalvageTest {
     cluster.host(1).drive().rollBackTo(kept);
     stopped.forEach(Host::start);
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    expectLettersFor("b.*");
     checkWhole(cluster);
   }
 
@@ -568,6 +606,7 @@ class SalvageTest {
     if (behind) {
       cluster.host(3).crash();
       load(cluster, "b", 100);
+      expectLettersFor("b.*");
     }
     cluster.hosts.forEach(Host::crash);
     Drive.Snapshot lost = cluster.host(1).drive().snapshot();
@@ -624,7 +663,7 @@ class SalvageTest {
       acceptRisk(cluster);
       for (int i = 50 + 25 * loss; i < 75 + 25 * loss; i++) {
         cluster.complete("a" + i);
-        expected.put("a" + i, List.of());
+        expectLettersFor("a" + i);
       }
       load(cluster, "c" + loss, 600);
       cluster.world.runFor(1_000);
@@ -634,6 +673,7 @@ class SalvageTest {
     cluster.host(1).drive().rollBackTo(kept);
     cluster.host(1).start();
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    expectLettersFor("b.*");
     checkWhole(cluster);
   }
 
@@ -657,7 +697,9 @@ class SalvageTest {
     cluster.host(1).drive().rollBackTo(kept);
     cluster.host(1).start();
     cluster.world.runFor(20_000);
-    assertThat(cluster.lookUp("a50")).as("a finished job").isEmpty();
+    assertThat(cluster.lookUp("a50"))
+        .singleElement()
+        .returns(JobView.Cause.SALVAGED, JobView::cause);
   }
 
   @Test
@@ -706,7 +748,7 @@ class SalvageTest {
     LogCluster cluster = cluster(1, 1);
     Host<LogNode> host = cluster.host(1);
     host.drive().refuseLinks();
-    cluster.enqueueBacklog("a", 6_000);
+    saveWithNoSeals(cluster, 6_000);
     cluster.world.runFor(2_000);
     host.crash();
     int at = textOf(host, "spill/1-1").indexOf("a7|a7|");
@@ -741,5 +783,27 @@ class SalvageTest {
     acceptRisk(cluster);
     cluster.world.runFor(5_000);
     assertThat(cluster.lookUp("a0")).as("a job that was cancelled").isEmpty();
+  }
+
+  /** As a shard holds them that was founded before cluster format 4. */
+  private static void saveWithNoSeals(LogCluster cluster, int count) {
+    cluster.lookUp("once it is open");
+    long seal = Seals.draw(cluster.world.random(), /* fromTheStart= */ false);
+    for (int i = 0; i < count; i++) {
+      long now = cluster.world.nowMillis();
+      ByteBuf record = Unpooled.buffer();
+      var job = new Job("a" + i, "q", "type", now, now, Map.of(), LogCluster.payloadOf("a" + i));
+      JobRecords.append(record, i + 1L, null, job);
+      long next = i + 2L;
+      cluster
+          .host(1)
+          .execute(node -> {
+            ShardLeader leader = Objects.requireNonNull(node.leader);
+            Changes.Range range = Objects.requireNonNull(leader.store().range()).withSeal(seal);
+            var changes = new Changes(List.of(), new long[0], List.of(), List.of(), range, next);
+            leader.proposeImport(List.of(ByteBufUtil.getBytes(record)), changes, () -> {});
+          });
+      cluster.world.runFor(3);
+    }
   }
 }

@@ -131,7 +131,7 @@ final class ShardUser {
 
   void salvage(JobView... jobs) {
     for (JobView job : jobs) {
-      var request = new LogMessage.Salvaged(1, restoring(job), null);
+      var request = new LogMessage.Salvaged(1, restoring(job));
       cluster.host(1).execute(node -> node.log.receive(1, request));
       cluster.world.runFor(200);
     }

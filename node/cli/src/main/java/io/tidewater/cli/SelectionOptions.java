@@ -44,6 +44,9 @@ final class SelectionOptions {
       description = "Only the job with this key. May be repeated.")
   private List<String> keys = new ArrayList<>();
 
+  @Option(names = "--salvaged", description = "Only the dead letters that a salvage has made.")
+  private boolean salvaged;
+
   boolean spansEveryQueue() {
     return queue == null && keys.isEmpty();
   }
@@ -53,12 +56,14 @@ final class SelectionOptions {
       throw UserError.misuse(
           "--since must be before --until, but they are " + since + " and " + until);
     }
-    return new Selection(
-        nameOrAll("--queue", queue),
-        nameOrAll("--type", type),
-        since.toEpochMilli(),
-        until.toEpochMilli(),
-        keys.stream().map(JobKey::parse).toList());
+    var all =
+        new Selection(
+            nameOrAll("--queue", queue),
+            nameOrAll("--type", type),
+            since.toEpochMilli(),
+            until.toEpochMilli(),
+            keys.stream().map(JobKey::parse).toList());
+    return salvaged ? all.onlySalvaged() : all;
   }
 
   /** An empty name, as from an unset shell variable, must not select everything. */

@@ -98,6 +98,13 @@ final class StatusCommand extends ClientCommand {
     if (refusal != null) {
       lines.add(Text.printable(refusal));
     }
+    if (stats.salvagedCount() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%,d salvaged jobs wait as dead letters. See: tidewater dead list --salvaged",
+              stats.salvagedCount()));
+    }
     if (!stats.shardsMissing().isEmpty()) {
       lines.add(
           "The types leave out shards "

@@ -95,6 +95,7 @@ public record Figures(
     List<Integer> missing = new ArrayList<>();
     long unfinished = 0;
     long dead = 0;
+    long salvaged = 0;
     for (ClusterMap.Shard shard : topology.shards()) {
       NodeStats.Replica replica = best.get(shard.id());
       // A leader that has not yet heard of its successor has counted the shard's types again.
@@ -104,12 +105,20 @@ public record Figures(
       if (replica != null) {
         unfinished += replica.unfinished();
         dead += replica.dead();
+        salvaged += replica.salvagedCount();
       }
     }
     return new ControlReply.Stats(
         requestId,
         new ClusterStats(
-            nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatchTypes));
+            nodes,
+            List.copyOf(silent),
+            missing,
+            unfinished,
+            dead,
+            logTypes,
+            dispatchTypes,
+            salvaged));
   }
 
   private static <T> List<T> sumByName(

@@ -16,15 +16,10 @@ public final class OldLog {
   public record Stretch(String file, long from, long to) {}
 
   private record GroupLog(
-      long lastTerm,
-      long base,
-      long unvouchedBase,
-      List<Stretch> proposals,
-      int committed,
-      long wholeAfter) {}
+      long lastTerm, long base, long unvouchedBase, List<Stretch> proposals, long wholeAfter) {}
 
   private static final GroupLog UNKNOWN =
-      new GroupLog(0, Long.MAX_VALUE, 0, List.of(), 0, Long.MAX_VALUE);
+      new GroupLog(0, Long.MAX_VALUE, 0, List.of(), Long.MAX_VALUE);
 
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final List<Stretch> damaged = new ArrayList<>();
@@ -55,7 +50,6 @@ public final class OldLog {
                   replay.base(),
                   replay.unvouchedBase(),
                   proposals,
-                  replay.committedProposals(),
                   scan.gaps().isEmpty() ? replay.wholeAfter() : Long.MAX_VALUE));
         });
     for (LogScan.Gap gap : scan.gaps()) {
@@ -95,11 +89,6 @@ public final class OldLog {
   /** In order. Damage may have left holes among them, and the last may never have committed. */
   public List<Stretch> proposals(int group) {
     return groups.getOrDefault(group, UNKNOWN).proposals();
-  }
-
-  /** How many of the first {@link #proposals} are known to have committed. */
-  public int committedProposals(int group) {
-    return groups.getOrDefault(group, UNKNOWN).committed();
   }
 
   /** No entry after this index is missing. */

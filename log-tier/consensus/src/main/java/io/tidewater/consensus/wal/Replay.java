@@ -35,7 +35,6 @@ final class Replay {
   private Position end = Position.START;
   private Position savedEnd = Position.START;
   private long savedCommit;
-  private long appendedCommit;
   private long lastRecordPosition;
 
   void accept(WalRecord record, long position, int length) {
@@ -64,7 +63,6 @@ final class Replay {
     if (record.type() == WalRecord.Type.APPENDED) {
       truncateAfter(slot.index - 1);
       slots.add(slot);
-      appendedCommit = slot.commit;
       end = new Position(slot.term, slot.index);
 
       return;
@@ -128,14 +126,6 @@ final class Replay {
     slots.stream()
         .filter(slot -> slot.kind == Entry.Kind.PROPOSAL)
         .forEach(slot -> visitor.accept(slot.position, slot.length));
-  }
-
-  /** A commit that was learnt after the last entry may be a later epoch's, and does not count. */
-  int committedProposals() {
-    return (int)
-        slots.stream()
-            .filter(slot -> slot.kind == Entry.Kind.PROPOSAL && slot.index <= appendedCommit)
-            .count();
   }
 
   long wholeAfter() {

@@ -104,42 +104,20 @@ public sealed interface LogMessage extends Message {
    * aside or has left.
    *
    * @param leaving if not null, there is no answer while the group counts on the asker's vote
-   * @param salvaging if not null, the asker has its answer, and only keeps its turn
    */
   @Tag(221)
   record LossQuery(
       int shard,
       long id,
       long term,
-      @Extension(value = 140, advisory = true) @Nullable Boolean leaving,
-      @Extension(value = 292, advisory = true) @Nullable Boolean salvaging)
+      @Extension(value = 140, advisory = true) @Nullable Boolean leaving)
       implements LogMessage {}
 
   /** Jobs out of a set-aside replica. */
   @Tag(222)
-  record Salvaged(
-      int shard,
-      ShardRequest.Restore request,
-      @Extension(value = 293, advisory = true) @Nullable History from)
-      implements LogMessage {}
+  record Salvaged(int shard, ShardRequest.Restore request) implements LogMessage {}
 
-  /** Whose numbers a set-aside replica's jobs have: its shard, and the term of its last entry. */
-  record History(
-      int shard, long term, @Extension(value = 300, advisory = true) @Nullable Copies copies) {}
-
-  /**
-   * The replica's jobs below this number are those that a split copied to it.
-   *
-   * @param parent 0 if the replica never saw that split end, and so knows nothing of its parent
-   */
-  record Copies(long below, int parent, long parentEpoch) {}
-
-  /**
-   * What a salvage has covered, once all its jobs are saved. From cluster format 4.
-   *
-   * @param lastHash where the sender takes the shard's range to end
-   * @param epoch the shard's when it saved them. In another it may have lost them again.
-   */
+  /** Only 18101d19 sends this, and keeps its old files until it has any answer. */
   @Tag(290)
   record SalvageEnded(int shard, long id, long lastHash, long epoch, List<Survival> covered)
       implements LogMessage {}
@@ -155,11 +133,5 @@ public sealed interface LogMessage extends Message {
 
   /** How many of the first jobs are saved. With none, {@code leader} may name whom to try. */
   @Tag(224)
-  record Restored(
-      int shard,
-      long id,
-      int count,
-      int leader,
-      @Extension(value = 294, advisory = true) @Nullable Long epoch)
-      implements LogMessage, ToSalvage {}
+  record Restored(int shard, long id, int count, int leader) implements LogMessage, ToSalvage {}
 }

@@ -37,7 +37,8 @@ public final class Provenance {
   private final ShardStore store;
   private final Group group;
   private final int self;
-  private final ShardStore.Committed recovered;
+  private final long recoveredEpoch;
+  private final long recoveredBelow;
   private @Nullable Lead lead;
 
   // These hold for one term in which the replica leads a split's child.
@@ -53,17 +54,15 @@ public final class Provenance {
     if (lead == null && group.lastIndex() == 0 && store.nextSequence() > 1) {
       lead = new Lead(group.epoch(), 1);
     }
-    recovered =
-        lead == null
-            ? store.committed()
-            : new ShardStore.Committed(lead.epoch(), store.nextSequence());
+    recoveredEpoch = lead == null ? Epochs.of(store.durable().checkpoint().term()) : lead.epoch();
+    recoveredBelow = lead == null ? store.durable().coldBelow() : store.nextSequence();
   }
 
   /** Stops the node before its store takes a new job for one that it had before the restart. */
   public void checkBeforeApplying(byte[] entry) {
     if (JobRecords.anyIn(entry)
-        && JobRecords.sequenceAt(entry, EntryBuilder.RECORDS_AT) < recovered.sequencesBelow()
-        && Epochs.of(group.applied().term()) > recovered.epoch()) {
+        && JobRecords.sequenceAt(entry, EntryBuilder.RECORDS_AT) < recoveredBelow
+        && Epochs.of(group.applied().term()) > recoveredEpoch) {
       throw new UncheckedIOException(
           new DamagedIndexException(
               "shard " + store.shard() + " has given the numbers of this node's jobs to others",

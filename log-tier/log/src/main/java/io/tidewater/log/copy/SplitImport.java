@@ -1,11 +1,9 @@
 package io.tidewater.log.copy;
 
-import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.util.List;
@@ -114,16 +112,8 @@ public final class SplitImport {
     child.proposeImport(records, changes, () -> committed(ending != null, opens));
   }
 
-  /** An old replica of either shard must not bring back what finishes here. */
   private Changes.Range rangeAfter(Page last) {
-    Changes.Range range =
-        Objects.requireNonNull(last.range()).part(split.firstHash(), split.lastHash());
-    long epoch = Epochs.of(last.place().term());
-    return range.isInFormatFour()
-        ? range
-            .with(Survival.ofAll(split.parent(), epoch, last.to(), split.lastHash()))
-            .with(Survival.ofImport(split.child(), last.to(), split.lastHash()))
-        : range;
+    return Objects.requireNonNull(last.range()).part(split.firstHash(), split.lastHash());
   }
 
   private void committed(boolean passEnded, boolean opened) {

@@ -7,7 +7,6 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
@@ -29,6 +28,7 @@ public final class HashRange {
 
   private final ShardLeader leader;
   private final Proposals proposals;
+  private final long firstOfTerm;
   private @Nullable Janitor strays;
   private @Nullable Leftovers leftovers;
   private long servedThrough = Long.MAX_VALUE;
@@ -39,6 +39,7 @@ public final class HashRange {
   HashRange(ShardLeader leader) {
     this.leader = leader;
     proposals = leader.proposals;
+    firstOfTerm = proposals.nextSequence();
     followMap();
   }
 
@@ -87,7 +88,8 @@ public final class HashRange {
   private void passOnLeftovers(Range range) {
     if (leftovers == null) {
       LOG.warn("shard {} passes on the part of its range that another now has", leader.shard());
-      leftovers = new Leftovers(leader, hash -> range.contains(hash) && hash > servedThrough);
+      leftovers =
+          new Leftovers(leader, hash -> range.contains(hash) && hash > servedThrough, firstOfTerm);
     }
     if (leftovers.tick()) {
       proposals.setRange(range.endingAt(servedThrough, true));
@@ -117,6 +119,10 @@ public final class HashRange {
       openIfListed(topology);
       return;
     }
+    if (hasUnnotedDamage(range)) {
+      range = range.withDamageIn(leader.group.epoch());
+      proposals.setRange(range);
+    }
     followMap();
     ClusterMap.Split stuck = stuckSplit(range, topology);
     if (servedThrough < range.lastHash()) {
@@ -130,6 +136,12 @@ public final class HashRange {
     } else if (range.seal() == null) {
       proposals.setRange(range.withSeal(Seals.draw(leader.random, /* fromTheStart= */ false)));
     }
+  }
+
+  /** A lost disk that turns up may have the only whole copy, and must not simply follow. */
+  private boolean hasUnnotedDamage(Range range) {
+    return leader.store.hasDamage()
+        && Objects.requireNonNullElse(range.damagedInEpoch(), 0L) < leader.group.epoch();
   }
 
   /** A split that has taken nothing from here yet, and whose child has lost its majority. */
@@ -211,10 +223,6 @@ public final class HashRange {
     if (!leader.group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;
-    }
-    if (!empty) {
-      long below = proposals.nextSequence();
-      range = range.with(Survival.ofImport(listed.id(), below, listed.lastHash()));
     }
     PastTicks past = leader.store.storage().refill().pastTicksOf(leader.shard());
     if (past != null) {

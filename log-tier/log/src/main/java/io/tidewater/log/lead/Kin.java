@@ -73,6 +73,10 @@ final class Kin {
     }
   }
 
+  boolean holdsPayloadOf(JobRef record, Job job) {
+    return !record.isStandIn() && known(record).hasPayloadOf(Lineage.of(job));
+  }
+
   Relation relationOf(CurrentJob here, JobView arrived) {
     Job job = arrived.job();
     Lineage lineage = Lineage.of(job);

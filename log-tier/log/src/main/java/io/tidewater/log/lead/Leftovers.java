@@ -6,6 +6,7 @@ import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.stream.LongStream;
 
 /**
  * Passes on the jobs in a range that a shard gave away in a history which it has lost. It may have
- * saved some since, so each goes only once its owner has it, as in a salvage.
+ * saved some since, and their owner may have finished others, so they go as in a salvage.
  */
 final class Leftovers {
   private static final int JOBS_PER_STEP = 1_024;
@@ -24,13 +25,20 @@ final class Leftovers {
 
   private final ShardLeader leader;
   private final LongPredicate hashes;
+  private final long firstOfTerm;
   private final Delivery delivery;
   private final List<JobRef> sent = new ArrayList<>();
   private long from;
   private boolean busy = true;
 
-  /** The shard must have stopped serving these hashes. */
-  Leftovers(ShardLeader leader, LongPredicate hashes) {
+  /**
+   * The shard must have stopped serving these hashes.
+   *
+   * @param firstOfTerm this leader saved the jobs from this number on, so no other shard has had
+   *     them
+   */
+  Leftovers(ShardLeader leader, LongPredicate hashes, long firstOfTerm) {
+    this.firstOfTerm = firstOfTerm;
     this.leader = leader;
     this.hashes = hashes;
     delivery = new Delivery(leader.store.storage().platform());
@@ -102,9 +110,12 @@ final class Leftovers {
       JobRef job = current.job();
       Job record = loaded.get(job.sequence());
       if (record != null) {
+        JobView view = JobViews.exported(job.key(), record, job.statusOrInitial());
         delivery.add(
-            leader.survivals().historyOf(newestOf(job)),
-            List.of(JobViews.exported(job.key(), record, job.statusOrInitial())));
+            List.of(
+                job.sequence() >= firstOfTerm
+                    ? view
+                    : JobViews.inDoubt(view, leader.clock.wallMillis())));
         sent.add(job);
       } else if (current.newest() != null && !leader.isOnlyCopy()) {
         // A peer will mend it.

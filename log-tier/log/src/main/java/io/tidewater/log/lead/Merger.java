@@ -36,6 +36,10 @@ final class Merger {
   }
 
   void take(JobView view, List<JobRef> sameId, Kin kin) {
+    if (salvaged && view.cause() == Cause.SALVAGED) {
+      takeLetter(view, sameId, kin);
+      return;
+    }
     List<CurrentJob> others = new ArrayList<>();
     List<JobRef> earlierStages = new ArrayList<>();
     for (JobRef record : sameId) {
@@ -56,13 +60,24 @@ final class Merger {
     earlierStages.forEach(this::supersede);
   }
 
+  /** It changes no job here, and is left out only if one has its very payload. */
+  private void takeLetter(JobView view, List<JobRef> sameId, Kin kin) {
+    if (sameId.stream().noneMatch(record -> kin.holdsPayloadOf(record, view.job()))) {
+      proposals.restore(recordOf(view), JobViews.imported(view, leader.clock.wallMillis()));
+    }
+  }
+
+  private Job recordOf(JobView view) {
+    return leader.topology().map().hasFormat(5) ? view.job() : view.job().with(null);
+  }
+
   void supersede(JobRef record) {
     leader.transitions.apply(
         record, new Supersede(leader.relay().mayBeDispatched(record.sequence())));
   }
 
   private void fitIn(JobView view, List<CurrentJob> here) {
-    Job job = leader.topology().map().hasFormat(5) ? view.job() : view.job().with(null);
+    Job job = recordOf(view);
     JobState state = JobViews.imported(view, leader.clock.wallMillis());
     long time = job.enqueuedAtMillis();
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());

@@ -1,15 +1,15 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
-import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobState.Whole;
-import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
@@ -34,12 +34,12 @@ final class Restores {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final Merger merger;
-  private final LogMessage.@Nullable History history;
+  private final boolean salvaged;
   private final Kin kin;
 
-  Restores(ShardLeader leader, @Nullable SalvagerLink salvager) {
-    merger = new Merger(leader, salvager != null);
-    history = salvager == null ? null : salvager.from();
+  Restores(ShardLeader leader, boolean salvaged) {
+    merger = new Merger(leader, salvaged);
+    this.salvaged = salvaged;
     kin = new Kin(leader::policies);
     this.leader = leader;
     proposals = leader.proposals;
@@ -170,6 +170,14 @@ final class Restores {
             .mayHavePurged(request.jobs().get(i).job(), request.purgedSinceMillis());
   }
 
+  /** A node of 18101d19 sends the jobs that it salvages as they stood. */
+  private JobView asSentToday(JobView view) {
+    ClusterMap map = leader.topology().map();
+    return salvaged && map.copies() > 1 && !map.hasFormat(5)
+        ? JobViews.inDoubt(view, leader.clock.wallMillis())
+        : view;
+  }
+
   /** False if the job must be sent again later, or to another shard. */
   private boolean take(Restore request, int i, ScopedId id, IdMatches matches, boolean hasRoom) {
     long serial = request.serials()[i];
@@ -189,15 +197,12 @@ final class Restores {
       return false;
     }
 
-    JobView view = request.jobs().get(i);
+    JobView view = asSentToday(request.jobs().get(i));
     JobRef ruin =
         proposals.withId(id, damaged).stream()
             .filter(record -> leader.store.isDamaged(record) && isCopyOf(view.job(), record))
             .findFirst()
             .orElse(null);
-    if (ruin == null && history != null && leader.survivals().accountFor(history, view.key())) {
-      return true;
-    }
     if (!hasRoom) {
       return false;
     }
@@ -210,7 +215,11 @@ final class Restores {
     } else {
       merger.supersede(ruin);
       sameId.removeIf(record -> record.sequence() == ruin.sequence());
-      merger.take(view, sameId, kin);
+      boolean carriesOn = view.cause() == JobView.Cause.SALVAGED && ruin.state() instanceof Whole;
+      merger.take(
+          carriesOn ? JobViews.exported(view.key(), view.job(), ruin.statusOrInitial()) : view,
+          sameId,
+          kin);
     }
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));

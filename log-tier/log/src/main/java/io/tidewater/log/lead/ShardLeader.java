@@ -127,7 +127,6 @@ public final class ShardLeader implements Issuer.Host {
   private final Bounds bounds;
   private final Sweeps sweeps;
   private final HashRange hashRange;
-  private final Survivals survivals;
   private final Withheld withheld;
   private final Issuer issuer;
   private final Schedules schedules;
@@ -181,8 +180,6 @@ public final class ShardLeader implements Issuer.Host {
     admission = new Admission(this, enqueueTimes, entryBytes);
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
-    survivals = new Survivals(this);
-    survivals.noteLoss();
     hashRange = new HashRange(this);
     expiry =
         new Expiry(
@@ -262,8 +259,7 @@ public final class ShardLeader implements Issuer.Host {
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
       case ShardRequest.Restore restore ->
-          new Restores(this, client instanceof SalvagerLink salvager ? salvager : null)
-              .receive(call, restore);
+          new Restores(this, client instanceof SalvagerLink).receive(call, restore);
       case ShardRequest.GetBound bound -> bounds.give(call, bound);
       case ShardRequest.Sweep asked -> {
         ShardRequest.Sweep sweep = bulkCalls.withEarliestEnd(asked);
@@ -297,7 +293,6 @@ public final class ShardLeader implements Issuer.Host {
 
   public void tick() {
     admission.tick();
-    survivals.tick();
     hashRange.tick();
     withheld.tick();
     issuer.tick();
@@ -398,10 +393,6 @@ public final class ShardLeader implements Issuer.Host {
 
   public Expiry expiry() {
     return expiry;
-  }
-
-  public Survivals survivals() {
-    return survivals;
   }
 
   public HashRange hashRange() {

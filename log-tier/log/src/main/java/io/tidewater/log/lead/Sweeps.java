@@ -209,7 +209,8 @@ final class Sweeps {
     return leader.owns(job.hash())
         && applies(request.operation(), job)
         && isNamed(selection, job.name())
-        && time >= selection.fromMillis()
+        && (selection.salvagedFromMillis() == null || job.statusOrInitial().isSalvaged())
+        && time >= selection.earliestMillis()
         && time < selection.toMillis();
   }
 

@@ -8,10 +8,7 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +17,13 @@ public final class Delivery {
   private static final long RETRY_MILLIS = 50;
   private static final long SILENCE_MILLIS = 2_000;
 
-  private record Numbered(long serial, LogMessage.History history, JobView view) {}
+  private record Numbered(long serial, JobView view) {}
 
   private final Platform platform;
   private final long sender;
   private final List<Numbered> unsaved = new ArrayList<>();
   private List<Numbered> sent = List.of();
 
-  /** That of each shard when it first saved a job from here. */
-  private final Map<Integer, Long> epochs = new TreeMap<>();
-
-  private @Nullable Coverage untold;
   private ClusterMap.@Nullable Shard awaited;
   private long lastSerial;
   private long requestId;
@@ -43,20 +36,12 @@ public final class Delivery {
     requestId = sender >>> 2;
   }
 
-  public void add(LogMessage.History history, List<JobView> jobs) {
-    jobs.forEach(job -> unsaved.add(new Numbered(++lastSerial, history, job)));
-  }
-
-  /**
-   * Tells each owner, once all jobs are saved. Parents come before their children, so none is told
-   * if a shard that held its jobs has had another loss since.
-   */
-  void conclude(Coverage coverage) {
-    untold = coverage;
+  public void add(List<JobView> jobs) {
+    jobs.forEach(job -> unsaved.add(new Numbered(++lastSerial, job)));
   }
 
   public boolean isDone() {
-    return unsaved.isEmpty() && untold == null;
+    return unsaved.isEmpty();
   }
 
   long savedCount() {
@@ -65,14 +50,8 @@ public final class Delivery {
 
   public void sendIfDue(Topology topology) {
     long now = platform.clock().monotonicMillis();
-    if (untold != null && epochs.keySet().stream().anyMatch(id -> topology.shard(id) == null)) {
-      untold = null;
-    }
     ClusterMap.Shard owner =
-        isDone()
-            ? null
-            : topology.shardOf(
-                untold != null ? untold.firstHash() : unsaved.getFirst().view().key().hash());
+        isDone() ? null : topology.shardOf(unsaved.getFirst().view().key().hash());
     if (owner == null || now < sendAtMillis) {
       return;
     }
@@ -84,22 +63,12 @@ public final class Delivery {
     awaited = owner;
     sendAtMillis = now + SILENCE_MILLIS;
     requestId++;
-    platform
-        .network()
-        .send(leader, untold != null ? endingFor(owner, untold) : jobsFor(owner, topology));
-  }
-
-  private LogMessage endingFor(ClusterMap.Shard owner, Coverage coverage) {
-    long epoch = epochs.getOrDefault(owner.id(), 0L);
-    return new LogMessage.SalvageEnded(
-        owner.id(), requestId, owner.lastHash(), epoch, coverage.survivals());
+    platform.network().send(leader, jobsFor(owner, topology));
   }
 
   private LogMessage jobsFor(ClusterMap.Shard owner, Topology topology) {
-    LogMessage.History history = unsaved.getFirst().history();
     sent =
         unsaved.stream()
-            .takeWhile(job -> job.history().equals(history))
             .filter(job -> owner.equals(topology.shardOf(job.view().key().hash())))
             .toList();
     var request =
@@ -110,7 +79,7 @@ public final class Delivery {
             sent.getFirst().serial(),
             sent.stream().mapToLong(Numbered::serial).toArray(),
             sent.stream().map(Numbered::view).toList());
-    return new LogMessage.Salvaged(owner.id(), request, history);
+    return new LogMessage.Salvaged(owner.id(), request);
   }
 
   public void receive(LogMessage.Restored answer) {
@@ -125,17 +94,9 @@ public final class Delivery {
       return;
     }
     sendAtMillis = Long.MIN_VALUE;
-    long epoch = Objects.requireNonNullElse(answer.epoch(), -1L);
-    boolean lostSince = epochs.computeIfAbsent(owner.id(), _ -> epoch) != epoch;
-    if (untold == null) {
-      Set<Long> saved =
-          sent.stream().limit(answer.count()).map(Numbered::serial).collect(Collectors.toSet());
-      unsaved.removeIf(job -> saved.contains(job.serial()));
-      sent = List.of();
-    } else if (lostSince || owner.lastHash() >= untold.lastHash()) {
-      untold = null;
-    } else {
-      untold = new Coverage(owner.lastHash() + 1, untold.lastHash(), untold.survivals());
-    }
+    Set<Long> saved =
+        sent.stream().limit(answer.count()).map(Numbered::serial).collect(Collectors.toSet());
+    unsaved.removeIf(job -> saved.contains(job.serial()));
+    sent = List.of();
   }
 }

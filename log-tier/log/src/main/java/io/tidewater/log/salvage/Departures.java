@@ -82,11 +82,7 @@ public final class Departures {
       departure.askAtMillis = now + ASK_MILLIS;
       var query =
           new LogMessage.LossQuery(
-              listed.id(),
-              departure.queryId,
-              departure.group.heldTerm(),
-              /* leaving= */ true,
-              null);
+              listed.id(), departure.queryId, departure.group.heldTerm(), /* leaving= */ true);
       listed.replicas().forEach(node -> platform.network().send(node, query));
     }
   }

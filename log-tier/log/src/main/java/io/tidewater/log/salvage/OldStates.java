@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -57,9 +56,7 @@ final class OldStates {
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
   private final Map<Long, JobRef> changedInLog = new HashMap<>();
   private final Roaring64Bitmap takenPayloads = new Roaring64Bitmap();
-  private final Roaring64Bitmap met = new Roaring64Bitmap();
   private @Nullable Map<Long, Status> statusesByPayload;
-  private long loggedBelow;
 
   /** The index is known to list every unfinished job below this number. */
   private long listedBelow;
@@ -96,13 +93,11 @@ final class OldStates {
     int end = EntryBuilder.recordsEnd(entry);
     for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
       addedInLog.addLong(JobRecords.sequenceAt(entry, at));
-      loggedBelow = Math.max(loggedBelow, JobRecords.sequenceAt(entry, at) + 1);
       authenticity.know(JobRecords.sealAt(entry, at));
       lastEnqueuedAtMillis =
           Math.max(lastEnqueuedAtMillis, JobRecords.headAt(entry, at).enqueuedAtMillis());
     }
     Changes changes = EntryBuilder.changesOf(entry);
-    loggedBelow = Math.max(loggedBelow, changes.nextSequence());
     if (changes.range() != null) {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());
@@ -112,11 +107,6 @@ final class OldStates {
       finishedInLog.addLong(sequence);
       changedInLog.remove(sequence);
     }
-  }
-
-  /** The index may have higher numbers, from a catch-up in a later epoch. */
-  long loggedBelow() {
-    return loggedBelow;
   }
 
   /** The last that the replica had. */
@@ -135,16 +125,6 @@ final class OldStates {
             && shardRow != null
             && listedBelow > 0
             && shardRow.checkpoint().index() >= logBase);
-  }
-
-  /** Ascending, the unfinished jobs that were listed or logged, and never {@link #take taken}. */
-  LongStream unmet() {
-    Roaring64Bitmap unmet = addedInLog.clone();
-    for (SpillFile file : filesByFirst.values()) {
-      file.live().stream().forEach(bit -> unmet.addLong(file.first() + bit));
-    }
-    unmet.andNot(met);
-    return unmet.stream().filter(sequence -> !hasFinished(sequence));
   }
 
   private boolean hasFinished(long sequence) {
@@ -179,20 +159,20 @@ final class OldStates {
     if (isInLog(sequence) || statusOf(sequence, record.job()) == null) {
       return null;
     }
-    Rows.Slot slot = slotOf(sequence);
-    if (slot == null) {
+    Rows.Stored place = placeOf(sequence);
+    if (place == null) {
       return dead(record.job(), UNPROVEN);
     }
-    return slot.offset() == record.position() && slot.hash() == record.hash()
+    return place.slot().offset() == record.position() && place.slot().hash() == record.hash()
         ? take(sequence, record.job())
         : null;
   }
 
-  private Rows.@Nullable Slot slotOf(long sequence) {
+  Rows.@Nullable Stored placeOf(long sequence) {
     try {
       List<Rows.Stored> rows =
           index != null && knowsPlaces ? index.slots().locate(new long[] {sequence}) : List.of();
-      return rows.isEmpty() ? null : rows.getFirst().slot();
+      return rows.isEmpty() ? null : rows.getFirst();
     } catch (DamagedIndexException _) {
       return null;
     } catch (IOException e) {
@@ -224,7 +204,6 @@ final class OldStates {
     if (status == null) {
       return null;
     }
-    met.addLong(sequence);
     Long version = status.versionSequence();
     if (status.state() instanceof Ending || (version != null && takenPayloads.contains(version))) {
       return null;

@@ -5,14 +5,12 @@ import static io.tidewater.platform.SetAside.CONTROL_GROUP;
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
-import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
@@ -25,9 +23,11 @@ import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,14 +64,15 @@ public final class Remains {
   private final Disk disk;
   private final int shard;
   private final OldLog log;
-  private long committedBelow;
   private final SegmentListener segments;
   private final List<String> readSegments = new ArrayList<>();
   private final SetAside aside;
   private final LongPredicate ownsHash;
+  private final LongPredicate isInNoOtherShard;
   private final OldStates states;
   private final PastTicks pastTicks;
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
+  private final Set<String> files = new HashSet<>();
   private final List<String> readFiles = new ArrayList<>();
 
   /** {@code ownsHash} picks the shard's jobs out of damaged batches, which name no shard. */
@@ -92,11 +93,9 @@ public final class Remains {
     this.shard = shard;
     addWhole(Source.KEPT_SEGMENT, keptSegments(aside), 0);
     addWhole(Source.SPILL_FILE, filesOf(aside, shard), SpillFile.HEADER_BYTES);
-    int committed = log.committedProposals(shard);
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = read(aside, proposal);
       states.apply(entry);
-      committedBelow = committed-- > 0 ? states.loggedBelow() : committedBelow;
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
         long to = proposal.from() + EntryBuilder.recordsEnd(entry);
@@ -114,41 +113,12 @@ public final class Remains {
     // A split may have taken hashes since.
     Changes.Range range = states.range();
     this.ownsHash = range == null ? ownsHash : ownsHash.or(range::contains);
+    boolean opened = opening() != Opening.NOT_SEEN;
+    isInNoOtherShard = ownsHash.and(range == null ? _ -> opened : range::contains);
   }
 
   Opening opening() {
     return Opening.of(states.range(), states.listsEveryJob(log.wholeAfter(shard)));
-  }
-
-  LogMessage.History history() {
-    return new LogMessage.History(shard, log.lastTerm(shard), copies());
-  }
-
-  private LogMessage.@Nullable Copies copies() {
-    Changes.Range range = states.range();
-    if (range == null) {
-      return opening() == Opening.NOT_SEEN ? new LogMessage.Copies(Long.MAX_VALUE, 0, 0) : null;
-    }
-    Survival previous = null;
-    for (Survival each : range.survivalsOrNone()) {
-      if (each.isImportOf(shard)) {
-        return previous == null
-            ? new LogMessage.Copies(each.sequencesBelow(), 0, 0)
-            : new LogMessage.Copies(each.sequencesBelow(), previous.shard(), previous.epoch());
-      }
-      previous = each;
-    }
-    return null;
-  }
-
-  /** What all the jobs that it has given amount to, as far as that can be proved. */
-  Optional<Coverage> coverage() {
-    Changes.Range range = states.range();
-    if (range == null || !states.listsEveryJob(log.wholeAfter(shard))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        Coverage.of(history(), range, committedBelow, states.loggedBelow(), states.unmet()));
   }
 
   /** Whether the index shows that the log starts too late. */
@@ -176,6 +146,7 @@ public final class Remains {
   }
 
   private void addWhole(Source source, List<String> names, int from) throws IOException {
+    files.addAll(names);
     for (String name : names) {
       try (DiskFile file = disk.open(name)) {
         Part part = new Part(source, new Stretch(name, from, Math.max(from, file.size())), true);
@@ -267,8 +238,10 @@ public final class Remains {
   /**
    * The jobs of about so many more bytes. Those of earlier calls must be saved by now: the files
    * that they came from are deleted, which makes room for these.
+   *
+   * @param onlyCopy the map gives the shard to no other node
    */
-  public List<JobView> next(int bytes) throws IOException {
+  List<JobView> next(int bytes, boolean onlyCopy, long nowMillis) throws IOException {
     for (String name : readSegments) {
       segments.doneWith(name);
     }
@@ -285,7 +258,11 @@ public final class Remains {
         continue;
       }
       RecordScan rest =
-          part.scan().next(aside, (int) left, record -> take(part.source(), record, jobs));
+          part.scan()
+              .next(
+                  aside,
+                  (int) left,
+                  record -> take(part.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add));
       left -= rest.stretch().from() - stretch.from();
       if (!rest.isDone()) {
         unread.addFirst(new Part(part.source(), rest));
@@ -298,7 +275,8 @@ public final class Remains {
     return jobs;
   }
 
-  private void take(Source source, RecordScan.Found record, List<JobView> jobs) {
+  private Optional<JobView> take(
+      Source source, RecordScan.Found record, boolean onlyCopy, long nowMillis) {
     JobKey key = new JobKey(record.hash(), record.sequence());
     if (record.framed() && (source == Source.SPILL_FILE || source == Source.KEPT_ENTRY)) {
       states.authenticity().know(record.seal());
@@ -306,7 +284,7 @@ public final class Remains {
       states.authenticity().accept(record.seal());
     }
     if (!isTakenFrom(source, key)) {
-      return;
+      return Optional.empty();
     }
     Status status =
         switch (states.authenticity().of(record)) {
@@ -314,9 +292,41 @@ public final class Remains {
           case UNKNOWN -> states.takeUnproven(record);
           case FORGED -> null;
         };
-    if (status != null) {
-      jobs.add(JobViews.exported(key, record.job(), status));
+    if (status == null) {
+      return Optional.empty();
     }
+    JobView view = JobViews.exported(key, record.job(), status);
+    if (onlyCopy && isInNoOtherShard.test(key.hash())) {
+      return Optional.of(view);
+    }
+    return givesNewerPayload(record, status)
+        ? Optional.empty()
+        : Optional.of(JobViews.inDoubt(view, nowMillis));
+  }
+
+  /** Otherwise a replaced job would make a dead letter of each payload. */
+  private boolean givesNewerPayload(RecordScan.Found record, Status status) {
+    Long newer = status.versionSequence();
+    if (newer == null || newer == record.sequence()) {
+      return false;
+    }
+    Rows.Stored place = states.placeOf(newer);
+    try {
+      return states.isInLog(newer) || (place != null && isWhole(place));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isWhole(Rows.Stored place) throws IOException {
+    String name = aside.folder() + "/" + SpillNames.of(shard, place.file());
+    Rows.Slot slot = place.slot();
+    return files.contains(name)
+        && JobRecords.isIntact(
+            aside.read(name, slot.offset(), slot.length()).array(),
+            0,
+            slot.length(),
+            slot.sequence());
   }
 
   /** Puts a kept segment's parts next in line. */

@@ -205,7 +205,7 @@ public final class Salvage implements Refill {
 
   public void flush() {
     for (ShardSalvage each : pending) {
-      each.step(topology.get());
+      each.step(topology.get(), isOnlyCopy(each.shard()));
     }
   }
 

@@ -7,18 +7,15 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.ShardReply;
-import org.jspecify.annotations.Nullable;
 
 /** Lets a shard answer a node that salvages as it would a client that restores. */
-public record SalvagerLink(
-    Network network, int node, int shard, long epoch, LogMessage.@Nullable History from)
-    implements Link {
+public record SalvagerLink(Network network, int node, int shard) implements Link {
   @Override
   public void send(Message message) {
     int count = message instanceof ShardReply.Page page ? page.count() : 0;
     int leader = message instanceof Refusal.Redirect redirect ? redirect.leader() : 0;
     network.send(
-        node, new LogMessage.Restored(shard, ((Reply) message).requestId(), count, leader, epoch));
+        node, new LogMessage.Restored(shard, ((Reply) message).requestId(), count, leader));
   }
 
   @Override

@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 final class ShardSalvage {
   private static final long ASK_MILLIS = 100;
 
-  /** A salvage that is stuck gives up its turn, as the next may free the room that it needs. */
-  private static final long STUCK_MILLIS = 10_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(ShardSalvage.class);
 
   private enum Stage {
@@ -43,10 +40,7 @@ final class ShardSalvage {
   private @Nullable Remains remains;
   private boolean busy;
   private boolean moving;
-  private boolean concluded;
   private long replacedBelow = 1;
-  private long movedAtMillis;
-  private long renewAtMillis = Long.MIN_VALUE;
   private long notBeforeMillis = Long.MIN_VALUE;
 
   ShardSalvage(Platform platform, OldFiles files, int shard, int batchBytes) {
@@ -86,7 +80,9 @@ final class ShardSalvage {
             .formatted(
                 files.name(),
                 delivery.savedCount(),
-                outOfRoom ? "; the rest wait for jobs to finish, or for a larger disk quota" : "")
+                outOfRoom
+                    ? "; the rest wait for jobs to finish or be deleted, or for a larger disk quota"
+                    : "")
         : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted%s"
             .formatted(
                 files.name(),
@@ -119,28 +115,13 @@ final class ShardSalvage {
     }
   }
 
-  private void keepTurn(Topology topology) {
-    long now = platform.clock().monotonicMillis();
-    ClusterMap.Shard listed = topology.shard(shard);
-    if (listed != null && now >= renewAtMillis && (busy || now - movedAtMillis < STUCK_MILLIS)) {
-      renewAtMillis = now + ASK_MILLIS;
-      var query =
-          new LogMessage.LossQuery(
-              shard, queryId, files.lastTerm(shard), null, /* salvaging= */ true);
-      listed.replicas().forEach(node -> platform.network().send(node, query));
-    }
-  }
-
-  void step(Topology topology) {
-    if (isSalvaging() && Turn.isKeptIn(topology)) {
-      keepTurn(topology);
-    }
+  void step(Topology topology, boolean onlyCopy) {
     if (busy || platform.clock().monotonicMillis() < notBeforeMillis) {
       return;
     }
     switch (stage) {
       case ASKING -> ask(topology);
-      case SALVAGING -> salvage(topology);
+      case SALVAGING -> salvage(topology, onlyCopy);
       case DELETING -> inBackground(() -> files.letGo(shard), _ -> stage = Stage.DONE);
       case DONE -> {}
     }
@@ -150,7 +131,7 @@ final class ShardSalvage {
     ClusterMap.Shard listed = topology.shard(shard);
     if (listed != null) {
       notBeforeMillis = platform.clock().monotonicMillis() + ASK_MILLIS;
-      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard), null, null);
+      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard), null);
       listed.replicas().forEach(node -> platform.network().send(node, query));
     } else if (topology.hasFailedToForm(shard) || topology.map().coversAllHashes()) {
       // Nobody can vouch for a shard that the map has lost.
@@ -162,7 +143,6 @@ final class ShardSalvage {
     switch (answer) {
       case LogMessage.Restored restored -> delivery.receive(restored);
       case LogMessage.LossAnswer loss when stage == Stage.ASKING && loss.id() == queryId -> {
-        movedAtMillis = platform.clock().monotonicMillis();
         stage = loss.lossAccepted() ? Stage.SALVAGING : Stage.DELETING;
         LOG.info(
             loss.lossAccepted()
@@ -175,7 +155,7 @@ final class ShardSalvage {
     }
   }
 
-  private void salvage(Topology topology) {
+  private void salvage(Topology topology, boolean onlyCopy) {
     Remains reading = remains;
     if (reading == null) {
       inBackground(() -> files.read(shard, topology), opened -> remains = opened);
@@ -187,14 +167,8 @@ final class ShardSalvage {
     } else if (!delivery.isDone()) {
       delivery.sendIfDue(topology);
     } else if (reading.hasNext()) {
-      inBackground(() -> reading.next(batchBytes), jobs -> delivery.add(reading.history(), jobs));
-    } else if (!concluded && Turn.isKeptIn(topology)) {
-      inBackground(
-          reading::coverage,
-          coverage -> {
-            concluded = true;
-            coverage.ifPresent(delivery::conclude);
-          });
+      long nowMillis = platform.clock().wallMillis();
+      inBackground(() -> reading.next(batchBytes, onlyCopy, nowMillis), delivery::add);
     } else {
       LOG.warn("Salvaged {} jobs of shard {} from {}", delivery.savedCount(), shard, files.name());
       remains = null;
@@ -211,7 +185,6 @@ final class ShardSalvage {
             task,
             result -> {
               busy = false;
-              movedAtMillis = platform.clock().monotonicMillis();
               done.accept(result);
             },
             failure -> {

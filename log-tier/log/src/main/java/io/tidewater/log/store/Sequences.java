@@ -81,11 +81,7 @@ public final class Sequences {
   }
 
   private long firstOfLife() {
-    return firstOfLife(store.nextSequence());
-  }
-
-  public static long firstOfLife(long sequence) {
-    return sequence / LIFE_SPAN * LIFE_SPAN;
+    return store.nextSequence() / LIFE_SPAN * LIFE_SPAN;
   }
 
   /** Up to {@code count} numbers, ascending, in a range; fewer only if there are no more. */

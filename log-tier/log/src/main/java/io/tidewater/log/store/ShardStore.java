@@ -3,7 +3,6 @@ package io.tidewater.log.store;
 import static io.tidewater.platform.Invariant.check;
 
 import io.tidewater.consensus.Checkpoint;
-import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.store.cold.ColdJobs;
 import io.tidewater.log.store.cold.ColdLanes;
 import io.tidewater.log.store.cold.DueCounts;
@@ -57,9 +56,6 @@ public final class ShardStore {
   /** Stands for the log position of an entry that came from a peer's state, and is in no log. */
   private static final long NOT_IN_WAL = Long.MIN_VALUE;
 
-  /** The store has had every job that was committed in the epoch, below the number. */
-  public record Committed(long epoch, long sequencesBelow) {}
-
   private final Storage storage;
   private final int shard;
   private final ShardIndex index;
@@ -109,7 +105,6 @@ public final class ShardStore {
   private Changes.@Nullable Range range;
   private Rows.@Nullable Lead lead;
   private long nextSequence = 1;
-  private Committed committed = new Committed(0, 0);
   private long lastPlaceholder;
   private long mends;
 
@@ -205,7 +200,6 @@ public final class ShardStore {
             durable.fences(),
             durable.notes()),
         0);
-    committed = new Committed(Epochs.of(durable.checkpoint().term()), durable.coldBelow());
     lead = durable.lead();
     cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
@@ -396,6 +390,10 @@ public final class ShardStore {
     return hot.lanes().total().unfinished() + cold.unfinishedCount();
   }
 
+  public long salvagedCount() {
+    return hot.salvagedCount() + cold.salvagedCount();
+  }
+
   public long deadCount() {
     return hot.lanes().total().dead() + cold.deadCount();
   }
@@ -465,15 +463,6 @@ public final class ShardStore {
   /** Null until the shard opens for jobs. */
   public Changes.@Nullable Range range() {
     return range;
-  }
-
-  /** As of the last entry that was applied in the epoch in which it was proposed. */
-  public Committed committed() {
-    return committed;
-  }
-
-  public void noteCommittedIn(long epoch) {
-    committed = new Committed(epoch, nextSequence);
   }
 
   /** What the next checkpoint records, so that a restart knows of it. */

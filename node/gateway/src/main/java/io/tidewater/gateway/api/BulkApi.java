@@ -132,6 +132,7 @@ enum BulkApi {
     String type = "";
     List<JobKey> keys = null;
     boolean all = false;
+    boolean salvaged = false;
     long fromMillis = 0;
     long toMillis = Long.MAX_VALUE;
     boolean dryRun = false;
@@ -144,6 +145,7 @@ enum BulkApi {
         case "type" -> type = in.name();
         case "keys" -> keys = in.list(KEYS_MAX, BulkApi::readKey);
         case "all" -> all = in.bool();
+        case "salvaged" -> salvaged = in.bool();
         case "from_ms" -> fromMillis = in.time();
         case "to_ms" -> toMillis = in.time();
         case "dry_run" -> dryRun = in.bool();
@@ -164,6 +166,9 @@ enum BulkApi {
         keys != null && keys.isEmpty()
             ? null
             : new Selection(queue, type, fromMillis, toMillis, requireNonNullElse(keys, List.of()));
+    if (salvaged && selection != null) {
+      selection = selection.onlySalvaged();
+    }
     return new Order(selection, dryRun, rate, runMillis, cursor);
   }
 

@@ -53,7 +53,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint(
             "GET",
             "/v1/dead",
-            Set.of("queue", "type", "from_ms", "to_ms", "limit", "cursor"),
+            Set.of("queue", "type", "from_ms", "to_ms", "salvaged", "limit", "cursor"),
             ListsApi::dead),
         new Endpoint(
             "GET",

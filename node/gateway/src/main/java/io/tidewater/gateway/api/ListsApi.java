@@ -41,6 +41,9 @@ final class ListsApi {
             call.time("from_ms", 0),
             call.time("to_ms", Long.MAX_VALUE),
             List.of());
+    if (call.flag("salvaged")) {
+      selection = selection.onlySalvaged();
+    }
     return list(call, operation, selection, (int) call.number("limit", 1, 1_000, 100));
   }
 

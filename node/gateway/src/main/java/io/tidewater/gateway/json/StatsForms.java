@@ -17,6 +17,7 @@ public final class StatsForms {
         out -> {
           out.writeNumberProperty("unfinished", stats.unfinished());
           out.writeNumberProperty("dead", stats.dead());
+          out.writeNumberProperty("salvaged", stats.salvagedCount());
           out.writeBooleanProperty("refusing", refusal != null);
           if (refusal != null) {
             out.writeStringProperty("refusal", refusal);

@@ -134,6 +134,13 @@ public final class Metrics {
         "tidewater_replicas_troubled",
         "Replicas here that wait for something",
         count(node, replica -> !replica.trouble().isEmpty()));
+    families.gauge(
+        "tidewater_jobs_salvaged",
+        "Salvaged dead letters in the shards led here",
+        node.replicas().stream()
+            .filter(NodeStats.Replica::leading)
+            .mapToLong(NodeStats.Replica::salvagedCount)
+            .sum());
     Runtime jvm = Runtime.getRuntime();
     families.gauge(
         "tidewater_heap_bytes",

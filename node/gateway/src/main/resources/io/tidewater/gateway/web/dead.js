@@ -1,6 +1,6 @@
 import { call } from './api.js';
 import { $, el, link, redraw, row, typeName } from './dom.js';
-import { plural } from './format.js';
+import { count, plural } from './format.js';
 import { redriveOne, showJob } from './job.js';
 
 const PAGE = 8;
@@ -15,16 +15,19 @@ const note = (text) => ($('#dead-note').textContent = text);
 /** Keys whose redrive was asked for, and which a list may still show. */
 const redriving = new Set();
 
-export function showDeadOf({ queue, type }) {
-  Object.assign(view, { scope: queue ? { queue, type } : {}, jobs: [] });
-  Object.assign($('#dead-scope'), { hidden: !queue, textContent: `${type} in ${queue} ×` });
+export const showDeadOf = ({ queue, type }) => show({ queue, type }, `${type} in ${queue}`);
+
+function show(scope, name) {
+  Object.assign(view, { scope, jobs: [] });
+  Object.assign($('#dead-scope'), { hidden: !name, textContent: `${name} ×` });
   draw('Loading…');
   $('#dead').scrollIntoView({ block: 'nearest' });
   load();
 }
 
 /** The list follows the cluster, but holds still while the pointer is finding a row. */
-export function followDead(total) {
+export function followDead({ dead: total, salvaged }) {
+  Object.assign($('#dead-salvaged'), { hidden: !salvaged, textContent: `${count(salvaged)} salvaged` });
   const now = performance.now();
   if (now - view.aimedAt < AIM_MS || (total === view.total && now - view.loadedAt < RELOAD_MS)) return;
   view.total = total;
@@ -95,8 +98,9 @@ async function openRedrive() {
   const [progress, start, close] = ['#redrive progress', '#redrive-start', '#redrive-close'].map($);
   const say = (text) => (dialog.querySelector('p').textContent = text);
   const sayError = ({ message }) => say(message);
-  const request = view.scope.queue ? { ...view.scope } : { all: true };
-  const what = (total) => `${plural(total, 'dead letter')} of ${request.all ? 'every type' : `${request.type} in ${request.queue}`}`;
+  const request = view.scope.queue ? { ...view.scope } : { ...view.scope, all: true };
+  const what = (total) =>
+    `${plural(total, request.salvaged ? 'salvaged dead letter' : 'dead letter')} of ${request.all ? 'every type' : `${request.type} in ${request.queue}`}`;
   let open = true;
   dialog.onclose = () => (open = false);
   close.onclick = () => dialog.close();
@@ -138,7 +142,8 @@ async function openRedrive() {
   };
 }
 
-$('#dead-scope').onclick = () => showDeadOf({});
+$('#dead-scope').onclick = () => show({}, '');
+$('#dead-salvaged').onclick = () => show({ salvaged: true }, 'salvaged');
 $('#dead-refresh').onclick = () => load();
 $('#more-dead').onclick = () => load(true);
 $('#redrive-all').onclick = openRedrive;

@@ -29,7 +29,7 @@ async function refresh() {
     showSummary(stats, trends.history);
     showCluster(stats);
     if (!pressed) showTypes(stats.types);
-    if (!pressed) followDead(stats.dead);
+    if (!pressed) followDead(stats);
     document.body.className = stats.missing_shards.length > 0 ? 'partial' : '';
   } catch ({ message }) {
     showStale(`This node gives no statistics: ${message}`);

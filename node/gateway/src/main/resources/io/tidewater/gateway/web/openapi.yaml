@@ -239,13 +239,14 @@ paths:
     get:
       operationId: listDead
       summary: A page of dead letters
-      parameters: &listing
-        - {name: queue, in: query, schema: {type: string}}
-        - {name: type, in: query, schema: {type: string}}
-        - {name: from_ms, in: query, schema: {type: integer, format: int64}}
-        - {name: to_ms, in: query, schema: {type: integer, format: int64}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: cursor, in: query, schema: {type: string}}
+      parameters:
+        - &ofQueue {name: queue, in: query, schema: {type: string}}
+        - &ofType {name: type, in: query, schema: {type: string}}
+        - &from {name: from_ms, in: query, schema: {type: integer, format: int64}}
+        - &to {name: to_ms, in: query, schema: {type: integer, format: int64}}
+        - {name: salvaged, in: query, description: Only those that a salvage has made, schema: {type: boolean}}
+        - &pageSize {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - &pageCursor {name: cursor, in: query, schema: {type: string}}
       responses: &page
         "200":
           description: The last page has no cursor
@@ -263,7 +264,7 @@ paths:
     get:
       operationId: listWaiting
       summary: A page of the jobs that wait to run, delayed ones included
-      parameters: *listing
+      parameters: [*ofQueue, *ofType, *from, *to, *pageSize, *pageCursor]
       responses: *page
   /v1/workers:
     get:
@@ -405,6 +406,7 @@ components:
               type: {type: string}
               keys: {type: array, maxItems: 10000, items: {type: string}}
               all: {type: boolean}
+              salvaged: {type: boolean, description: Only the dead letters that a salvage has made}
               from_ms: {type: integer, format: int64, description: "Inclusive; the time of death for dead letters, else of enqueue"}
               to_ms: {type: integer, format: int64, description: "Exclusive. A purge or deletion waits for one that is up to 10 s ahead, and refuses a later one"}
               dry_run: {type: boolean, description: Count and change nothing}
@@ -652,10 +654,11 @@ components:
     Stats:
       type: object
       additionalProperties: false
-      required: [unfinished, dead, refusing, time_ms, copies, missing_shards, nodes, silent_nodes]
+      required: [unfinished, dead, salvaged, refusing, time_ms, copies, missing_shards, nodes, silent_nodes]
       properties:
         unfinished: *long
         dead: *long
+        salvaged: {type: integer, format: int64, description: Those of the dead letters that a salvage has made}
         refusing: {type: boolean, description: Enqueues are being refused for the disk quota or a queue's}
         refusal: {type: string, description: "While they are, why, and what holds the disk"}
         queue_quotas_only: {type: boolean, description: Only queues that are at their own quota are refused}

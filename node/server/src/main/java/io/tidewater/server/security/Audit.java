@@ -80,7 +80,8 @@ public final class Audit {
     }
     return (jobs.type().isEmpty() ? "every type" : "type " + jobs.type())
         + (jobs.queue().isEmpty() ? " of every queue" : " of queue " + jobs.queue())
-        + (jobs.fromMillis() > 0 ? ", from " + jobs.fromMillis() : "")
+        + (jobs.salvagedFromMillis() != null ? ", only salvaged" : "")
+        + (jobs.earliestMillis() > 0 ? ", from " + jobs.earliestMillis() : "")
         + (jobs.toMillis() < Long.MAX_VALUE ? ", until " + jobs.toMillis() : "");
   }
 }

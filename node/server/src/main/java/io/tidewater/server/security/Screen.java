@@ -66,7 +66,8 @@ final class Screen {
             stats.logTypes().stream().filter(t -> token.allowsAnything(t.name().queue())).toList(),
             stats.dispatchTypes().stream()
                 .filter(t -> token.allowsAnything(t.name().queue()))
-                .toList()));
+                .toList(),
+            stats.salvaged()));
   }
 
   /** Every client is sent the map, and a schedule holds a payload. */

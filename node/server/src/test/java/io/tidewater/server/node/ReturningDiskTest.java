@@ -6,6 +6,7 @@ import io.tidewater.control.CannotServeException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -81,11 +82,9 @@ class ReturningDiskTest {
         cluster.host(node).drive().wipe();
       }
       cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
-      for (int round = 0; round < 3; round++) {
-        cluster.world.runFor(5_000);
-        for (ClusterMap.Shard group : map().groups()) {
-          cluster.ask(SURVIVOR, new ControlRequest.AcceptRisk(1, group.id()));
-        }
+      cluster.world.runFor(5_000);
+      for (ClusterMap.Shard group : map().groups()) {
+        cluster.ask(SURVIVOR, new ControlRequest.AcceptRisk(1, group.id()));
       }
       cluster.world.runFor(15_000);
     }
@@ -193,7 +192,7 @@ class ReturningDiskTest {
   }
 
   @Test
-  void aNodeThatWasMerelyBehindBringsBackNoFinishedJob() {
+  void aNodeThatWasMerelyBehindRunsNoFinishedJob() {
     Story story = new Story(1);
     SmallCluster cluster = story.cluster;
     story.save(20);
@@ -211,7 +210,9 @@ class ReturningDiskTest {
     cluster.world.runFor(45_000);
     cluster.host(SURVIVOR).start();
     cluster.world.runFor(20_000);
-    assertThat(story.jobs).allSatisfy(id -> assertThat(cluster.lookUp(id)).as(id).isEmpty());
+    assertThat(story.jobs)
+        .flatMap(cluster::lookUp)
+        .allMatch(view -> view.cause() == JobView.Cause.SALVAGED);
   }
 
   static LongStream seeds() {

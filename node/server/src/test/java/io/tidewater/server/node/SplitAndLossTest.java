@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
@@ -122,11 +123,9 @@ class SplitAndLossTest {
         cluster.host(node).drive().wipe();
       }
       cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
-      for (int round = 0; round < 3; round++) {
-        cluster.world.runFor(2_000);
-        map().groups().forEach(each -> cluster.ask(6, new ControlRequest.AcceptRisk(1, each.id())));
-      }
       cluster.world.runFor(2_000);
+      map().groups().forEach(each -> cluster.ask(6, new ControlRequest.AcceptRisk(1, each.id())));
+      cluster.world.runFor(6_000);
       return disks;
     }
 
@@ -153,6 +152,17 @@ class SplitAndLossTest {
         }
       }
       return runs;
+    }
+
+    void checkEachRanOnceOrIsSalvaged(List<String> ids, List<String> runs) {
+      assertThat(runs).doesNotHaveDuplicates();
+      assertThat(ids)
+          .filteredOn(id -> !runs.contains(id))
+          .allSatisfy(id ->
+              assertThat(cluster.lookUp(id))
+                  .as(id)
+                  .singleElement()
+                  .returns(JobView.Cause.SALVAGED, JobView::cause));
     }
 
     private List<Delivery> poll() {
@@ -183,7 +193,9 @@ class SplitAndLossTest {
     story.endSplits();
 
     assertThat(later).filteredOn(id -> story.cluster.lookUp(id).isEmpty()).isEmpty();
-    assertThat(story.drain()).containsAll(before).containsAll(later).doesNotHaveDuplicates();
+    List<String> runs = story.drain();
+    assertThat(runs).containsAll(later);
+    story.checkEachRanOnceOrIsSalvaged(before, runs);
     story.putBack(1, disks.getFirst());
     assertThat(story.drain()).noneMatch(before::contains).noneMatch(later::contains);
   }
@@ -226,6 +238,6 @@ class SplitAndLossTest {
     story.putBack(4, disks.getFirst());
     runs.addAll(story.drain());
 
-    assertThat(runs).containsAll(missed).doesNotHaveDuplicates();
+    story.checkEachRanOnceOrIsSalvaged(missed, runs);
   }
 }

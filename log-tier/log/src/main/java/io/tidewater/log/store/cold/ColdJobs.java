@@ -49,6 +49,7 @@ public final class ColdJobs {
   private long fileSum;
   private long unfinishedCount;
   private long deadCount;
+  private long salvagedCount;
   private long copiedLiveBytes;
   private long unflushedErrorBytes;
   private long unflushedNameBytes;
@@ -200,6 +201,7 @@ public final class ColdJobs {
   private void countJob(SpillFile file, long sequence, int sign) {
     if (file.dead().contains(file.bit(sequence))) {
       deadCount += sign;
+      salvagedCount += file.salvaged().contains(file.bit(sequence)) ? sign : 0;
     } else if (!file.remembered().contains(file.bit(sequence))) {
       unfinishedCount += sign;
     }
@@ -208,6 +210,7 @@ public final class ColdJobs {
   private void countJobs(SpillFile file, int sign) {
     long dead = file.dead().getLongCardinality();
     deadCount += sign * dead;
+    salvagedCount += sign * file.salvaged().getLongCardinality();
     unfinishedCount +=
         sign * (file.live().getLongCardinality() - dead - file.remembered().getLongCardinality());
   }
@@ -219,6 +222,10 @@ public final class ColdJobs {
 
   public long deadCount() {
     return deadCount;
+  }
+
+  public long salvagedCount() {
+    return salvagedCount;
   }
 
   public boolean has(SpillFile file) {

@@ -146,7 +146,7 @@ public record Changes(
    * @param strays jobs that a split gave away are still here
    * @param ticked goes with the hashes, so that a split hands over both at once
    * @param seal see {@link Seals}
-   * @param survivals what has been here of each history that a salvage may bring back
+   * @param survivals only as 18101d19 stored them
    * @param damagedInEpoch the last in which a leader had a damaged record, if a loss began it
    * @param purges the latest last. From cluster format 4
    */
@@ -175,19 +175,6 @@ public record Changes(
           calledOffChild,
           purges,
           damagedInEpoch);
-    }
-
-    public List<Survival> survivalsOrNone() {
-      return survivals == null ? List.of() : survivals;
-    }
-
-    public Range withSurvivals(List<Survival> all) {
-      return new Range(
-          firstHash, lastHash, strays, ticked, seal, all, calledOffChild, purges, damagedInEpoch);
-    }
-
-    public Range with(Survival kept) {
-      return withSurvivals(Stream.concat(survivalsOrNone().stream(), Stream.of(kept)).toList());
     }
 
     public Range withDamageIn(long epoch) {

@@ -12,15 +12,19 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
 import io.tidewater.log.life.PayloadRules;
+import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.State;
+import io.tidewater.protocol.Limits;
 import java.util.Objects;
 
 /** A job's state outside its shard: as users see it, and as a backup or a salvage carries it. */
 public final class JobViews {
+  private static final String SALVAGED = "salvaged: it may have finished elsewhere since";
+
   private JobViews() {}
 
   public static JobView shown(JobRef job, Job record) {
@@ -52,6 +56,17 @@ public final class JobViews {
         : status.toView(key, record);
   }
 
+  /** An exported job that may have finished elsewhere, so that it must not run unasked. */
+  public static JobView inDoubt(JobView view, long nowMillis) {
+    if (!(imported(view, nowMillis) instanceof Waiting job)) {
+      return view;
+    }
+    String error = SALVAGED + (view.lastError().isEmpty() ? "" : "; " + view.lastError());
+    Dead letter =
+        Dead.of(job, Cause.SALVAGED, Excerpt.of(error, Limits.ERROR_CHARS_MAX), nowMillis);
+    return exported(view.key(), view.job(), Status.of(letter));
+  }
+
   /** The state in which an exported job arrives. */
   public static JobState imported(JobView view, long nowMillis) {
     Payload payload = Payload.first(view.job().expiresInMillis());
@@ -72,11 +87,16 @@ public final class JobViews {
 
   private static Waiting imported(Waiting sent, JobView view, long nowMillis) {
     Job job = view.job();
-    // A replaced job had its first payload's place in line. In a backup of an earlier version it
-    // may also have that payload's lease.
+    // A replaced job had its first payload's place in line, which it keeps if it is due. In a
+    // backup
+    // of an earlier version it may also have that payload's lease.
+    boolean keepsPlace =
+        job.dueAtMillis() <= job.enqueuedAtMillis()
+            && sent.dueAtMillis() <= nowMillis
+            && view.expiresFromMillis() != null;
     boolean hadEarlierPlace =
         job.dueAtMillis() > sent.dueAtMillis()
-            && (view.attempts() == 0 || view.state() == State.LEASED);
+            && ((view.attempts() == 0 && !keepsPlace) || view.state() == State.LEASED);
     long dueAt = hadEarlierPlace ? job.dueAtMillis() : sent.dueAtMillis();
     Past past = hadEarlierPlace ? new Past(0, 0, view.lastError(), null) : sent.past();
     boolean isUnstarted = past.attempts() == 0;

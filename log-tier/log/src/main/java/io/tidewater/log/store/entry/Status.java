@@ -324,4 +324,8 @@ public record Status(
   private static @Nullable Long nullIfZero(long value) {
     return value == 0 ? null : value;
   }
+
+  public boolean isSalvaged() {
+    return kind == Kind.DEAD && leaseId == SALVAGED;
+  }
 }

@@ -68,6 +68,7 @@ public final class HotJobs {
   private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
   private @Nullable HashChains byHash;
   private long errorBytes;
+  private long salvagedCount;
   private long extraIdBytes;
 
   public HotJobs(int rowsPerPage) {
@@ -189,6 +190,7 @@ public final class HotJobs {
     Status status = changed == null ? null : changed.status();
     lanes.count((int) page.get(row, LANE), status, (int) page.get(row, LENGTH), sign);
     errorBytes += (long) sign * Status.errorBytesOf(status);
+    salvagedCount += status != null && status.isSalvaged() ? sign : 0;
   }
 
   public boolean contains(long sequence) {
@@ -360,6 +362,10 @@ public final class HotJobs {
         visitor.accept(nameAt(page, page.rowOf(sequence)));
       }
     });
+  }
+
+  public long salvagedCount() {
+    return salvagedCount;
   }
 
   public long errorBytes() {

@@ -27,6 +27,7 @@ public final class SpillFile {
   private final RoaringBitmap live;
   private final RoaringBitmap withStatus;
   private final RoaringBitmap dead;
+  private final RoaringBitmap salvaged;
   private final RoaringBitmap remembered;
 
   private final RoaringBitmap expiring;
@@ -75,6 +76,7 @@ public final class SpillFile {
     withStatus = Bitmaps.fromBytes(row.withStatus());
     withStatus.and(live);
     dead = Bitmaps.fromBytes(row.dead());
+    salvaged = row.salvaged() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.salvaged());
     remembered = Bitmaps.fromBytes(row.remembered());
     expiring = row.expiring() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.expiring());
     maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered));
@@ -93,6 +95,7 @@ public final class SpillFile {
     live = original.live.clone();
     withStatus = original.withStatus.clone();
     dead = original.dead.clone();
+    salvaged = original.salvaged.clone();
     remembered = original.remembered.clone();
     expiring = original.expiring.clone();
     maybeLeased = original.maybeLeased.clone();
@@ -134,6 +137,10 @@ public final class SpillFile {
 
   public RoaringBitmap dead() {
     return dead;
+  }
+
+  public RoaringBitmap salvaged() {
+    return salvaged;
   }
 
   public RoaringBitmap remembered() {
@@ -197,7 +204,7 @@ public final class SpillFile {
       long id, long first, long last, long bytes, Rows.@Nullable Kept kept, long nowMillis) {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
-        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null, kept),
+        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null, kept, null),
         nowMillis);
   }
 
@@ -219,7 +226,8 @@ public final class SpillFile {
         Bitmaps.toBytes(dead),
         Bitmaps.toBytes(remembered),
         expiring.isEmpty() ? null : Bitmaps.toBytes(expiring),
-        kept);
+        kept,
+        salvaged.isEmpty() ? null : Bitmaps.toBytes(salvaged));
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
@@ -286,6 +294,7 @@ public final class SpillFile {
     check(live.checkedRemove(bit), "a job finishes once", this);
     if (withStatus.contains(bit)) {
       dead.remove(bit);
+      salvaged.remove(bit);
       remembered.remove(bit);
       expiring.remove(bit);
       maybeLeased.remove(bit);
@@ -297,6 +306,7 @@ public final class SpillFile {
     int bit = bit(sequence);
     withStatus.add(bit);
     set(dead, bit, kind == Status.Kind.DEAD);
+    set(salvaged, bit, status.isSalvaged());
     set(remembered, bit, status.isNoJob());
     set(expiring, bit, status.hasOwnDeadline());
     set(maybeLeased, bit, kind == Status.Kind.LEASED || kind == Status.Kind.ENDING);
@@ -312,6 +322,7 @@ public final class SpillFile {
     live.or(RoaringBitmap.addOffset(old.live, shift));
     withStatus.or(RoaringBitmap.addOffset(old.withStatus, shift));
     dead.or(RoaringBitmap.addOffset(old.dead, shift));
+    salvaged.or(RoaringBitmap.addOffset(old.salvaged, shift));
     remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
     expiring.or(RoaringBitmap.addOffset(old.expiring, shift));
     maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));

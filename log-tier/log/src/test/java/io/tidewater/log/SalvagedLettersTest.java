@@ -1,0 +1,173 @@
+package io.tidewater.log;
+
+import static io.tidewater.log.ShardUser.ALL;
+import static io.tidewater.log.ShardUser.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.platform.SetAside;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 3 is behind, the other two disks are lost, and the loss is accepted. Then they turn up. */
+class SalvagedLettersTest {
+  private final LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
+  private final ShardUser user = new ShardUser(cluster);
+
+  private void stopSurvivor() {
+    cluster.world.runFor(1_000);
+    cluster.host(3).crash();
+  }
+
+  private List<Drive.Snapshot> loseDisks() {
+    List<Host<LogNode>> lost = cluster.hosts.subList(0, 2);
+    lost.forEach(Host::crash);
+    List<Drive.Snapshot> disks = lost.stream().map(host -> host.drive().snapshot()).toList();
+    lost.forEach(host -> host.drive().wipe());
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    Disasters.acceptRisk(cluster);
+    cluster.world.runFor(3_000);
+    return disks;
+  }
+
+  private void putBack(List<Drive.Snapshot> disks) {
+    for (Host<LogNode> host : cluster.hosts.subList(0, 2)) {
+      host.crash();
+      host.drive().rollBackTo(disks.get(host.id() - 1));
+      host.start();
+      cluster.world.runFor(5_000);
+    }
+  }
+
+  private void spillAll() {
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 1_200);
+    IntStream.range(0, 1_200).forEach(i -> cluster.cancel("a-job-of-two-kilobytes-" + i));
+    cluster.world.runFor(2_000);
+  }
+
+  private void checkCount(long count) {
+    cluster.world.runFor(2_000);
+    assertThat(cluster.hosts)
+        .map(host -> host.program().log.replicas().getFirst().salvagedCount())
+        .containsOnly(count);
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {4, 5})
+  void onlyTheLettersAreCountedListedAndRedrivenAndTheyKeepTheirDueTimes(int format) {
+    cluster.setFormat(format);
+    user.enqueue("survives", "survives");
+    stopSurvivor();
+    user.enqueue("failed", "failed");
+    user.run("failed", Outcome.Action.FAIL_PERMANENTLY);
+    cluster.enqueue(ShardUser.job("delayed", "delayed", HOUR));
+    user.enqueue("retried", "retried");
+    user.report(user.lease("retried"), Outcome.Action.FAIL, 2 * HOUR);
+    List<String> ids = List.of("delayed", "retried");
+    List<Long> dueTimes = ids.stream().map(id -> user.show(id).atMillis()).toList();
+
+    putBack(loseDisks());
+
+    checkCount(2);
+    spillAll();
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+    checkCount(2);
+    assertThat(user.sweep(Operation.LIST_DEAD, ALL.onlySalvaged()))
+        .allMatch(view -> view.lastError().startsWith("salvaged"))
+        .map(ShardUser::payloadOf)
+        .isEqualTo(ids);
+    user.sweep(Operation.REDRIVE, ALL.onlySalvaged());
+    checkCount(0);
+    assertThat(user.contents())
+        .containsExactly("survives WAITING", "failed DEAD", "delayed DELAYED", "retried DELAYED");
+    assertThat(ids).map(id -> user.show(id).atMillis()).isEqualTo(dueTimes);
+  }
+
+  @Test
+  void aLetterHoldsNoIdAndDisplacesNoJob() {
+    cluster.rememberRareIdsFor(HOUR);
+    stopSurvivor();
+    user.enqueue("free", "first");
+    user.enqueue("taken", "second");
+    List<Drive.Snapshot> disks = loseDisks();
+    user.enqueue("taken", "third");
+
+    putBack(disks);
+
+    assertThat(user.enqueue("free", "fourth")).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(user.contents())
+        .containsExactly("third WAITING", "first DEAD", "second DEAD", "fourth WAITING");
+  }
+
+  @ParameterizedTest(name = "spilled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplacedJobMakesOneLetterOfItsNewestPayload(boolean spilled) {
+    stopSurvivor();
+    user.enqueue("doc", "old");
+    user.edit("doc", "new", 0);
+    if (spilled) {
+      spillAll();
+    }
+
+    putBack(loseDisks());
+
+    assertThat(user.contents()).containsExactly("new DEAD");
+  }
+
+  @Test
+  void orOfItsFirstIfThatIsAllThatCanBeRead() throws IOException {
+    cluster.hosts.forEach(host -> host.drive().refuseLinks());
+    stopSurvivor();
+    user.enqueue("doc", "old");
+    user.edit("doc", "the newest payload", 0);
+    spillAll();
+    Disasters.garbleIn("spill", cluster.host(1), "newest");
+    Disasters.garbleIn("spill", cluster.host(2), "newest");
+
+    putBack(loseDisks());
+
+    assertThat(user.contents()).containsExactly("old DEAD");
+  }
+
+  @Test
+  void theLastReleasesSalvageRunsNothingEither() {
+    cluster.setFormat(4);
+    user.enqueue("done", "done");
+    JobView asItStood = user.show("done");
+    cluster.complete("done");
+
+    user.salvage(asItStood);
+
+    assertThat(user.show("done").cause()).isEqualTo(JobView.Cause.SALVAGED);
+  }
+
+  @Test
+  void anyNodeSalvagesFilesThatAnOperatorPutsUnderDamaged() throws IOException {
+    stopSurvivor();
+    user.enqueue("lost", "lost");
+    Drive.Snapshot ofNodeOne = loseDisks().getFirst();
+
+    Host<LogNode> other = cluster.host(2);
+    other.crash();
+    other.drive().rollBackTo(ofNodeOne);
+    for (String folder : List.of("wal", "index", "spill")) {
+      other.drive().moveFolder(folder, SetAside.ALL + "/1/" + folder);
+    }
+    other.drive().delete("wal.synced");
+    other.start();
+    cluster.world.runFor(5_000);
+
+    assertThat(user.contents()).containsExactly("lost DEAD");
+  }
+}
