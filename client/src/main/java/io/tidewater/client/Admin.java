@@ -210,7 +210,12 @@ public final class Admin {
     engine.await(() -> async.acceptRisk(shard));
   }
 
-  /** Moves the cluster to a newer format, after which older programs cannot join it. */
+  /** Keeps the cluster's format from raising itself, so that an upgrade can be rolled back. */
+  public void holdFormat() {
+    engine.await(async::holdFormat);
+  }
+
+  /** Moves the cluster to a newer format and ends a hold. Older programs then cannot join it. */
   public void raiseFormat(int formatVersion) {
     engine.await(() -> async.raiseFormat(formatVersion));
   }

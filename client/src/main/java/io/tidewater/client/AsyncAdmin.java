@@ -7,6 +7,7 @@ import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
@@ -218,6 +219,11 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Long> acceptRisk(int shard) {
     return change(id -> new ControlRequest.AcceptRisk(id, shard));
+  }
+
+  public CompletableFuture<PolicyState> holdFormat() {
+    var change = new PolicyChange(FormatWait.HOLD_POLICY, List.of());
+    return changePolicy(FormatWait.HOLD.queue(), FormatWait.HOLD.type(), change);
   }
 
   public CompletableFuture<Long> raiseFormat(int formatVersion) {

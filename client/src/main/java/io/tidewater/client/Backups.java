@@ -6,6 +6,7 @@ import io.tidewater.client.core.Restores;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
@@ -87,7 +88,6 @@ public final class Backups {
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
     ClusterMap map = presentMap();
-
     BackupFile.writeStart(
         out,
         new BackupFile.Start(
@@ -116,7 +116,14 @@ public final class Backups {
   }
 
   private ClusterMap presentMap() {
-    return engine.await(() -> engine.call(ClientCore::presentTopology)).map();
+    ClusterMap map = engine.await(() -> engine.call(ClientCore::presentTopology)).map();
+    if (!map.hasFormat(ClusterMap.FORMAT_MIN)) {
+      throw refusal(
+          "the cluster has format "
+              + map.formatVersion()
+              + "; upgrade it, or use its own release's program");
+    }
+    return map;
   }
 
   /**
@@ -201,6 +208,7 @@ public final class Backups {
     Map<TypeName, Policy> present = presentMap().policies();
     // Those that shrink make room for the others.
     keepingPauses(start.policies(), present).entrySet().stream()
+        .filter(each -> !each.getKey().equals(FormatWait.HOLD))
         .sorted(Comparator.comparingLong(each -> growthOf(each, present)))
         .forEachOrdered(each ->
             admin.changePolicy(

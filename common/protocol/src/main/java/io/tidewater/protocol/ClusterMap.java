@@ -40,6 +40,11 @@ public record ClusterMap(
   /** The newest cluster format that this program reads, at which it founds a cluster. */
   public static final int FORMAT_MAX = 5;
 
+  /**
+   * The oldest at which it serves jobs, which is the last release's. It reads every earlier one.
+   */
+  public static final int FORMAT_MIN = 4;
+
   /** What a node knows before it has joined a cluster. */
   public static final ClusterMap NONE =
       new ClusterMap(
@@ -52,11 +57,6 @@ public record ClusterMap(
 
   public ClusterMap withVersion(long other) {
     return Records.with(ClusterMap.class, this, "version", other);
-  }
-
-  /** Why a feature is refused in a cluster that an earlier release could still join. */
-  public static String needsFormat(String feature, int format) {
-    return feature + " needs cluster format " + format + "; run `tidewater node raise-format`";
   }
 
   public Definitions defined() {

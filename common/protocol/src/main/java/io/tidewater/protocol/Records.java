@@ -5,11 +5,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Copies wide records, which Java cannot yet do by itself. It is too slow for a job's path. */
-final class Records {
+public final class Records {
   private Records() {}
 
   /** A copy in which the named component has this value. */
-  static <R extends Record> R with(Class<R> type, R record, String name, @Nullable Object value) {
+  public static <R extends Record> R with(
+      Class<R> type, R record, String name, @Nullable Object value) {
     RecordComponent[] components = type.getRecordComponents();
     if (Arrays.stream(components).noneMatch(component -> component.getName().equals(name))) {
       throw new IllegalArgumentException(type.getSimpleName() + " has no " + name);

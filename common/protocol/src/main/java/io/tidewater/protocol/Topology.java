@@ -26,6 +26,7 @@ public final class Topology {
   public static final int CIRCLES = 32;
 
   private final ClusterMap map;
+  private final FormatWait formatWait;
   private final Map<Integer, ClusterMap.Member> members = new HashMap<>();
   private final Map<Integer, ClusterMap.Shard> shardsById = new HashMap<>();
   private final TreeMap<Long, ClusterMap.Shard> shardsByHash = new TreeMap<>();
@@ -52,7 +53,12 @@ public final class Topology {
    * @param finished children that are known to serve their ranges, whatever the map says
    */
   public Topology(ClusterMap map, Collection<Integer> finished) {
+    this(map, finished, FormatWait.NONE);
+  }
+
+  private Topology(ClusterMap map, Collection<Integer> finished, FormatWait formatWait) {
     this.map = map;
+    this.formatWait = formatWait;
     map.members().forEach(member -> members.put(member.id(), member));
     map.shards().forEach(this::addOwner);
     map.forming().forEach(forming -> shardsById.put(forming.shard().id(), forming.shard()));
@@ -89,6 +95,28 @@ public final class Topology {
     return map;
   }
 
+  public FormatWait formatWait() {
+    return formatWait;
+  }
+
+  /** It is this if nothing is new. */
+  public Topology with(FormatWait wait) {
+    return wait.equals(formatWait) ? this : new Topology(map, finishedSplits, wait);
+  }
+
+  /** Why the cluster lacks the newest format, or null if it has it. */
+  public @Nullable String formatDelay() {
+    return map.hasFormat(ClusterMap.FORMAT_MAX) ? null : formatWait.describe(map);
+  }
+
+  /** Why a feature that needs the newest format is refused, or null if it may be used. */
+  public @Nullable String lacksFormat(String feature) {
+    String delay = formatDelay();
+    return delay == null
+        ? null
+        : feature + " needs cluster format " + ClusterMap.FORMAT_MAX + ", but " + delay;
+  }
+
   /** Those that own hashes, in order of their ranges. */
   public List<ClusterMap.Shard> shards() {
     return shards;
@@ -109,7 +137,7 @@ public final class Topology {
     if (Eras.ofVersion(next.version()) <= Eras.ofVersion(map.version())) {
       all.addAll(finishedSplits);
     }
-    Topology result = new Topology(later ? next : map, all);
+    Topology result = new Topology(later ? next : map, all, formatWait);
     return later || !result.finishedSplits.equals(finishedSplits) ? result : this;
   }
 

@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
       NodeCommands.Remove.class,
       NodeCommands.OkToStop.class,
       NodeCommands.AcceptRisk.class,
+      NodeCommands.HoldFormat.class,
       NodeCommands.RaiseFormat.class
     })
 final class NodeCommands {
@@ -238,11 +239,30 @@ final class NodeCommands {
   }
 
   @Command(
+      name = "hold-format",
+      header =
+          "Keep the cluster's format from raising itself, so that an upgrade can be rolled back.")
+  static final class HoldFormat extends ClientCommand {
+    @Override
+    boolean run(Tidewater client) {
+      client.admin().holdFormat();
+      int version = client.admin().nodes().formatVersion();
+      output.print(
+          json -> json.writeNumberProperty("format_version", version),
+          "The cluster keeps format " + version + " until `tidewater node raise-format`.");
+      return true;
+    }
+  }
+
+  @Command(
       name = "raise-format",
-      header = "End a rolling upgrade. Older programs can then no longer join.")
+      header = "End a hold on the format. Older programs can then no longer join.")
   static final class RaiseFormat extends ClientCommand {
-    @Parameters(paramLabel = "VERSION")
-    private int version;
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "VERSION",
+        description = "Default: ${DEFAULT-VALUE}, the newest.")
+    private int version = ClusterMap.FORMAT_MAX;
 
     @Override
     boolean run(Tidewater client) {

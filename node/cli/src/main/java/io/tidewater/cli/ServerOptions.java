@@ -120,6 +120,12 @@ final class ServerOptions {
   @Option(names = "--insecure", description = "Listen beyond loopback without TLS and tokens.")
   private boolean insecure;
 
+  @Option(
+      names = "--hold-format",
+      description =
+          "Keep the cluster's format from raising itself, so that an upgrade can be rolled back.")
+  private boolean holdsFormat;
+
   /** The file supplies defaults, which picocli applies once it has seen every flag. */
   @Option(
       names = "--config",
@@ -157,6 +163,7 @@ final class ServerOptions {
         connectionsMax,
         tls,
         tokens,
-        insecure);
+        insecure,
+        holdsFormat);
   }
 }

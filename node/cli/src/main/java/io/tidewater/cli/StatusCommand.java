@@ -58,6 +58,9 @@ final class StatusCommand extends ClientCommand {
     List<String> unowned = unownedHashes(stats, topology);
     sections.add(String.join("\n", unowned));
     sections.add(troubles(stats));
+    if (topology.formatDelay() != null) {
+      sections.add("New features are off: " + topology.formatDelay() + ".");
+    }
     sections.add(nodes(stats, topology));
     sections.add(
         types(

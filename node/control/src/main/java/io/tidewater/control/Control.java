@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ public final class Control implements Component {
   private final Heartbeats heartbeats;
   private final Reception reception;
   private final MapRecovery mapRecovery;
+  private final UpgradeQuorum upgradeQuorum;
   private final AddressClaims addressClaims;
   private final Founding founding;
   private final Witnesses witnesses;
@@ -55,6 +57,7 @@ public final class Control implements Component {
       AddressBook book,
       ClusterMap.Member self,
       Pacing pacing,
+      boolean holdsFormat,
       Tiers tiers)
       throws IOException {
     this.platform = platform;
@@ -66,11 +69,14 @@ public final class Control implements Component {
     deputies = new HeartbeatProxies(platform, book, cache, pacing.circles());
     arrivals = new Arrivals(platform.clock(), cache);
     heartbeats =
-        new Heartbeats(platform, book, cache, replicas, tiers, deputies, arrivals, self, boot);
+        new Heartbeats(
+            platform, book, cache, replicas, tiers, deputies, arrivals, self, holdsFormat, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
     mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
+    upgradeQuorum = new UpgradeQuorum(platform.clock(), cache, heartbeats);
     addressClaims = new AddressClaims(platform, book, cache);
-    founding = new Founding(platform, book, cache, replicas, self, reception::inviteLater);
+    int format = holdsFormat ? ClusterMap.FORMAT_MIN : ClusterMap.FORMAT_MAX;
+    founding = new Founding(platform, book, cache, replicas, self, format, reception::inviteLater);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
     watchers = new MapWatchers(platform, cache, replicas);
@@ -86,6 +92,11 @@ public final class Control implements Component {
   public boolean ready() {
     return cache.topology().member(platform.self()) != null
         && replicas.areCaughtUp(heartbeats.leader() != 0);
+  }
+
+  /** Whether to heed that node's votes and entries. */
+  public boolean mayAgreeWith(int node) {
+    return upgradeQuorum.includes(node);
   }
 
   /** Whether a shard here has a leader or, on a node without shards, the control group has. */
@@ -113,7 +124,7 @@ public final class Control implements Component {
             group.term(),
             0,
             0,
-            group.trouble()));
+            Objects.requireNonNullElseGet(upgradeQuorum.trouble(), group::trouble)));
   }
 
   /** Asks for this node's queues to be moved, as it is about to stop. */
@@ -171,6 +182,7 @@ public final class Control implements Component {
     switch (beat) {
       case Heartbeat heartbeat -> {
         witnesses.receive(heartbeat);
+        upgradeQuorum.receive(heartbeat);
         mapRecovery.heard(origin, heartbeat.mapVersion());
         reception.answer(heartbeat, controller());
       }
@@ -230,6 +242,7 @@ public final class Control implements Component {
       witnesses.tick(control);
       discardIfRolledBack(control);
     }
+    upgradeQuorum.tick();
     addressClaims.tick();
     founding.tick();
     Controller leading = controller();

@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.QueueLoad;
@@ -29,6 +30,7 @@ public sealed interface ControlMessage extends Message {
    * @param roomBytes for more jobs, by its quota or its file system, whichever has less
    * @param shardsKept of how many it has a replica or set-aside files; null from earlier releases
    * @param inForce at the shards that it led when a version was last awaited; null likewise
+   * @param holdsFormat present if it runs with {@code --hold-format}
    */
   @Tag(75)
   record Heartbeat(
@@ -48,7 +50,8 @@ public sealed interface ControlMessage extends Message {
       Load load,
       @Extension(value = 146, advisory = true) @Nullable Integer shardsKept,
       @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits,
-      @Extension(value = 490, advisory = true) @Nullable List<InForce> inForce)
+      @Extension(value = 490, advisory = true) @Nullable List<InForce> inForce,
+      @Extension(value = 401, advisory = true) @Nullable Boolean holdsFormat)
       implements Beat {
     int shardsKeptOrNone() {
       return shardsKept == null ? 0 : shardsKept;
@@ -85,6 +88,7 @@ public sealed interface ControlMessage extends Message {
    * @param moved where the sender has found nodes that are not where its map says
    * @param finishedSplits children that serve their ranges, though the map has yet to say so
    * @param awaited an edit is not confirmed until this version is in force at every shard
+   * @param formatWait present while the cluster lacks the newest format that the sender reads
    */
   @Tag(76)
   record Update(
@@ -97,7 +101,8 @@ public sealed interface ControlMessage extends Message {
       List<MapDelta> deltas,
       @Extension(value = 141, advisory = true) @Nullable Map<Integer, String> moved,
       @Extension(value = 144, advisory = true) @Nullable List<Integer> finishedSplits,
-      @Extension(value = 491, advisory = true) @Nullable Long awaited)
+      @Extension(value = 491, advisory = true) @Nullable Long awaited,
+      @Extension(value = 402, advisory = true) @Nullable FormatWait formatWait)
       implements Beat {
     @Override
     public Traffic traffic() {

@@ -118,6 +118,7 @@ final class Controller {
       plannedAtMillis = nowMillis;
       Draft draft = new Draft(cache.map());
       Planner.plan(draft, roster.survey(cache.topology(), nowMillis));
+      cache.note(FormatPlan.plan(draft, roster, nowMillis));
       propose(draft);
     }
     if (nowMillis - announcedAtMillis

@@ -51,6 +51,7 @@ final class Founding {
   private final MapCache cache;
   private final Replicas replicas;
   private final ClusterMap.Member self;
+  private final int format;
   private final IntConsumer invite;
   private @Nullable Attempt attempt;
 
@@ -61,12 +62,14 @@ final class Founding {
       MapCache cache,
       Replicas replicas,
       ClusterMap.Member self,
+      int format,
       IntConsumer invite) {
     this.platform = platform;
     this.book = book;
     this.cache = cache;
     this.replicas = replicas;
     this.self = self;
+    this.format = format;
     this.invite = invite;
   }
 
@@ -188,7 +191,7 @@ final class Founding {
     return new MapDelta(
         platform.random().nextLong(1, Long.MAX_VALUE),
         1,
-        StoredFile.FORMAT_VERSION_MAX,
+        format,
         request.copies(),
         List.of(self),
         List.of(self.id()),

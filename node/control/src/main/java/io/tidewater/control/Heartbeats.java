@@ -4,6 +4,7 @@ import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class Heartbeats {
   private final HeartbeatProxies deputies;
   private final LoadMeter load;
   private final ClusterMap.Member self;
+  private final boolean holdsFormat;
   private final long boot;
   private final List<Integer> seeds;
   private @Nullable Heartbeat last;
@@ -51,6 +53,7 @@ final class Heartbeats {
       HeartbeatProxies deputies,
       Arrivals arrivals,
       ClusterMap.Member self,
+      boolean holdsFormat,
       long boot) {
     this.platform = platform;
     this.book = book;
@@ -60,6 +63,7 @@ final class Heartbeats {
     this.deputies = deputies;
     load = new LoadMeter(tiers, cache, arrivals, platform.clock().monotonicMillis());
     this.self = self;
+    this.holdsFormat = holdsFormat;
     this.boot = boot;
     seeds = book.seeds();
     dueAtMillis = platform.clock().monotonicMillis();
@@ -122,6 +126,7 @@ final class Heartbeats {
       everLed = true;
       // The leader's own wish may be later than what it told itself.
       awaited = from == self.id() ? awaited : update.awaited();
+      noteFormatWait(update);
       unanswered = 0;
       dueAtMillis = sentAtMillis + intervalMillis(cache.map());
       if (!behind) {
@@ -135,6 +140,15 @@ final class Heartbeats {
       sendTo(route);
     } else if (leader == 0 && update.leader() != 0 && !fromLeader) {
       sendTo(update.leader());
+    }
+  }
+
+  private void noteFormatWait(Update fromLeader) {
+    if (fromLeader.formatWait() != null) {
+      cache.note(fromLeader.formatWait());
+    } else if (cache.formatWait() != null && cache.version() == fromLeader.version()) {
+      // Only a leader of an earlier release sees no reason to wait at this format.
+      cache.note(new FormatWait(List.of(leader), holdsFormat ? List.of(self.id()) : List.of()));
     }
   }
 
@@ -185,7 +199,7 @@ final class Heartbeats {
             self,
             boot,
             cache.version(),
-            StoredFile.FORMAT_VERSION_MAX,
+            ClusterMap.FORMAT_MAX,
             stats.ready(),
             stopping,
             isDispatching(),
@@ -197,7 +211,8 @@ final class Heartbeats {
             load.read(sentAtMillis),
             replicas.shardsKept(),
             calledOff.isEmpty() ? null : calledOff,
-            inForce);
+            inForce,
+            holdsFormat ? true : null);
     deputies.send(node, last);
   }
 
@@ -216,7 +231,8 @@ final class Heartbeats {
             changes.deltas(),
             knownLeader == 0 ? movedMembers() : null,
             cache.finishedSplits(),
-            awaited));
+            awaited,
+            cache.formatWait()));
   }
 
   /** With no leader to change the map, two nodes that have both moved need word of each other. */

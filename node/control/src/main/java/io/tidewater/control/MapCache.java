@@ -5,6 +5,7 @@ import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Topology;
 import java.io.IOException;
@@ -122,6 +123,20 @@ final class MapCache {
     return children.isEmpty() ? null : children;
   }
 
+  /** Whether the cluster's format is too old for this node to serve jobs. */
+  boolean isOutdated() {
+    return version() > 0 && !map().hasFormat(ClusterMap.FORMAT_MIN);
+  }
+
+  void note(FormatWait wait) {
+    topology = topology.with(wait);
+  }
+
+  /** Null at the newest format, as a message has it. */
+  @Nullable FormatWait formatWait() {
+    return map().hasFormat(ClusterMap.FORMAT_MAX) ? null : topology.formatWait();
+  }
+
   /** The control group's leader has nothing later than this map. */
   void confirm() {
     chainBroken = false;
@@ -180,8 +195,9 @@ final class MapCache {
   }
 
   private void adopt(ClusterMap next) {
-    if (next.formatVersion() > StoredFile.FORMAT_VERSION_MAX) {
-      throw new CannotServeException(StoredFile.tooNew("the cluster", next.formatVersion()));
+    if (next.formatVersion() > ClusterMap.FORMAT_MAX) {
+      throw new CannotServeException(
+          StoredFile.tooNew("the cluster", next.formatVersion(), ClusterMap.FORMAT_MAX));
     }
     if (next.removed().contains(platform.self())) {
       throw new CannotServeException.Removed(platform.self());

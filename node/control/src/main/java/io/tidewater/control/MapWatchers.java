@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -23,6 +24,7 @@ final class MapWatchers {
   private final Replicas replicas;
   private final Map<Link, Watcher> watchers = new LinkedHashMap<>();
   private boolean cutOff;
+  private FormatWait formatWait = FormatWait.NONE;
   private long scannedVersion;
   private long scanAtMillis = Long.MAX_VALUE;
 
@@ -64,6 +66,11 @@ final class MapWatchers {
     if (cutOff) {
       turnAway();
     }
+    if (!formatWait.equals(cache.topology().formatWait())) {
+      formatWait = cache.topology().formatWait();
+      watchers.forEach((client, watcher) -> answer(client, watcher.request()));
+      watchers.clear();
+    }
     long nowMillis = platform.clock().monotonicMillis();
     if (scannedVersion == cache.version() && nowMillis < scanAtMillis) {
       return;
@@ -102,6 +109,7 @@ final class MapWatchers {
             changes.deltas(),
             replicas.leaders(),
             cache.finishedSplits(),
-            cutOff ? true : null));
+            cutOff ? true : null,
+            cache.formatWait()));
   }
 }

@@ -21,7 +21,7 @@ final class MemberPlan {
         draft.put(
             updated.withSlow(listed.isSlow()),
             "node " + described.id() + (node.stopping() ? " is stopping" : " is back"));
-        boolean slow = survey.slow().contains(listed.id()) && draft.base().hasFormat(3);
+        boolean slow = survey.slow().contains(listed.id());
         draft.put(
             updated.withSlow(slow),
             "node "

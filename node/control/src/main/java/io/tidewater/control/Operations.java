@@ -7,6 +7,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.NodeView;
 import io.tidewater.protocol.Policy;
@@ -215,21 +216,27 @@ final class Operations {
           "invalid",
           "the format version is " + draft.formatVersion() + " and never goes down");
     }
-    for (Member member : draft.members()) {
-      ControlMessage.Heartbeat last = roster.lastHeartbeat(member.id());
-      if (wanted > draft.formatVersion() && (last == null || last.formatVersionMax() < wanted)) {
+    if (wanted < ClusterMap.FORMAT_MAX) {
+      // The last release's upgrade step, which must not end a hold.
+      return null;
+    }
+    if (wanted > draft.formatVersion()) {
+      List<Integer> awaited =
+          wanted > ClusterMap.FORMAT_MAX
+              ? List.of(self)
+              : FormatPlan.awaited(draft, roster, clock.monotonicMillis());
+      if (!awaited.isEmpty()) {
         return new Refusal.Rejected(
             request.requestId(),
             "node_too_old",
-            "node "
-                + member.id()
-                + " is not known to read format version "
-                + wanted
-                + "; upgrade or remove it first");
+            "node %d is not known to read format version %d; upgrade or remove it first"
+                .formatted(awaited.getFirst(), wanted));
       }
+      draft.setFormatVersion(wanted);
     }
-    draft.setFormatVersion(wanted);
-    return null;
+    return changePolicy(
+        new ControlRequest.ChangePolicy(request.requestId(), FormatWait.HOLD, PolicyChange.DELETE),
+        draft);
   }
 
   private ControlReply.Nodes listNodes(long requestId, ClusterMap map) {

@@ -45,9 +45,16 @@ final class Reception {
     int leader = knownLeader(leading);
     if (book.isForeign(heartbeat.clusterId())) {
       if (leader != 0) {
-        turnAway(heartbeat);
+        turnAway(heartbeat, whyForeign(heartbeat));
       }
       return;
+    }
+    if (heartbeat.formatVersionMax() < cache.map().formatVersion()) {
+      // The map would tell it too, but may hold what it cannot decode.
+      turnAway(
+          heartbeat,
+          StoredFile.tooNew(
+              "the cluster", cache.map().formatVersion(), heartbeat.formatVersionMax()));
     }
     if (leading != null) {
       leading.receive(heartbeat);
@@ -64,14 +71,16 @@ final class Reception {
     }
   }
 
-  private void turnAway(Heartbeat stranger) {
-    String reason =
-        "the data directory belongs to cluster "
-            + Long.toHexString(stranger.clusterId())
-            + ", but the node at "
-            + book.ownAddress()
-            + " belongs to cluster "
-            + Long.toHexString(book.clusterId());
+  private String whyForeign(Heartbeat stranger) {
+    return "the data directory belongs to cluster "
+        + Long.toHexString(stranger.clusterId())
+        + ", but the node at "
+        + book.ownAddress()
+        + " belongs to cluster "
+        + Long.toHexString(book.clusterId());
+  }
+
+  private void turnAway(Heartbeat stranger, String reason) {
     platform
         .network()
         .send(book.aliasOf(stranger.member().address()), new Unwelcome(stranger.boot(), reason));

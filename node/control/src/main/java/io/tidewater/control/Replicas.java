@@ -144,14 +144,14 @@ final class Replicas {
     if (!cache.topology().equals(seen)) {
       seen = cache.topology();
       listed = groupsHere(cache.map());
-      founded = cache.map().coversAllHashes();
-      if (cache.version() > 0) {
+      founded = cache.map().coversAllHashes() && !cache.isOutdated();
+      if (cache.version() > 0 && !cache.isOutdated()) {
         tiers.topologyChanged(cache.topology());
       }
     } else if (seenDurableVersion == cache.durable().version()) {
       return;
     }
-    if (cache.durable().version() > 0) {
+    if (cache.durable().version() > 0 && !cache.isOutdated()) {
       // After a crash, a map that still listed it would bring it back empty, with old peers.
       Set<Integer> kept = groupsHere(cache.durable()).keySet();
       departing =
@@ -162,6 +162,9 @@ final class Replicas {
     }
     seenDurableVersion = cache.durable().version();
     Set<Integer> openable = groupsHere(cache.openable()).keySet();
+    if (cache.isOutdated()) {
+      openable.retainAll(Set.of(CONTROL_GROUP));
+    }
     for (ClusterMap.Shard shard : listed.values()) {
       if (!open.containsKey(shard.id()) && openable.contains(shard.id())) {
         openReplica(shard);

@@ -83,6 +83,20 @@ final class Roster {
         && nowMillis - entry.heardAtMillis < MISSES_MAX * Heartbeats.intervalMillis(map);
   }
 
+  /** One that is stopping or silent may come back on an earlier release. */
+  boolean runsThisRelease(int node, ClusterMap map, long nowMillis) {
+    Heartbeat last = lastHeartbeat(node);
+    return last != null
+        && last.formatVersionMax() >= ClusterMap.FORMAT_MAX
+        && !last.stopping()
+        && isResponsive(node, map, nowMillis);
+  }
+
+  boolean holdsFormat(int node) {
+    Heartbeat last = lastHeartbeat(node);
+    return last != null && last.holdsFormat() != null;
+  }
+
   void record(Heartbeat heartbeat, Topology topology, long nowMillis) {
     int node = heartbeat.member().id();
     if (topology.map().removed().contains(node)

@@ -17,8 +17,6 @@ import org.slf4j.LoggerFactory;
  * A small file that is replaced whole: a CRC32C of the rest, the format version, and one record.
  */
 final class StoredFile<T> {
-  /** The newest cluster-wide format that this program reads. */
-  static final int FORMAT_VERSION_MAX = ClusterMap.FORMAT_MAX;
 
   private static final Logger LOG = LoggerFactory.getLogger(StoredFile.class);
   private static final String FOLDER = "control";
@@ -52,8 +50,8 @@ final class StoredFile<T> {
       return null;
     }
     int format = bytes.getInt(Integer.BYTES);
-    if (format > FORMAT_VERSION_MAX) {
-      throw new IOException(tooNew("the data directory", format));
+    if (format > ClusterMap.FORMAT_MAX) {
+      throw new IOException(tooNew("the data directory", format, ClusterMap.FORMAT_MAX));
     }
     byte[] body = new byte[bytes.capacity() - HEADER_BYTES];
     bytes.get(HEADER_BYTES, body);
@@ -97,12 +95,12 @@ final class StoredFile<T> {
     }
   }
 
-  static String tooNew(String what, int format) {
+  static String tooNew(String what, int format, int formatMax) {
     return what
         + " has format version "
         + format
         + ", but this program reads only up to "
-        + FORMAT_VERSION_MAX
+        + formatMax
         + "; run a newer Tidewater";
   }
 

@@ -122,7 +122,7 @@ class MembershipTest {
     cluster.machine(2).crash();
     Drive drive = cluster.machine(2).drive();
     Identity.FILE.write(
-        drive, StoredFile.FORMAT_VERSION_MAX + 1, new Identity(2, cluster.map().clusterId()));
+        drive, ClusterMap.FORMAT_MAX + 1, new Identity(2, cluster.map().clusterId()));
     Map<String, Integer> files = drive.fileSizes();
     assertThatThrownBy(cluster.machine(2)::start).hasMessageContaining("run a newer Tidewater");
     assertThat(drive.fileSizes()).isEqualTo(files);

@@ -225,12 +225,9 @@ class RequestsTest {
   @Test
   void theFormatIsRaisedOnlyAsFarAsEveryNodeReads() {
     TestCluster cluster = TestCluster.founded(1, 3);
-    assertThat(
-            cluster.ask(
-                2, id -> new ControlRequest.RaiseFormat(id, StoredFile.FORMAT_VERSION_MAX + 1)))
+    assertThat(cluster.ask(2, id -> new ControlRequest.RaiseFormat(id, ClusterMap.FORMAT_MAX + 1)))
         .hasFieldOrPropertyWithValue("code", "node_too_old");
-    assertThat(
-            cluster.ask(2, id -> new ControlRequest.RaiseFormat(id, StoredFile.FORMAT_VERSION_MAX)))
+    assertThat(cluster.ask(2, id -> new ControlRequest.RaiseFormat(id, ClusterMap.FORMAT_MAX)))
         .isInstanceOf(ControlReply.Done.class);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -42,6 +43,11 @@ final class TestCluster {
   /** What each machine is next started with. */
   final Map<Integer, Integer> configuredIds = new HashMap<>();
 
+  final Set<Integer> holdingFormat = new HashSet<>();
+
+  /** The machines that pass for an earlier release, with the newest format that it reads. */
+  final Map<Integer, Integer> earlierReleases = new HashMap<>();
+
   private final Map<Integer, Host<TestNode>> machines = new TreeMap<>();
   private final Map<Integer, Integer> runningIds = new HashMap<>();
   private final Map<String, ClusterMap> versions = new HashMap<>();
@@ -76,7 +82,10 @@ final class TestCluster {
 
   /** Every machine has the first three as its seeds. */
   static TestCluster founded(long seed, int nodes, Pacing pacing) {
-    TestCluster cluster = new TestCluster(seed, pacing);
+    return found(new TestCluster(seed, pacing), nodes);
+  }
+
+  static TestCluster found(TestCluster cluster, int nodes) {
     IntStream.rangeClosed(1, nodes).forEach(machine -> cluster.start(machine, 1, 2, 3));
     assertThat(cluster.ask(1, id -> new ControlRequest.Init(id, 3, nodes)))
         .isInstanceOf(ControlReply.Done.class);
@@ -182,6 +191,13 @@ final class TestCluster {
   void sawMap(ClusterMap map) {
     ClusterMap first = versions.putIfAbsent(map.clusterId() + "/" + map.version(), map);
     assertThat(first == null || first.equals(map)).as("%s equals %s", map, first).isTrue();
+  }
+
+  Message asSentBy(int machine, Message message) {
+    Integer format = earlierReleases.get(machine);
+    return format != null && message instanceof ControlMessage.Heartbeat beat
+        ? Records.with(ControlMessage.Heartbeat.class, beat, "formatVersionMax", format)
+        : message;
   }
 
   int idOn(int machine) {

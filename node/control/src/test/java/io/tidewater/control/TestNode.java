@@ -78,7 +78,15 @@ final class TestNode implements Program, Tiers {
     consensus = new Consensus(platform, 1 << 20);
     var member =
         new ClusterMap.Member(book.self(), address, "", "zone" + machine.self() % 3, true, true);
-    control = new Control(platform, consensus, book, member, cluster.pacing, this);
+    control =
+        new Control(
+            platform,
+            consensus,
+            book,
+            member,
+            cluster.pacing,
+            cluster.holdingFormat.contains(machine.self()),
+            this);
     control.flush();
   }
 
@@ -92,6 +100,10 @@ final class TestNode implements Program, Tiers {
 
   Group shard(int shard) {
     return Objects.requireNonNull(shards.get(shard));
+  }
+
+  Topology topology() {
+    return control.topology();
   }
 
   ClusterMap map() {
@@ -113,11 +125,12 @@ final class TestNode implements Program, Tiers {
   @Override
   public void receive(int machine, Message sent) {
     int from = cluster.idOn(machine);
-    Message message = book.screen(from, TestCluster.addressOf(machine), sent);
+    Message message =
+        book.screen(from, TestCluster.addressOf(machine), cluster.asSentBy(machine, sent));
     run(() -> {
       if (message instanceof ControlMessage each) {
         control.receive(from, each);
-      } else {
+      } else if (control.mayAgreeWith(from)) {
         consensus.receive(from, (ConsensusMessage) message);
       }
     });

@@ -137,7 +137,8 @@ final class Life implements AutoCloseable {
         quotaBytesOf(config, disk),
         memory.logBytes(),
         memory.dispatchBytes(),
-        Pacing.DEFAULT);
+        Pacing.DEFAULT,
+        config.holdsFormat());
   }
 
   static long quotaBytesOf(ServerConfig config, DataDirectory disk) throws IOException {

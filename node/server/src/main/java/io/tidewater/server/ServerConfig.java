@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     open files
  * @param tlsFolder holds what {@code tidewater certs} writes
  * @param insecure allows listening beyond loopback without TLS and tokens
+ * @param holdsFormat keeps the cluster at a format that the last release reads
  */
 public record ServerConfig(
     Path data,
@@ -39,7 +40,8 @@ public record ServerConfig(
     int connectionsMax,
     @Nullable Path tlsFolder,
     @Nullable Path tokensFile,
-    boolean insecure) {
+    boolean insecure,
+    boolean holdsFormat) {
   private static final long QUOTA_BYTES_MIN = 128 << 20;
 
   public ServerConfig {
@@ -89,7 +91,8 @@ public record ServerConfig(
           /* connectionsMax= */ 0,
           /* tlsFolder= */ null,
           /* tokensFile= */ null,
-          /* insecure= */ false);
+          /* insecure= */ false,
+          /* holdsFormat= */ false);
     }
   }
 

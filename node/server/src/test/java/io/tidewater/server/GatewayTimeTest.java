@@ -63,6 +63,7 @@ class GatewayTimeTest {
         open.connectionsMax(),
         open.tlsFolder(),
         tokens,
-        open.insecure());
+        open.insecure(),
+        open.holdsFormat());
   }
 }

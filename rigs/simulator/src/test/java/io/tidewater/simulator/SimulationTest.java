@@ -36,10 +36,15 @@ class SimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyPromiseHolds(long seed) {
+    pass(seed);
+  }
+
+  static Result pass(long seed) {
     Result result = Simulation.run(seed, null);
     if (result.failure() != null) {
       throw new AssertionError("replay with: simulator/run " + seed + " --trace", result.failure());
     }
+    return result;
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -3,6 +3,7 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.PolicyState;
@@ -22,6 +23,7 @@ public sealed interface ControlReply extends Reply {
    * @param leaders by shard, as far as that node knows; for any other, try the preferred leader
    * @param finishedSplits children that serve their ranges, though the map has yet to say so
    * @param cutOff present if the node reaches a majority of no shard, and so is fed no jobs
+   * @param formatWait present while the cluster lacks the newest format
    */
   @Tag(65)
   record MapUpdate(
@@ -31,7 +33,8 @@ public sealed interface ControlReply extends Reply {
       List<MapDelta> deltas,
       Map<Integer, Integer> leaders,
       @Extension(value = 145, advisory = true) @Nullable List<Integer> finishedSplits,
-      @Extension(value = 190, advisory = true) @Nullable Boolean cutOff)
+      @Extension(value = 190, advisory = true) @Nullable Boolean cutOff,
+      @Extension(value = 400, advisory = true) @Nullable FormatWait formatWait)
       implements ControlReply {
     public MapUpdate(
         long requestId,
@@ -39,13 +42,14 @@ public sealed interface ControlReply extends Reply {
         @Nullable ClusterMap whole,
         List<MapDelta> deltas,
         Map<Integer, Integer> leaders) {
-      this(requestId, node, whole, deltas, leaders, null, null);
+      this(requestId, node, whole, deltas, leaders, null, null, null);
     }
 
     /** The same object if nothing is new. */
     public Topology applyTo(Topology known) {
-      return known.updated(
-          applyTo(known.map()), finishedSplits == null ? List.of() : finishedSplits);
+      Topology updated =
+          known.updated(applyTo(known.map()), finishedSplits == null ? List.of() : finishedSplits);
+      return formatWait == null ? updated : updated.with(formatWait);
     }
 
     /** The later of the two maps. Pass {@link ClusterMap#NONE} at first. */

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record, or any record of some sealed families, by its declaration alone. Components may
@@ -14,6 +15,14 @@ import java.util.Objects;
  * Thread-safe.
  */
 public final class Codec<T> {
+  /** Sees each value that is encoded. */
+  public interface Watcher {
+    void encoded(Object value, boolean inMessage);
+  }
+
+  /** Heeded only while assertions are on, as in tests. */
+  public static final ThreadLocal<@Nullable Watcher> WATCHER = new ThreadLocal<>();
+
   private final Class<T> type;
   private final Layout layout;
   private final boolean skipsAdvisory;
@@ -35,7 +44,16 @@ public final class Codec<T> {
   }
 
   public void write(ByteBuf out, T value) {
+    assert show(value);
     Trailer.write(out, layout, Objects.requireNonNull(value));
+  }
+
+  private boolean show(T value) {
+    Watcher watcher = WATCHER.get();
+    if (watcher != null) {
+      watcher.encoded(Objects.requireNonNull(value), skipsAdvisory);
+    }
+    return true;
   }
 
   /**

@@ -30,10 +30,25 @@ public final class StatsForms {
           out.writeEndArray();
         };
     return totals
+        .and(formatOf(members))
         .and(
             JsonObject.listing(
                 "nodes", stats.nodes(), node -> member(node.id(), members).and(of(node))))
         .and(JsonObject.listing("silent_nodes", stats.silent(), id -> member(id, members)));
+  }
+
+  private static JsonObject formatOf(Topology topology) {
+    return out -> {
+      out.writeNumberProperty("format_version", topology.map().formatVersion());
+      String delay = topology.formatDelay();
+      if (delay != null) {
+        out.writeStringProperty("format_wait", delay);
+        out.writeBooleanProperty("format_held", topology.formatWait().isHeld(topology.map()));
+        out.writeArrayPropertyStart("awaited_nodes");
+        topology.formatWait().awaited().forEach(out::writeNumber);
+        out.writeEndArray();
+      }
+    };
   }
 
   /** The {@code types} field. */

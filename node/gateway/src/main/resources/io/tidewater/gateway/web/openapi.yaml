@@ -664,6 +664,10 @@ components:
         queue_quotas_only: {type: boolean, description: Only queues that are at their own quota are refused}
         time_ms: *long
         copies: {type: integer}
+        format_version: {type: integer, description: The cluster's format}
+        format_wait: {type: string, description: "While that is not the newest, why not"}
+        format_held: {type: boolean, description: "With `format_wait`: an operator holds the format"}
+        awaited_nodes: {type: array, items: {type: integer}, description: "With `format_wait`: up to eight nodes that are not known to run this release"}
         missing_shards: {type: array, items: {type: integer}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         silent_nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

@@ -104,7 +104,9 @@ public final class Node implements Side {
             settings.log(),
             settings.dispatch());
     var tiers = new LocalTiers(log, relays, dispatcher, detours, this::stats);
-    control = new Control(platform, consensus, book, member, settings.pacing(), tiers);
+    control =
+        new Control(
+            platform, consensus, book, member, settings.pacing(), settings.holdsFormat(), tiers);
     network = platform.network();
     witness = new Witness(platform, control::topology);
     reach = new Reach(platform, control::topology, control::hearsLeader, this::setCutOff);
@@ -290,6 +292,7 @@ public final class Node implements Side {
 
     private void take(int from, Message message) {
       switch (message) {
+        case ConsensusMessage _ when !control.mayAgreeWith(from) -> {}
         case ConsensusMessage each -> {
           relays.heardFrom(from, each.acknowledges());
           receiveOnceTimeIsAgreed(from, each);

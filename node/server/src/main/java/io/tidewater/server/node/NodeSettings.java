@@ -9,6 +9,7 @@ import java.util.List;
  * @param id 0 for the one in its data directory, or else a random one
  * @param address the native {@code host:port} at which others reach it
  * @param seeds addresses of nodes through which it finds its cluster; its own may be among them
+ * @param holdsFormat keeps the cluster at a format that the last release reads
  */
 public record NodeSettings(
     int id,
@@ -21,7 +22,8 @@ public record NodeSettings(
     long diskQuotaBytes,
     long logMemoryBytes,
     long dispatchMemoryBytes,
-    Pacing pacing) {
+    Pacing pacing,
+    boolean holdsFormat) {
   public NodeSettings {
     if (id < 0) {
       throw new IllegalArgumentException("a node's ID must be positive, got " + id);
@@ -52,6 +54,7 @@ public record NodeSettings(
         diskQuotaBytes,
         logMemoryBytes,
         dispatchMemoryBytes,
-        Pacing.DEFAULT);
+        Pacing.DEFAULT,
+        /* holdsFormat= */ false);
   }
 }

@@ -22,9 +22,20 @@ public record HostedNode(Node node) implements Program {
     return in(zone, quotaBytes, /* log= */ true, /* dispatch= */ true, machine);
   }
 
-  /** Its address is its ID, and its seed is node 1. Each node leads a shard, as under load. */
   public static HostedNode in(
       String zone, long quotaBytes, boolean log, boolean dispatch, Platform machine)
+      throws IOException {
+    return in(zone, quotaBytes, log, dispatch, /* holdsFormat= */ false, machine);
+  }
+
+  /** Its address is its ID, and its seed is node 1. Each node leads a shard, as under load. */
+  public static HostedNode in(
+      String zone,
+      long quotaBytes,
+      boolean log,
+      boolean dispatch,
+      boolean holdsFormat,
+      Platform machine)
       throws IOException {
     Pacing usual = Pacing.DEFAULT;
     var shardForEachNode =
@@ -50,7 +61,8 @@ public record HostedNode(Node node) implements Program {
             quotaBytes,
             4 << 20,
             8 << 20,
-            shardForEachNode);
+            shardForEachNode,
+            holdsFormat);
     AddressBook book = Node.identify(machine.disk(), settings, machine.random());
     Network network =
         new Network() {

@@ -80,7 +80,8 @@ final class Screen {
         update.deltas().stream().map(Screen::withoutSchedules).toList(),
         update.leaders(),
         update.finishedSplits(),
-        update.cutOff());
+        update.cutOff(),
+        update.formatWait());
   }
 
   private static MapDelta withoutSchedules(MapDelta delta) {

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param denseBacklog whether most jobs are large and wait, so that the log's segments are kept
  * @param lopsidedEdits whether many jobs have their payloads replaced, by ones of very different
  *     sizes and delays
+ * @param upgrade how far the run gets from the last release's format
  */
 public record Scenario(
     Weather weather,
@@ -38,9 +39,20 @@ public record Scenario(
     boolean asIfLarge,
     int minorQueues,
     boolean denseBacklog,
-    boolean lopsidedEdits) {
+    boolean lopsidedEdits,
+    Upgrade upgrade) {
   /** Lower seeds have none, so that those which once failed keep their workloads. */
   public static final long FIRST_SEED_WITH_LOPSIDED_EDITS = 1_000_000_000;
+
+  public static final long FIRST_HELD_SEED = 4_000_000_000_000L;
+  public static final long FIRST_RAISED_SEED = 5_000_000_000_000L;
+
+  /** A run's format is the newest, is held throughout, or is raised in the middle of the load. */
+  public enum Upgrade {
+    DONE,
+    HELD,
+    RAISED
+  }
 
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
@@ -95,7 +107,10 @@ public record Scenario(
         random.nextInt(3) == 0,
         minorQueues,
         random.nextInt(4) == 0,
-        seed >= FIRST_SEED_WITH_LOPSIDED_EDITS && seed % 2 == 0);
+        seed >= FIRST_SEED_WITH_LOPSIDED_EDITS && seed % 2 == 0,
+        seed < FIRST_HELD_SEED
+            ? Upgrade.DONE
+            : seed < FIRST_RAISED_SEED ? Upgrade.HELD : Upgrade.RAISED);
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */

@@ -28,13 +28,15 @@ final class Nodes {
   private final World world;
   private final int firstId;
   private final int copies;
+  private final boolean holdsFormat;
   private final List<String> seeds;
   private final List<Host<HostedNode>> hosts = new ArrayList<>();
   private final Host<Client> client;
   private long readDelayMillis;
 
   /** Its hosts take up to ten IDs from the first. */
-  Nodes(World world, int firstId, int copies) {
+  Nodes(World world, int firstId, int copies, boolean holdsFormat) {
+    this.holdsFormat = holdsFormat;
     this.copies = copies;
     this.world = world;
     this.firstId = firstId;
@@ -49,7 +51,7 @@ final class Nodes {
   }
 
   Nodes successor() {
-    return new Nodes(world, firstId + 10, copies);
+    return new Nodes(world, firstId + 10, copies, holdsFormat);
   }
 
   <T> CompletableFuture<T> call(Function<ClientCore, CompletableFuture<T>> call) {
@@ -179,7 +181,8 @@ final class Nodes {
             3 << 20,
             64 << 10,
             4 << 20,
-            hasty);
+            hasty,
+            holdsFormat);
     Host<HostedNode> host =
         world.addHost(id, platform -> new HostedNode(WatchedNode.nodeOn(platform, settings)));
     host.drive().setReadDelayMillis(readDelayMillis);

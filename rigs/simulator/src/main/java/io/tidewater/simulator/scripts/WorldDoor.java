@@ -18,6 +18,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.LogTap;
+import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -43,13 +44,13 @@ public final class WorldDoor implements Door {
   private boolean leadersChanged;
   private int fillers;
 
-  private WorldDoor(World world, long shape) {
+  private WorldDoor(World world, boolean holdsFormat, long shape) {
     this.world = world;
-    if (shape == 0) {
+    if (shape == 0 || holdsFormat) {
       world.network().useCodec(Node.codec());
     }
     // One node is quicker, and has all IDs in one shard.
-    nodes = new Nodes(world, 1, shape % 3 == 0 ? 3 : 1);
+    nodes = new Nodes(world, 1, shape % 3 == 0 ? 3 : 1, holdsFormat);
     lastUpset = nodes.found();
   }
 
@@ -60,7 +61,10 @@ public final class WorldDoor implements Door {
       world.traceTo(tracer);
     }
     return ScopedValue.where(LogTap.WORLD, world)
-        .call(() -> new WorldDoor(world, script.seed() % Script.SHAPES).play(script));
+        .call(() ->
+            new WorldDoor(
+                    world, script.seed() >= Scenario.FIRST_HELD_SEED, script.seed() % Script.SHAPES)
+                .play(script));
   }
 
   private Trial play(Script script) {

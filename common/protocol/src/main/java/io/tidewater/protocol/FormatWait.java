@@ -1,0 +1,54 @@
+package io.tidewater.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The nodes that keep a cluster's format from raising itself. Each list names only the first few.
+ *
+ * @param awaited members that are not known to be running this release
+ * @param holding members that run with {@code --hold-format}
+ */
+public record FormatWait(List<Integer> awaited, List<Integer> holding) {
+  public static final FormatWait NONE = new FormatWait(List.of(), List.of());
+
+  /**
+   * The format is held while this policy exists. Unlike a new field, a policy is something that a
+   * control leader of the last release can store, and keeps.
+   */
+  public static final TypeName HOLD = new TypeName("tidewater.format", "hold");
+
+  public static final Policy HOLD_POLICY =
+      Policy.EMPTY.withLabels(Map.of("until", "tidewater node raise-format"));
+
+  public boolean isHeld(ClusterMap map) {
+    return !holding.isEmpty() || map.policies().containsKey(HOLD);
+  }
+
+  String describe(ClusterMap map) {
+    List<String> reasons = new ArrayList<>();
+    if (!awaited.isEmpty()) {
+      reasons.add("waits for " + named(awaited) + " to run this release or be removed");
+    }
+    if (!holding.isEmpty()) {
+      reasons.add("is held by --hold-format on " + named(holding));
+    }
+    if (map.policies().containsKey(HOLD)) {
+      reasons.add("is held by `tidewater node hold-format`");
+    }
+    if (reasons.isEmpty()) {
+      reasons.add("waits for every node to run this release");
+    }
+    return "the cluster has format %d, and %s%s"
+        .formatted(
+            map.formatVersion(),
+            String.join(", and ", reasons),
+            isHeld(map) ? "; `tidewater node raise-format` ends the hold" : "");
+  }
+
+  private static String named(List<Integer> nodes) {
+    return nodes.stream().map(node -> "node " + node).collect(Collectors.joining(" and "));
+  }
+}

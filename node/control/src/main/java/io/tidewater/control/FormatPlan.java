@@ -1,0 +1,41 @@
+package io.tidewater.control;
+
+import static io.tidewater.protocol.ClusterMap.FORMAT_MAX;
+import static io.tidewater.protocol.ClusterMap.FORMAT_MIN;
+
+import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.Policy;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Raises the cluster's format as soon as nobody is left who needs the old one. */
+final class FormatPlan {
+  private static final int NAMED_MAX = 8;
+
+  private FormatPlan() {}
+
+  /** Returns what the newest format still waits for. */
+  static FormatWait plan(Draft draft, Roster roster, long nowMillis) {
+    if (draft.formatVersion() == FORMAT_MAX) {
+      return FormatWait.NONE;
+    }
+    if (draft.formatVersion() < FORMAT_MIN) {
+      // See UpgradeQuorum: a majority runs this release, or this node would not lead.
+      draft.setFormatVersion(FORMAT_MIN);
+    }
+    var wait = new FormatWait(awaited(draft, roster, nowMillis), first(draft, roster::holdsFormat));
+    if (wait.equals(FormatWait.NONE) && draft.policy(FormatWait.HOLD).equals(Policy.EMPTY)) {
+      draft.setFormatVersion(FORMAT_MAX);
+    }
+    return wait;
+  }
+
+  static List<Integer> awaited(Draft draft, Roster roster, long nowMillis) {
+    return first(draft, node -> !roster.runsThisRelease(node, draft.base(), nowMillis));
+  }
+
+  private static List<Integer> first(Draft draft, IntPredicate test) {
+    return draft.members().stream().map(Member::id).filter(test::test).limit(NAMED_MAX).toList();
+  }
+}
