@@ -6,6 +6,6 @@
 
 **Fix.** From cluster format 4 a shard commits a step's count with its changes, in the mark that already fences the step's late copies. A client's steps take turns at one name, so a long purge needs one mark.
 
-**Cost.** A mark for each client that has run a bulk operation in the last five minutes. A shard that [has no room for more marks](bug-short-lived-clients-kill-nodes.md) counts as before.
+**What that left.** A shard that [had no room for more marks](bug-short-lived-clients-kill-nodes.md) counted as before. Counts now need no such room. From format 5 they are `Note.BulkCall`s, of which a shard keeps the latest 2,048, and as many again that were retried.
 
-**Tests.** `BulkCountsTest.aStepThatIsRepeatedCountsWhatItsLostTryRemoved`, and the one after it.
+**Tests.** `BulkCountsTest.aStepThatIsRepeatedCountsWhatItsLostTryRemoved`, and the two after it.

@@ -8,6 +8,7 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +87,23 @@ class BoundTest {
     user.enqueue("a", "new");
     JobView job = user.show("a");
     assertThat(job.job().enqueuedAtMillis()).isLessThanOrEqualTo(cluster.host(1).wallMillis());
+  }
+
+  @Test
+  void itCoversAJobWhoseTimeIsAnHourAhead() {
+    cluster.hosts.forEach(host -> host.jumpWallClock(ShardUser.HOUR));
+    user.enqueue("a", "old");
+    List<JobView> backup = user.sweep(Operation.EXPORT, ShardUser.ALL);
+    cluster.hosts.forEach(host -> host.jumpWallClock(-ShardUser.HOUR));
+    Selection seen = soFar();
+    user.sweep(Operation.PURGE, seen);
+    assertThat(user.contents()).isEmpty();
+
+    user.restore(backup);
+    user.sweep(Operation.PURGE, seen);
+    assertThat(user.contents()).hasSize(1);
+    user.sweep(Operation.PURGE, soFar());
+    assertThat(user.contents()).isEmpty();
   }
 
   private Selection soFar() {

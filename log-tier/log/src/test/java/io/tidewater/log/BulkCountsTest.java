@@ -8,6 +8,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,19 @@ class BulkCountsTest {
     user.enqueue("doc", "x");
     count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 1));
 
+    assertThat(count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 2))).isOne();
+  }
+
+  @Test
+  void soDoesOneAtAShardThatHasNoRoomForAnotherSender() {
+    user.enqueue("doc", "x");
+    for (long sender = 100; sender < 2_200; sender++) {
+      var again =
+          new ShardRequest.Enqueue(
+              1, 1, sender, 1, new long[] {1}, List.of(ShardUser.job("doc", "x", 0)));
+      user.cluster.ask("doc", _ -> again);
+    }
+    count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 1));
     assertThat(count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 2))).isOne();
   }
 

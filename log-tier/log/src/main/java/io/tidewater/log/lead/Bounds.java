@@ -55,7 +55,7 @@ final class Bounds {
         () -> at(bound, () -> call.reply(new ShardReply.Bound(call.id(), bound))));
   }
 
-  /** A sweep by keys, or one of a client that names no end, goes ahead at once. */
+  /** A sweep that names no end, or one that is far ahead, does not wait. */
   void whenPassed(ShardRequest.Sweep sweep, Runnable step) {
     long bound = sweep.selection().toMillis();
     if (sweep.dryRun()

@@ -12,6 +12,7 @@ final class ShardClock implements Clock {
 
   private final Clock cluster;
   private long latestMillis;
+  private long inheritedAtMillis;
 
   ShardClock(Clock cluster) {
     this.cluster = cluster;
@@ -19,15 +20,28 @@ final class ShardClock implements Clock {
 
   void startFrom(long passedMillis) {
     latestMillis = passedMillis;
+    inheritJobs();
+  }
+
+  /** Jobs have come here that got their times from another clock. */
+  void inheritJobs() {
+    inheritedAtMillis = wallMillis();
+  }
+
+  /** A time far ahead is from a clock that was wrong, and no bound would cover its job. */
+  long believable(long jobMillis) {
+    return jobMillis > wallMillis() + 2 * SKEW_MILLIS_MAX ? inheritedAtMillis : jobMillis;
   }
 
   /** A longer way back is a correction, and to wait it out would stop every delay and lease. */
   @Override
   public long wallMillis() {
     long now = cluster.wallMillis();
-    if (now > latestMillis || now < latestMillis - 2 * SKEW_MILLIS_MAX) {
+    if (now < latestMillis - 2 * SKEW_MILLIS_MAX) {
       latestMillis = now;
+      inheritedAtMillis = now;
     }
+    latestMillis = Math.max(latestMillis, now);
     return latestMillis;
   }
 

@@ -14,7 +14,6 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
-import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.InForce;
@@ -101,7 +100,7 @@ public final class ShardLeader implements Issuer.Host {
   final ShardStore store;
   final StoreReads reads;
   final Proposals proposals;
-  final Clock clock;
+  final ShardClock clock;
   final RandomGenerator random;
   final Counters counters = new Counters();
   final Transitions transitions;
@@ -158,8 +157,7 @@ public final class ShardLeader implements Issuer.Host {
     this.store = store;
     this.policies = policies;
     term = group.term();
-    ShardClock ownClock = new ShardClock(platform.clock());
-    clock = ownClock;
+    clock = new ShardClock(platform.clock());
     random = platform.random();
     reads = new StoreReads(store);
     Deadlines deadlines = new Deadlines(policies);
@@ -173,7 +171,7 @@ public final class ShardLeader implements Issuer.Host {
     resends = new Resends(proposals, clock, senders);
     sqsRetries = new SqsRetries(store.sqsCalls(), proposals, notebook);
     bulkCalls = new BulkCalls(notebook);
-    bounds = new Bounds(proposals, notebook, ownClock, platform.background());
+    bounds = new Bounds(proposals, notebook, clock, platform.background());
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
@@ -258,8 +256,10 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Cancel cancel ->
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
-      case ShardRequest.Restore restore ->
-          new Restores(this, client instanceof SalvagerLink).receive(call, restore);
+      case ShardRequest.Restore restore -> {
+        clock.inheritJobs();
+        new Restores(this, client instanceof SalvagerLink).receive(call, restore);
+      }
       case ShardRequest.GetBound bound -> bounds.give(call, bound);
       case ShardRequest.Sweep asked -> {
         ShardRequest.Sweep sweep = bulkCalls.withEarliestEnd(asked);

@@ -211,7 +211,7 @@ final class Sweeps {
         && isNamed(selection, job.name())
         && (selection.salvagedFromMillis() == null || job.statusOrInitial().isSalvaged())
         && time >= selection.earliestMillis()
-        && time < selection.toMillis();
+        && leader.clock.believable(time) < selection.toMillis();
   }
 
   private void act(Call call, Sweep request, List<CurrentJob> current, byte[] cursor) {
