@@ -29,10 +29,18 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
   final class Pending extends PendingRequest {
     private final Outcome outcome;
+    private final Caller caller;
     private final CompletableFuture<Outcome.Status> result = new CompletableFuture<>();
 
-    private Pending(Outcome outcome) {
+    private Pending(Outcome outcome, Caller caller) {
       this.outcome = outcome;
+      this.caller = caller;
+    }
+
+    private Outcome toSend() {
+      return caller.waits() || !cluster.topology().map().hasFormat(5)
+          ? outcome
+          : outcome.onlyLengthening();
     }
 
     @Override
@@ -58,11 +66,15 @@ final class Settlements extends Batcher<Settlements.Pending> {
     return report(outcome, Caller.PATIENT);
   }
 
-  /** The other actions end a lease, so a late one finds nothing to undo, and is worth having. */
+  /**
+   * An extension whose caller may have gone must not shorten the lease. Any other late outcome
+   * finds nothing to undo, and is worth having.
+   */
   CompletableFuture<Outcome.Status> report(Outcome outcome, Caller caller) {
-    Pending pending = new Pending(outcome);
-    if (outcome.action() == Outcome.Action.EXTEND) {
-      pending.sendFor(caller);
+    boolean isExtension = outcome.action() == Outcome.Action.EXTEND;
+    Pending pending = new Pending(outcome, isExtension ? caller : Caller.PATIENT);
+    if (isExtension) {
+      pending.sendFor(() -> caller.waits() || cluster.topology().map().hasFormat(5));
     }
     inFlight.add(pending);
     // A node would reject the whole batch, and with it other callers' outcomes.
@@ -142,6 +154,12 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
   @Override
   void unpack(Reply reply, List<Pending> items) {
+    finishDecided(reply, items);
+    // The shard has the last word on whether an extension lengthens its lease.
+    items.forEach(pending -> pending.sendFor(pending.caller));
+  }
+
+  private void finishDecided(Reply reply, List<Pending> items) {
     if (reply instanceof WorkerReply.Settled settled && settled.results().size() == items.size()) {
       for (int i = 0; i < items.size(); i++) {
         Pending pending = items.get(i);
@@ -182,7 +200,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
   private static List<Outcome> outcomesOf(List<Pending> items) {
     List<Outcome> outcomes = new ArrayList<>(items.size());
-    items.forEach(pending -> outcomes.add(pending.outcome));
+    items.forEach(pending -> outcomes.add(pending.toSend()));
     return outcomes;
   }
 
@@ -225,7 +243,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
         }
       } else if (reply instanceof WorkerReply.Settled settled
           && settled.results().size() == items.size()) {
-        unpack(reply, items);
+        finishDecided(reply, items);
         for (int i = 0; i < items.size(); i++) {
           items.get(i).setMayHaveLanded(settled.results().get(i) != Outcome.Status.ELSEWHERE);
         }

@@ -15,6 +15,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import java.util.Map;
@@ -65,10 +66,17 @@ final class CallerTest {
   }
 
   @Test
-  void anExtensionIsNotTakenToItsShard() {
+  void anExtensionGoesOnOnlyToLengthenItsLease() {
     Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
     var done = cluster.core.report(extension, caller);
-    cluster.expect(WorkerRequest.Report.class, 10).link().breakOff();
+    var first = cluster.expect(WorkerRequest.Report.class, 10);
+    assertThat(first.message().outcomes()).containsExactly(extension);
+    first.link().breakOff();
+    waits = false;
+    var second = cluster.expect(ShardRequest.Settle.class, 2_000);
+    assertThat(second.message().outcomes()).containsExactly(extension.onlyLengthening());
+    second.answer(
+        new WorkerReply.Settled(second.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
     endsWithNoMore(ShardRequest.Settle.class, done);
   }
 

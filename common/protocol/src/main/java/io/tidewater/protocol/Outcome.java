@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  *     For {@code COMPLETE}, how long the worker has held this outcome back
  * @param precedesStart set on the extension that records a limited lease, as a repeat of it would
  *     pass for a renewal
+ * @param onlyLengthens set on an extension whose worker may have given up on it, and made a later
+ *     one. If it would shorten the lease it gets {@code UNKNOWN}. From cluster format 5
  */
 public record Outcome(
     LeaseToken lease,
     Action action,
     String error,
     long millis,
-    @Extension(value = 279, advisory = true) @Nullable Boolean precedesStart) {
+    @Extension(value = 279, advisory = true) @Nullable Boolean precedesStart,
+    @Extension(475) @Nullable Boolean onlyLengthens) {
   public static final long BY_POLICY = -1;
 
   public Outcome {
@@ -27,6 +30,19 @@ public record Outcome(
 
   public Outcome(LeaseToken lease, Action action, String error, long millis) {
     this(lease, action, error, millis, null);
+  }
+
+  public Outcome(
+      LeaseToken lease, Action action, String error, long millis, @Nullable Boolean precedesStart) {
+    this(lease, action, error, millis, precedesStart, null);
+  }
+
+  public Outcome with(LeaseToken other) {
+    return new Outcome(other, action, error, millis, precedesStart, onlyLengthens);
+  }
+
+  public Outcome onlyLengthening() {
+    return new Outcome(lease, action, error, millis, precedesStart, true);
   }
 
   /** {@code EXPIRE} comes only from a dispatcher. */

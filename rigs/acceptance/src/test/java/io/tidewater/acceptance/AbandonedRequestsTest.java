@@ -115,6 +115,37 @@ class AbandonedRequestsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aRenewalThatLayThereIsTaken(Sign sign, @TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(oneNode(directory));
+        Socket caller = connect(cluster)) {
+      Api api = new Api(cluster);
+      api.enqueue("q", "t", 1);
+      JsonNode job = api.lease("q", 1).getFirst();
+      String renewal =
+          "{'outcomes':[{'lease':%s,'action':'extend','lease_ms':3600000}]}"
+              .formatted(job.get("lease"));
+      send(caller, http("GET /healthz", ""));
+      assertThat(statusAt(caller)).isEqualTo(200);
+
+      stop(cluster);
+      try {
+        send(caller, http("POST /v1/outcomes", renewal));
+        if (sign == Sign.HANG_UP) {
+          caller.shutdownOutput();
+        }
+        Thread.sleep(sign == Sign.HANG_UP ? 0 : 2_000);
+      } finally {
+        signal(cluster, "CONT");
+      }
+      assertThat(statusAt(caller)).isEqualTo(200);
+      assertThat(
+              api.get("/v1/jobs/" + job.get("id").asString()).ok().get("lease_ends_at_ms").asLong())
+          .isGreaterThan(System.currentTimeMillis() + 3_000_000);
+    }
+  }
+
   @Test
   void theEndOfATlsStreamIsAHangUpToo(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(oneNode(directory).secure(true));

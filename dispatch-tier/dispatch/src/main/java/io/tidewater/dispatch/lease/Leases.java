@@ -247,6 +247,12 @@ public final class Leases {
       dropped.reported(outcome.lease());
       lateJobs.reported(outcome, now);
     }
+    if (outcome.onlyLengthens() != null
+        && lease != null
+        && endOf(lease, outcome, now) < lease.deadline()) {
+      answer.set(index, Status.UNKNOWN);
+      return;
+    }
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
     if (report == null) {
       answer.set(index, Status.ELSEWHERE);
@@ -381,12 +387,12 @@ public final class Leases {
       return shares ? payForRepeat(first) : null;
     }
     if (outcome.action() == Action.EXTEND) {
-      long millis = outcome.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : outcome.millis();
+
       boolean repeat = lease.extension() != null;
       if (outcome.precedesStart() == null) {
         lease.markRenewed();
       }
-      PendingReport report = extend(lease, now + millis * Nanos.MILLI);
+      PendingReport report = extend(lease, endOf(lease, outcome, now));
       return repeat ? payForRepeat(report) : report;
     }
     if (outcome.action() != Action.RELEASE) {
@@ -411,6 +417,12 @@ public final class Leases {
     report.hold(paid ? errorBytes : 0);
     lease.awaitEnding(report);
     return report;
+  }
+
+  private static long endOf(Lease lease, Outcome extension, long now) {
+    long millis =
+        extension.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : extension.millis();
+    return now + millis * Nanos.MILLI;
   }
 
   private @Nullable PendingReport payForRepeat(@Nullable PendingReport report) {

@@ -55,7 +55,12 @@ public record Reporter(
       case FAIL -> new Fail(run, outcome.error(), asked, /* permanently= */ false);
       case FAIL_PERMANENTLY -> new Fail(run, outcome.error(), asked, /* permanently= */ true);
       case EXTEND ->
-          new Extend(run, asked, report == null ? null : report.leaseMillis(), inCompany);
+          new Extend(
+              run,
+              asked,
+              report == null ? null : report.leaseMillis(),
+              inCompany,
+              outcome.onlyLengthens() != null);
       case RELEASE -> new Release(run, millis);
       case EXPIRE -> new Lose(run, inCompany, report == null ? null : report.losses());
     };

@@ -294,7 +294,10 @@ public final class Settlement {
   }
 
   private void reply(Pending next, boolean accepted) {
-    Outcome.Status refusal = mayHaveWorked(next) ? Outcome.Status.UNKNOWN : Outcome.Status.STALE;
+    Outcome.Status refusal =
+        mayHaveWorked(next) || next.outcome().onlyLengthens() != null
+            ? Outcome.Status.UNKNOWN
+            : Outcome.Status.STALE;
     answer(next, accepted ? Outcome.Status.OK : refusal);
   }
 

@@ -30,7 +30,12 @@ public sealed interface JobEvent {
    * @param lengthMillis that length, if the sender knows it
    * @param inCompany its worker has run other jobs beside it
    */
-  record Extend(Run run, @Nullable Long millis, @Nullable Long lengthMillis, boolean inCompany)
+  record Extend(
+      Run run,
+      @Nullable Long millis,
+      @Nullable Long lengthMillis,
+      boolean inCompany,
+      boolean onlyLengthens)
       implements OfLease {}
 
   /** With no {@code waitMillis}, the policy says when it is retried. */

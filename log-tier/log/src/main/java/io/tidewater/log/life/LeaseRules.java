@@ -74,7 +74,8 @@ final class LeaseRules {
     // However the run of an older payload ends, the newest one is next.
     boolean outdated = run.isOutdated(job);
     return switch (report) {
-      case Extend extend -> become(extended(job, extend));
+      case Extend extend ->
+          extend.onlyLengthens() && shortens(job, extend) ? REFUSED : become(extended(job, extend));
       case Fail fail ->
           (outdated
                   ? rerun(job, Objects.requireNonNullElse(fail.waitMillis(), 0L))
@@ -102,6 +103,11 @@ final class LeaseRules {
           case Waiting waiting -> run.isOutdated(job) ? waiting.dueAtMillis() : null;
         };
     return new Leased(leaseAfter(job.lease(), extend), rerunAt, past, payloadDuring(job, run));
+  }
+
+  private boolean shortens(Unfinished job, Extend extend) {
+    Lease lease = job.lease();
+    return lease != null && leaseAfter(lease, extend).endsAtMillis() < lease.endsAtMillis();
   }
 
   private Lease leaseAfter(@Nullable Lease before, Extend extend) {

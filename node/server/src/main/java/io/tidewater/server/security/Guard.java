@@ -174,12 +174,7 @@ public final class Guard implements Link {
                       id, batch.merge(settled.results(), _ -> Outcome.Status.STALE))
                   : reply);
     }
-    List<Outcome> unsealed =
-        batch.kept().stream()
-            .map(o ->
-                new Outcome(
-                    o.lease().withSeal(0), o.action(), o.error(), o.millis(), o.precedesStart()))
-            .toList();
+    List<Outcome> unsealed = batch.kept().stream().map(o -> o.with(o.lease().withSeal(0))).toList();
     node.accept(this, narrowed.apply(unsealed));
   }
 
