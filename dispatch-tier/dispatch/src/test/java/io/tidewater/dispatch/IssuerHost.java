@@ -1,5 +1,7 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.log.limits.Issuer;
 import io.tidewater.platform.Network;
@@ -24,9 +26,11 @@ final class IssuerHost implements Issuer.Host, Network {
 
   private final Rig rig;
   private final Issuer issuer;
+  private final FenceTable fences;
 
   IssuerHost(Rig rig) {
     this.rig = rig;
+    fences = new FenceTable(rig);
     issuer = new Issuer(this, new Platform(NODE, rig, null, this, null, null, null));
   }
 
@@ -42,6 +46,8 @@ final class IssuerHost implements Issuer.Host, Network {
       afterCommit(() ->
           issuer.receive(
               NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));
+    } else if (message instanceof LimitMessage.LogStarts request) {
+      log(request);
     } else {
       var granted = (LimitMessage.PermitsGranted) message;
       rig.after(
@@ -82,5 +88,20 @@ final class IssuerHost implements Issuer.Host, Network {
   @Override
   public void afterCommit(Runnable action) {
     rig.after(2 * Nanos.MILLI, action);
+  }
+
+  private void log(LimitMessage.LogStarts request) {
+    String queue = request.queue();
+    fences.apply(List.of(Fence.first(queue, request.epoch(), rig.wallMillis()).adding(request.starts())));
+    var logged =
+        new LimitMessage.StartsLogged(
+            SHARD.id(),
+            queue,
+            request.epoch(),
+            request.number(),
+            new Hashes(0, Long.MAX_VALUE),
+            request.starts().stream().map(any -> fences.lastStart(queue, any.limit())).toList(),
+            fences.isFullOfStarts());
+    afterCommit(() -> issuer.receive(logged));
   }
 }
