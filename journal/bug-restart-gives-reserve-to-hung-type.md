@@ -1,7 +1,5 @@
 # After a restart, a hung type took the reserved slots
 
-**Fixed for Java workers, and open for pollers.**
-
 **Found by** an independent, model-run test that recorded workers' shares.
 
 **How it showed.** A hung type held 30 of a worker's 32 slots. After a rolling restart it held all, and healthy types stopped until its jobs ended.
@@ -18,7 +16,6 @@ And keeping the reserve from every old backlog: a healthy type whose jobs waited
 
 **Cost.** Up to two small messages to the standby for each job of over a second, and 128 bytes there. A type that is alone leaves a sixteenth of the slots free until the adopted jobs have ended.
 
-**Still open.** A poll says nothing of running jobs, and a poller that hangs sends none, so the next dispatcher takes the pollers that were being kept free for the whole pool. The shards know the leases by type, but not whose they are.
-A hang that began less than a second before the failover, and a worker of an earlier release, are not covered either.
+**Pollers** say nothing of running jobs, so [the shards speak for them](left-leases.md). A hang that began less than a second before the failover is not covered.
 
-**Tests.** `InheritedHangTest`, `MovedHangTest` and `SubscriptionTest`. `MovedHangTest.pollersKeepTheirReserveAtTheNextDispatcher` is expected to fail.
+**Tests.** `InheritedHangTest`, `MovedHangTest` and `SubscriptionTest`.

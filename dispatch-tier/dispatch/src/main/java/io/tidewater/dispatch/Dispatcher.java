@@ -1,5 +1,7 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.lease.Inheritance;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -64,6 +66,7 @@ public final class Dispatcher implements Component {
   private final Expiries expiries;
   private final Leases leases;
   private final Inquests inquests;
+  private final Inheritance inheritance;
   private final EarlierLeases earlierLeases;
   private final Outbox outbox;
   private final Scheduler scheduler;
@@ -99,16 +102,18 @@ public final class Dispatcher implements Component {
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
-    sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases);
+    inheritance = new Inheritance(memory, catalog);
+    sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases, inheritance);
     takers =
         new Takers(self, platform.random(), memory, catalog, agenda, strays, pollers, prefetcher);
-    workers = new Workers(takers, catalog, agenda, leases, strays);
+    workers = new Workers(takers, catalog, agenda, leases, strays, inheritance, clock);
     balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
   }
 
   public void topologyChanged(Topology topology) {
     leases.mapChanged(topology.map());
     inquests.mapChanged(topology.map(), now());
+    balancer.topologyChanged(topology, now());
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
     gossip.topologyChanged(now());
@@ -173,6 +178,7 @@ public final class Dispatcher implements Component {
       leases.trim();
       expiries.forgetIdle();
       catalog.forgetIdle(now);
+      inheritance.reviewSoon();
     }
   }
 
@@ -185,6 +191,7 @@ public final class Dispatcher implements Component {
     }
     intake.sweepLapsed(now);
     expiries.giveBackOverdue(clock, now);
+    inheritance.flush(now);
     if (!woundUp) {
       scheduler.run(now);
     }
@@ -199,6 +206,21 @@ public final class Dispatcher implements Component {
   @Override
   public boolean isAtRest() {
     return sessions.areIdle() && listings.isEmpty() && limiter.isAtRest();
+  }
+
+  /**
+   * Counts every slot and byte afresh, and throws if a running total differs. It visits everything,
+   * so it is for tests and the simulator, between a flush and the next event.
+   */
+  public void checkAccounts() {
+    var recount = new Recount();
+    sessions.recount(recount);
+    catalog.recount(recount);
+    takers.recount(recount);
+    leases.recount(recount);
+    inheritance.recount(recount);
+    outbox.recount(recount);
+    recount.check(memory, catalog.queues());
   }
 
   /** Never above the bound. It includes credit and pulls that relays have yet to use. */

@@ -135,7 +135,7 @@ final class CostBenchmark implements Clock, Network {
               List.of(),
               List.of(),
               false,
-              false);
+              false, null);
       calls.add(() -> dispatcher.receive(feed.shard(), feed));
     }
     if (millis % Dispatcher.TICK_MILLIS == 0) {

@@ -1,5 +1,7 @@
 package io.tidewater.dispatch;
 
+import java.util.LinkedHashSet;
+import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
@@ -69,6 +71,7 @@ final class FakeShard {
   private final Rig.Node node;
   private final Map<String, Line> lines = new LinkedHashMap<>();
   private final TreeSet<String> inOrder = new TreeSet<>();
+  private final Set<FakeJob> recorded = new LinkedHashSet<>();
   private final List<Listed> listed = new ArrayList<>();
   private final LongArrayList dropped = new LongArrayList();
   private final ArrayDeque<Relayed> uncovered = new ArrayDeque<>();
@@ -91,6 +94,7 @@ final class FakeShard {
   private int spread;
 
   private FakeShard heir;
+  private FakeShard predecessor;
 
   FakeShard(Rig rig, int id, Rig.Node node) {
     this(rig, id, node, Rig.QUEUE);
@@ -139,6 +143,7 @@ final class FakeShard {
     if (heir == null && rig.nodeFor(spread) != node) {
       heir = new FakeShard(rig, rig.shards.size() + 1, rig.nodeFor(spread));
       heir.spread = spread;
+      heir.predecessor = this;
       rig.shards.add(heir);
       recall = true;
       for (Line line : lines.values()) {
@@ -267,8 +272,9 @@ final class FakeShard {
     boolean stale = job == null || !job.dispatched;
     if (!stale) {
       onReport.accept(outcome);
+      recorded.remove(job);
       switch (outcome.action()) {
-        case EXTEND -> {}
+        case EXTEND -> recorded.add(job);
         case COMPLETE, FAIL_PERMANENTLY -> {
           unfinished.remove(job.key.sequence());
           job.finished = true;
@@ -405,7 +411,8 @@ final class FakeShard {
               waiting,
               List.copyOf(listed),
               false,
-              recall));
+              recall,
+              predecessor == null ? null : predecessor.openLeases()));
       listed.clear();
       dropped.clear();
       verdicts = new ArrayList<>();
@@ -413,6 +420,12 @@ final class FakeShard {
       pulled = new ArrayList<>();
       waiting = new ArrayList<>();
     }
+  }
+
+  private List<ForeignLeases> openLeases() {
+    return recorded.stream()
+        .map(job -> new ForeignLeases(new TypeName(queue, job.type), node.id, 1, 0))
+        .toList();
   }
 
   private void send(RelayMessage.ToDispatcher message) {

@@ -96,9 +96,6 @@ class MovedHangTest {
 
   /** A poll says nothing of the jobs that its worker, or any other, is running. */
   @Test
-  @ExpectedToFail(
-      value = "restart-gives-reserve-to-hung-type",
-      withExceptions = AssertionError.class)
   void pollersKeepTheirReserveAtTheNextDispatcher() {
     var moving = new Rig(1, 4 << 20, 2, 1, 1);
     FakeShard first = moving.shards.getFirst();
@@ -125,6 +122,23 @@ class MovedHangTest {
     moving.runMillis(1_000);
 
     assertThat(after.finished).isTrue();
+  }
+
+  @Test
+  void aLonePollerIsServedWhateverLeasesItsTypeHasElsewhere() {
+    var moving = new Rig(1, 4 << 20, 2, 1, 1);
+    FakeShard first = moving.shards.getFirst();
+    new FakeWorker(moving, List.of(), 100, true, (_, _) -> {});
+    IntStream.range(0, 100).forEach(_ -> first.enqueue(HUNG, 10, 0));
+    moving.runMillis(10_000);
+    moving.drain(moving.nodeFor(0).id);
+    moving.runMillis(3_000);
+
+    FakeJob job = first.enqueue(HUNG, 10, 0);
+    new FakeWorker(moving, List.of(), 1, true, FakeWorker.sleeping(moving, 1));
+    moving.runMillis(1_000);
+
+    assertThat(job.finished).isTrue();
   }
 
   private List<FakeJob> oldBacklogOf(String type) {

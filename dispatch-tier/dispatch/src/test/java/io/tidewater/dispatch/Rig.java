@@ -182,6 +182,7 @@ final class Rig implements Clock {
     long peakBytes;
     private final List<Consumer<Dispatcher>> inbox = new ArrayList<>();
     private long pausedUntil;
+    private long recountAt;
 
     Node(int id) {
       this.id = id;
@@ -237,6 +238,10 @@ final class Rig implements Clock {
       }
       inbox.clear();
       dispatcher.flush();
+      if (now >= recountAt) {
+        recountAt = now + 250 * Nanos.MILLI;
+        dispatcher.checkAccounts();
+      }
       peakBytes = Math.max(peakBytes, dispatcher.usedBytes());
     }
   }

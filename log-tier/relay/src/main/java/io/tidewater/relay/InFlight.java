@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import java.util.Optional;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
@@ -18,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class InFlight {
   private final ShardStore store;
   private final Lanes lanes;
+  private final LeftLeases leftLeases;
   private final Long2ObjectHashMap<Dispatched> bySequence = new Long2ObjectHashMap<>();
 
-  InFlight(ShardStore store, Lanes lanes) {
+  InFlight(ShardStore store, Lanes lanes, LeftLeases leftLeases) {
     this.store = store;
     this.lanes = lanes;
+    this.leftLeases = leftLeases;
   }
 
   boolean contains(long sequence) {
@@ -106,8 +109,10 @@ final class InFlight {
     JobRef sent = out.job();
     if (resident != null) {
       lanes.add(resident);
+      leftLeases.note(resident);
     } else if (sent != null) {
       lanes.addCold(sent);
+      leftLeases.note(sent);
     } else {
       out.queue().lane(out.type()).rewind(true, true);
     }
@@ -138,6 +143,7 @@ final class InFlight {
     for (Dispatched out : bySequence.values()) {
       if (out.session().isOpen() && out.queue().feedsAnother(out.session()) && out.markRecalled()) {
         losers.add(out.session());
+        Optional.ofNullable(out.job()).ifPresent(leftLeases::note);
       }
     }
     losers.forEach(Session::recall);

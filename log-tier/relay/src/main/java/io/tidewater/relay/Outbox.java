@@ -1,5 +1,7 @@
 package io.tidewater.relay;
 
+import org.jspecify.annotations.Nullable;
+import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Listed;
@@ -26,6 +28,7 @@ final class Outbox {
   private final ArrayDeque<TypeName> emptied = new ArrayDeque<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Listed> listed = new ArrayDeque<>();
+  private @Nullable List<ForeignLeases> foreign;
   private boolean relist;
   private boolean recall;
 
@@ -46,6 +49,10 @@ final class Outbox {
 
   void add(Waiting type) {
     waiting.add(type);
+  }
+
+  void setForeign(List<ForeignLeases> leases) {
+    foreign = leases;
   }
 
   void addReplaced(long sequence) {
@@ -83,7 +90,7 @@ final class Outbox {
   }
 
   boolean isEmpty() {
-    return verdicts.isEmpty() && dropped.isEmpty() && hasNoParts() && !relist && !recall;
+    return verdicts.isEmpty() && dropped.isEmpty() && hasNoParts() && !relist && !recall && foreign == null;
   }
 
   private boolean hasNoParts() {
@@ -113,7 +120,9 @@ final class Outbox {
             take(waiting, Outbox::bytesOf),
             take(listed, list -> list.waiting().stream().mapToLong(Outbox::bytesOf).sum()),
             relist,
-            recall && hasNoParts());
+            recall && hasNoParts(),
+ foreign);
+    foreign = null;
     verdicts.clear();
     dropped.clear();
     relist = false;
@@ -146,6 +155,7 @@ final class Outbox {
     emptied.clear();
     waiting.clear();
     listed.clear();
+    foreign = null;
     relist = false;
     recall = false;
   }

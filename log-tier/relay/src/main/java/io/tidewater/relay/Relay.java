@@ -46,6 +46,7 @@ final class Relay implements ShardLeader.Listener {
   private final DrainMeter drainMeter;
   private final PullWindow pullWindow = new PullWindow();
   private final InFlight inFlight;
+  private final LeftLeases leftLeases;
   private final Lister lister;
   private long scanAtMillis;
   private boolean stopped;
@@ -63,14 +64,15 @@ final class Relay implements ShardLeader.Listener {
             (holder, inherited) -> new Session(this, context.detector(), holder, inherited));
     peeks = new Peeks(platform.clock(), (lane, done) -> Puller.peek(this, lane, done));
     lanes = new Lanes(leader.store(), platform.clock(), sessions, peeks, context.laneBytes());
-    inFlight = new InFlight(leader.store(), lanes);
+    leftLeases = new LeftLeases(platform.clock(), () -> context.laneBytes().getAsLong() / 4);
+    inFlight = new InFlight(leader.store(), lanes, leftLeases);
     lister = new Lister(lanes, new LaneReads(leader.store()), platform.clock());
     sessions.inherit();
     long next = leader.store().nextSequence();
     LongStream.range(Math.max(0, next - LATEST_JOBS), next)
         .mapToObj(leader.store()::resident)
         .filter(Objects::nonNull)
-        .forEach(lanes::add);
+        .forEach(this::addResident);
     scanAtMillis = platform.clock().monotonicMillis() + SCAN_AFTER_MILLIS;
   }
 
@@ -81,9 +83,15 @@ final class Relay implements ShardLeader.Listener {
         .store()
         .forEachResident(job -> {
           if (!inFlight.contains(job.sequence())) {
-            lanes.add(job);
+            addResident(job);
           }
         });
+    leftLeases.noteCold(leader.store());
+  }
+
+  private void addResident(JobRef job) {
+    lanes.add(job);
+    leftLeases.note(job);
   }
 
   @Override
@@ -106,6 +114,9 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void changed(@Nullable JobRef before, JobRef after) {
     Dispatched out = inFlight.get(after.sequence());
+    if (out == null || !after.isLeased() || out.queue().feedsAnother(out.session())) {
+      leftLeases.note(after);
+    }
     if (out != null) {
       JobRef sent = out.job();
       boolean replaced =
@@ -122,6 +133,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public void removed(long sequence, @Nullable JobRef before) {
+    leftLeases.forget(sequence);
     if (!inFlight.finished(sequence)) {
       leftLane(before);
     }
@@ -254,6 +266,7 @@ final class Relay implements ShardLeader.Listener {
     while (sessions.takeChange()) {
       lanes.reroute();
       inFlight.recallMisplaced();
+      leftLeases.rerouted();
     }
   }
 
@@ -261,6 +274,7 @@ final class Relay implements ShardLeader.Listener {
     pullWindow.serve();
     rerouteIfChanged();
     lanes.flush();
+    leftLeases.flush(lanes, inFlight, sessions);
     sessions.flush();
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
@@ -44,6 +45,7 @@ final class Session {
   private final DispatcherMap map;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
+  private List<ForeignLeases> foreignTold = List.of();
   private boolean busy;
   private int jobs;
   private long round;
@@ -74,6 +76,7 @@ final class Session {
     credit.revoke();
     map.forget();
     outbox.clear();
+    foreignTold = List.of();
     drops.moveTo(drops.areOwed() ? Drops.NEXT_ROUND : 0, now());
     confirmRound();
     relay.sessions().changed();
@@ -257,6 +260,14 @@ final class Session {
 
   void announceEmptied(TypeName name) {
     outbox.addEmptied(name);
+  }
+
+  void tellOf(List<ForeignLeases> foreign) {
+    busy |= !foreign.isEmpty();
+    if (!foreign.equals(foreignTold)) {
+      foreignTold = foreign;
+      outbox.setForeign(foreign);
+    }
   }
 
   void relist() {

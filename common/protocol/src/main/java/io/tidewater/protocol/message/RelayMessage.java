@@ -94,6 +94,7 @@ public sealed interface RelayMessage extends Message {
    * @param waiting types that have due jobs in the log; said once, until a pull leaves no more
    * @param relist jobs may wait that no {@code waiting} of this round will name
    * @param recall a queue is moving: return what is buffered, and see the leases out
+   * @param foreign takes the place of the round's last such list
    */
   @Tag(104)
   record Feed(
@@ -109,7 +110,8 @@ public sealed interface RelayMessage extends Message {
       List<Waiting> waiting,
       List<Listed> listed,
       boolean relist,
-      boolean recall)
+      boolean recall,
+      @Extension(value = 495, advisory = true) @Nullable List<ForeignLeases> foreign)
       implements FromShard {
     public static Feed of(Beat beat) {
       return new Feed(
@@ -125,7 +127,8 @@ public sealed interface RelayMessage extends Message {
           List.of(),
           List.of(),
           false,
-          false);
+          false,
+          null);
     }
   }
 
@@ -232,6 +235,14 @@ public sealed interface RelayMessage extends Message {
       return sharedLosses >= LOSSES_OF_A_SUSPECT;
     }
   }
+
+  /**
+   * Open leases that the dispatcher does not hold, in a queue that it is fed.
+   *
+   * @param holder the dispatcher that does; 0 if they have outlived theirs
+   * @param sinceMillis the oldest has been open since then at least
+   */
+  record ForeignLeases(TypeName name, int holder, int count, long sinceMillis) {}
 
   record Waiting(TypeName name, long oldestDueAtMillis) {}
 

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.catalog;
 
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.catalog.TypeEviction.Victims;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.dispatch.memory.Memory;
@@ -65,6 +66,7 @@ public final class Catalog {
   private final Set<Matcher> matchers = new LinkedHashSet<>();
   private @Nullable Topology topology;
   private int workerlessQueues;
+  private long poolsMade;
   private long strandedAskedAt;
 
   /** Calls {@code changed} for a type whose policy, limits or pools change, or that must leave. */
@@ -286,6 +288,7 @@ public final class Catalog {
       return null;
     }
     var pool = new Pool(queue, key);
+    poolsMade++;
     if (pool.isSparse() && queue.matcher() == null) {
       queue.setMatcher(new Matcher(queue, memory, agenda));
       matchers.add(queue.matcher());
@@ -294,6 +297,23 @@ public final class Catalog {
     typesOf(pool).forEach(type -> link(type, pool));
     lookAgain(queue, pool);
     return pool;
+  }
+
+  public long poolsMade() {
+    return poolsMade;
+  }
+
+  public void recount(Recount recount) {
+    for (JobQueue queue : queues.values()) {
+      recount.add(Use.WORKERS, JobQueue.BYTES);
+      for (Pool pool : queue.pools().values()) {
+        recount.add(Use.WORKERS, pool.isSparse() ? Pool.BYTES : pool.key().bytes());
+      }
+    }
+    recount.add(Use.WORKERS, lists.sparseListBytes());
+    forEachType(type -> recount.add(Use.TYPES, type.recordBytes()));
+    matchers.forEach(matcher -> matcher.recount(recount));
+    listings.recount(recount);
   }
 
   public long bytesToAdd(Pool.Key key) {

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.catalog;
 
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.catalog.TypeEviction.Victims;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
@@ -216,6 +217,10 @@ public final class Listings {
       listing.nextSession = index + 1;
       ask(pass, count);
     }
+  }
+
+  void recount(Recount recount) {
+listings.values().forEach(each -> recount.add(Use.SESSIONS, (long) PASS_BYTES * each.passes.size()));
   }
 
   /** One for each pool and shard could fill the memory, and leave no room to finish any. */

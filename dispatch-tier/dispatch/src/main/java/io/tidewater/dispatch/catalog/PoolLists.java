@@ -24,6 +24,10 @@ final class PoolLists {
     this.memory = memory;
   }
 
+  long sparseListBytes() {
+    return sets.usedBytes();
+  }
+
   long bytesToAdd(Pool.Key key) {
     return fitsInFull(key) ? key.bytes() : Pool.BYTES + sets.bytesToAdd(key.types());
   }

@@ -1,5 +1,7 @@
 package io.tidewater.dispatch.feed;
 
+import io.tidewater.dispatch.state.Recount;
+import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.memory.Memory;
@@ -42,6 +44,7 @@ public final class Sessions {
   private final Prefetcher prefetcher;
   private final Intake intake;
   private final Leases leases;
+  private final Inheritance inheritance;
   private final Credit credit;
   private final List<Session> speakers = new ArrayList<>();
   private long mapVersion;
@@ -53,13 +56,15 @@ public final class Sessions {
       SessionTable table,
       Prefetcher prefetcher,
       Intake intake,
-      Leases leases) {
+      Leases leases,
+ Inheritance inheritance) {
     this.network = network;
     this.memory = memory;
     this.table = table;
     this.prefetcher = prefetcher;
     this.intake = intake;
     this.leases = leases;
+    this.inheritance = inheritance;
     this.credit = new Credit(memory);
   }
 
@@ -183,6 +188,10 @@ public final class Sessions {
         .anyMatch(report -> !report.lease().recorded());
   }
 
+  public void recount(Recount recount) {
+    table.all().forEach(recount::add);
+  }
+
   public void trim() {
     for (Session session : table.all()) {
       LongMaps.trim(session.jobs());
@@ -245,6 +254,9 @@ public final class Sessions {
     if (session == null || feed.round() > session.round() || !session.inRound()) {
       askForRound(from, feed);
     } else if (feed.number() > session.feedNumber()) {
+      if (feed.foreign() != null) {
+        inheritance.replace(session, feed.foreign());
+      }
       if (!session.takeFeed(feed.number(), now) || !intake.apply(session, feed, now)) {
         endRound(session, now);
       } else if (feed.dropped().length > 0 || !feed.replaced().isEmpty()) {
@@ -271,6 +283,7 @@ public final class Sessions {
     if (session.inRound()) {
       session.leaveRound();
       credit.revoke(session);
+      inheritance.forget(session);
       intake.forgetBacklog(session);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.lease;
 
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Lease;
@@ -46,6 +47,10 @@ final class Dropped {
     if (lease != null) {
       remove(lease);
     }
+  }
+
+  void recount(Recount recount) {
+recount.add(Use.LEASES, (long) Lease.BYTES * byId.size());
   }
 
   void tick(long now) {

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.lease;
 
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Nanos;
@@ -48,6 +49,10 @@ final class LateJobs {
     boolean wasHere = !reportedAt.isEmpty() && reportedAt.remove(job) != null;
     memory.free(Use.LEASES, wasHere ? BYTES : 0);
     return wasHere;
+  }
+
+  void recount(Recount recount) {
+recount.add(Use.LEASES, (long) BYTES * reportedAt.size());
   }
 
   void tick(long now) {

@@ -1,5 +1,7 @@
 package io.tidewater.dispatch.lease;
 
+import io.tidewater.platform.Invariant;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.limits.StartClaim;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
@@ -96,6 +98,7 @@ public final class Leases {
 
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type();
+    Invariant.check(taker.busy() < taker.slots(), "a job starts in a free slot", type.fullName());
     long id = ++lastLeaseId | (taker.visibilityTimeouts() ? LeaseToken.VISIBILITY_BIT : 0);
     Epoch epoch = type.throttle().started(now);
     StartClaim startClaim = type.throttle().claimStart(now);
@@ -234,6 +237,11 @@ public final class Leases {
 
   public void forEachRunning(Consumer<Lease> action) {
     byId.values().stream().filter(lease -> lease.running()).forEach(action);
+  }
+
+  public void recount(Recount recount) {
+dropped.recount(recount);
+lateJobs.recount(recount);
   }
 
   public void trim() {

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.lease;
 
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
@@ -29,6 +30,7 @@ public final class Outbox {
   private final Agenda agenda;
   private final List<Taker> filled = new ArrayList<>();
   private final Set<Worker> sending = new LinkedHashSet<>();
+  private final Set<Worker> closing = new LinkedHashSet<>();
 
   public Outbox(Memory memory, Agenda agenda) {
     this.memory = memory;
@@ -93,9 +95,15 @@ public final class Outbox {
         LOG.warn(
             "Closing a worker's connection: it has left {} bytes unread", worker.unsentBytes());
         sending.remove(worker);
+        closing.add(worker);
         worker.link().close();
       }
     }
+  }
+
+  public void recount(Recount recount) {
+sending.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
+closing.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
   }
 
   private void gone(Worker worker, int bytes, long sentAt) {
@@ -104,6 +112,7 @@ public final class Outbox {
     worker.sent(bytes, sentAt);
     if (worker.unsentBytes() == 0) {
       sending.remove(worker);
+      closing.remove(worker);
     }
     if (wasClogged) {
       worker.takers().values().forEach(agenda::refresh);

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a subscription's slot filled by a lease that is not running here, until it is reported. */
 public final class Strays {
-  private static final int BYTES = 64;
-
   private final Memory memory;
   private final Agenda agenda;
 
@@ -28,7 +26,7 @@ public final class Strays {
   public void add(Taker taker, LeaseToken token) {
     if (!taker.ended()
         && !taker.worker().strays().containsKey(token.leaseId())
-        && memory.tryRecord(Use.WORKERS, BYTES)) {
+        && memory.tryRecord(Use.WORKERS, Worker.STRAY_BYTES)) {
       taker.worker().strays().put(token.leaseId(), taker);
       taker.fillSlot();
     }
@@ -55,7 +53,7 @@ public final class Strays {
   public void reported(Worker worker, LeaseToken token, long now) {
     Taker taker = worker.strays().isEmpty() ? null : worker.strays().remove(token.leaseId());
     if (taker != null) {
-      memory.free(Use.WORKERS, BYTES);
+      memory.free(Use.WORKERS, Worker.STRAY_BYTES);
       if (taker.adoptions() != null) {
         taker.adoptions().removeStray(token.leaseId(), now);
       }
@@ -72,7 +70,7 @@ public final class Strays {
     int before = strays.size();
     if (before > 0 && !taker.pool().key().polled()) {
       strays.values().removeIf(holder -> holder == taker);
-      memory.free(Use.WORKERS, (long) BYTES * (before - strays.size()));
+      memory.free(Use.WORKERS, (long) Worker.STRAY_BYTES * (before - strays.size()));
     }
   }
 }

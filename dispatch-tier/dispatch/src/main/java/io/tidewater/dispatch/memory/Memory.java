@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.memory;
 
+import io.tidewater.platform.Invariant;
 /**
  * The byte bound. A job is paid for before it is asked for, and its bytes then only change their
  * use or are freed, so a full dispatcher still drains.
@@ -92,9 +93,7 @@ public final class Memory {
 
   /** For bytes that the caller knows to be free. */
   public void take(Use use, long bytes) {
-    if (!tryTake(use, bytes)) {
-      throw new IllegalStateException("dispatch memory would pass its bound");
-    }
+    Invariant.check(tryTake(use, bytes), "dispatch memory is within its bound", use);
   }
 
   public void free(Use use, long bytes) {
@@ -118,5 +117,6 @@ public final class Memory {
   private void add(Use use, long bytes) {
     bytesByUse[use.ordinal()] += bytes;
     usedBytes += bytes;
+    Invariant.check(bytesByUse[use.ordinal()] >= 0, "only bytes that were taken are freed", use);
   }
 }

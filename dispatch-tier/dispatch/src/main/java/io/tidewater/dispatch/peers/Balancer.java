@@ -1,5 +1,7 @@
 package io.tidewater.dispatch.peers;
 
+import io.tidewater.dispatch.state.Peers;
+import io.tidewater.protocol.Topology;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
@@ -97,6 +99,27 @@ public final class Balancer {
         // In a narrow queue every worker already comes to the first.
         if ((queue.peers().wide() || queue.peers().first() != self) && rounds % everyRounds == 0) {
           tell(queue, rounds / everyRounds, now);
+        }
+      }
+    }
+  }
+
+  /**
+   * Precedes the catalog's change. Polls of a queue that leaves this node go on together, and not
+   * each when its wait ends.
+   */
+  public void topologyChanged(Topology next, long now) {
+    for (JobQueue queue : catalog.queues()) {
+      List<Taker> polls =
+          queue.pools().values().stream()
+              .filter(pool -> pool.key().polled())
+              .flatMap(pool -> pool.takers().stream())
+              .toList();
+      if (!polls.isEmpty() && queue.peers().nodes().contains(self)) {
+        Peers peers = Peers.of(next, queue.name());
+        if (!peers.nodes().contains(self)) {
+          long version = next.map().version();
+          polls.forEach(poll -> takers.dismiss(poll, new Refusal.Redirect(poll.id(), peers.first(), version), now));
         }
       }
     }

@@ -16,7 +16,11 @@ record Shares(Slots slots) {
   }
 
   int reserve() {
-    return Math.round((float) slots.size() / RESERVE_SHARE);
+    return reserveOf(slots.size());
+  }
+
+  static int reserveOf(int whole) {
+    return Math.round((float) whole / RESERVE_SHARE);
   }
 
   int assured() {

@@ -226,6 +226,11 @@ public final class SlotController<D extends Demand> {
     running.remove(run);
   }
 
+  /** Those that were started or adopted, and have not ended. */
+  public int runs() {
+    return running.count();
+  }
+
   /** How many slots the adopted runs hold. */
   public int adopted() {
     return adopted;
@@ -295,7 +300,19 @@ public final class SlotController<D extends Demand> {
   }
 
   private boolean admits(Flow<D> flow, Tier tier, long now) {
+    if (flow.conduct().adoptedInDoubt() > 0 && !slots.isExact() && !hasSparePoll(now)) {
+      return false;
+    }
     return (tier != Tier.LIMITED || search.admits()) && headroom.admits(flow, tier, now);
+  }
+
+  /**
+   * Pollers that hang on adopted jobs send no poll, so those that do come may be the whole reserve.
+   * They are given time to show that they are several, as a lone one is never refused for long.
+   */
+  private boolean hasSparePoll(long now) {
+    return !slots.isGathering(now)
+        && slots.free() > Math.min(Shares.reserveOf(slots.size() + adopted), slots.size() - 1);
   }
 
   private void tellPeers(Flow<D> flow, long now) {

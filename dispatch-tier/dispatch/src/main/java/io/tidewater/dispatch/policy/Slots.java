@@ -14,4 +14,7 @@ public interface Slots {
 
   /** Whether the next slot is in a batch that is leaving anyway, with quick jobs. */
   boolean isBatchOpen();
+
+  /** Whether the pool is so new that more of its pollers are likely to be on their way. */
+  boolean isGathering(long now);
 }

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import java.util.stream.Stream;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.policy.Run;
@@ -12,20 +13,25 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The long jobs at one subscription that have no lease here. The slot policy counts them as
+ * The long jobs at one subscription, or at a pool's pollers, that have no lease here. The slot policy counts them as
  * running, as far as memory allows, or it would give a hung type the slots that it has left free.
  */
 public final class Adoptions {
-  private static final int JOB_BYTES = 128;
+  public static final int JOB_BYTES = 128;
 
-  private record Job(Claim claim, Run<Claim> run) {}
+  /** Hears of a job that a subscribed worker has said that it runs. */
+  public interface Owner {
+    void runs(Taker taker, String type, long adoptedAt);
+  }
+
+  private record Job(Claim claim, Run<Claim> run, long adoptedAt) {}
 
   private final Pool pool;
   private final Memory memory;
   private final Map<Long, Job> strays = new LinkedHashMap<>(0);
   private final List<Job> foreign = new ArrayList<>(0);
 
-  Adoptions(Pool pool, Memory memory) {
+  public Adoptions(Pool pool, Memory memory) {
     this.pool = pool;
     this.memory = memory;
   }
@@ -63,6 +69,29 @@ public final class Adoptions {
     }
   }
 
+  /** Takes from these counts, by type, the jobs that the queue's subscribed workers say they run. */
+  public static void attribute(JobQueue queue, Map<String, Integer> counts, Owner owner) {
+    for (Pool pool : queue.pools().values()) {
+      for (Taker taker : pool.takers()) {
+        for (Job job : taker.adoptions() == null ? List.<Job>of() : taker.adoptions().all()) {
+          String type = job.claim().type().name();
+          if (counts.getOrDefault(type, 0) > 0) {
+            counts.merge(type, -1, Integer::sum);
+            owner.runs(taker, type, job.adoptedAt());
+          }
+        }
+      }
+    }
+  }
+
+  public void recount(Recount recount) {
+    all().forEach(job -> recount.addAdopted(job.claim()));
+  }
+
+  private List<Job> all() {
+    return Stream.concat(strays.values().stream(), foreign.stream()).toList();
+  }
+
   public void clear(long now) {
     strays.values().forEach(job -> disown(job, now));
     strays.clear();
@@ -77,7 +106,7 @@ public final class Adoptions {
       return null;
     }
     claim.countAdopted(1);
-    return new Job(claim, pool.controller().adopt(claim.flow(), now));
+    return new Job(claim, pool.controller().adopt(claim.flow(), now), now);
   }
 
   private void disown(Job job, long now) {

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.policy.Demand;
 import io.tidewater.dispatch.policy.Flow;
 
@@ -39,6 +40,7 @@ public final class Claim implements Demand {
 
   public void leaseStopped(Lease lease, long now) {
     running--;
+    Invariant.check(running >= 0, "a job stops in the pool where it started", type.fullName());
     countSuspect(lease, -1);
     pool.leaseStopped(now);
   }

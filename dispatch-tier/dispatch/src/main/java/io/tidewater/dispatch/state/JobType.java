@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.limits.Throttle;
 import io.tidewater.dispatch.policy.Breaker;
 import io.tidewater.dispatch.policy.WorkerHealth.PeerResults;
@@ -203,10 +204,12 @@ public final class JobType implements Throttle.Owner {
   /** The shard has recorded how a stopped lease ended. */
   public void leaseSettled() {
     leases--;
+    Invariant.check(leases >= running && running >= 0, "a lease stops once, and then settles", fullName);
   }
 
   void countAdopted(int change) {
     adopted += change;
+    Invariant.check(adopted >= 0, "an adopted job is given up once", fullName);
   }
 
   /** Whether its jobs are wanted here at all. */
@@ -354,5 +357,6 @@ public final class JobType implements Throttle.Owner {
     newest = job.newer() == null ? job.older() : newest;
     job.unlink();
     buffered--;
+    Invariant.check((buffered == 0) == (oldest == null), "a type counts the jobs in its line", fullName);
   }
 }

@@ -93,6 +93,10 @@ public final class Matcher {
     agenda.matchers().add(this);
   }
 
+  public void recount(Recount recount) {
+claims.values().forEach(ofPool -> recount.add(Use.LEASES, (long) Claim.BYTES * ofPool.size()));
+  }
+
   public boolean isDone() {
     return freed.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.policy.SlotController;
 import io.tidewater.protocol.TypeSet;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -146,10 +147,12 @@ public final class Pool {
 
   void countFreeSlots(int change) {
     freeSlots += change;
+    Invariant.check(freeSlots >= 0, "only slots that were offered are withdrawn", queue.name());
   }
 
   void countSuspectSlots(int change) {
     suspectSlots += change;
+    Invariant.check(suspectSlots >= 0, "a suspect leaves its slot once", queue.name());
   }
 
   void leaseStarted(Lease lease) {

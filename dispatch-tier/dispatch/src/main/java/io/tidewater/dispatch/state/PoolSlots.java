@@ -11,7 +11,10 @@ public final class PoolSlots implements Slots {
   /** Any poller may be between requests for a moment, so they are counted over this long. */
   private static final long POLLERS_SEEN_WITHIN = 5 * Nanos.SECOND;
 
+  private static final long GATHERS_FOR = 500 * Nanos.MILLI;
+
   private final Pool pool;
+  private long firstCountAt = Long.MAX_VALUE;
   private int pollsPeak;
   private int pollersPeak;
   private long recountAt;
@@ -22,6 +25,7 @@ public final class PoolSlots implements Slots {
 
   /** Precedes each round of starts. */
   public void count(long now) {
+    firstCountAt = Math.min(firstCountAt, now);
     pollsPeak = Math.max(pollsPeak, pool.takersWithRoom());
     pollersPeak = Math.max(pollersPeak, pool.takersWithRoom() + pool.running());
     if (now >= recountAt) {
@@ -45,6 +49,11 @@ public final class PoolSlots implements Slots {
     return pool.freeSlots() > 0 && pool.nextTaker().hasSlowJob()
         ? pollsPeak
         : pool.takersWithRoom();
+  }
+
+  @Override
+  public boolean isGathering(long now) {
+    return firstCountAt > now - GATHERS_FOR;
   }
 
   @Override

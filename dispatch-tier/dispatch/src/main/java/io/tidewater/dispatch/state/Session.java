@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Beat;
 import io.tidewater.protocol.message.RelayMessage.Demand;
@@ -219,6 +220,7 @@ public final class Session {
 
   public void countCredit(long changeBytes) {
     creditBytes += changeBytes;
+    Invariant.check(creditBytes >= 0, "a shard spends only the credit that it has", this);
   }
 
   public void wantCredit(long bytes) {

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
@@ -241,6 +242,7 @@ public final class Taker {
 
   public void freeSlot() {
     busy--;
+    Invariant.check(busy >= 0, "a slot is freed once", pool.queue().name());
   }
 
   public void end() {
@@ -270,12 +272,15 @@ public final class Taker {
     hasLimitedJob = false;
   }
 
+  int freeSlots() {
+    return ended || !worker.takesJobs()
+        ? 0
+        : Math.max(0, (worker.health().isFaulty() ? 1 : slots) - busy);
+  }
+
   /** Tells the pool of a change in its free slots. It loses no place in line. */
   public void refresh() {
-    int free =
-        ended || !worker.takesJobs()
-            ? 0
-            : Math.max(0, (worker.health().isFaulty() ? 1 : slots) - busy);
+    int free = freeSlots();
     if (free > 0 && offeredSlots == 0) {
       pool.list(this, worker.isDoubtful());
     } else if (free == 0 && offeredSlots > 0) {

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.policy.WorkerHealth;
 import io.tidewater.protocol.message.Link;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 /** One connection that has asked for jobs, and how far it can be trusted with more. */
 public final class Worker {
   public static final int BYTES = 256;
+  public static final int STRAY_BYTES = 64;
 
   /** How it has behaved since it was last heard from. */
   public enum Standing {
@@ -130,6 +132,7 @@ public final class Worker {
 
   public void sent(int bytes, long sentAt) {
     unsentBytes -= bytes;
+    Invariant.check(unsentBytes >= 0, "a delivery leaves once", link);
     drainedAt = Math.max(drainedAt, sentAt);
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.worker;
 
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.lease.Strays;
@@ -166,6 +167,10 @@ public final class Takers {
   public void dismiss(Taker taker, Reply lastWord, long now) {
     end(taker, now);
     taker.worker().link().send(lastWord);
+  }
+
+  public void recount(Recount recount) {
+byLink.values().forEach(recount::add);
   }
 
   public void setCutOff(boolean cutOff) {

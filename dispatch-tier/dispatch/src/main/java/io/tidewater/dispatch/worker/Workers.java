@@ -1,5 +1,7 @@
 package io.tidewater.dispatch.worker;
 
+import io.tidewater.protocol.Clock;
+import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.lease.Strays;
@@ -36,13 +38,17 @@ public final class Workers {
   private final Leases leases;
   private final Strays strays;
   private final LostDeliveries lost;
+  private final Inheritance inheritance;
+  private final Clock clock;
 
-  public Workers(Takers takers, Catalog catalog, Agenda agenda, Leases leases, Strays strays) {
+  public Workers(Takers takers, Catalog catalog, Agenda agenda, Leases leases, Strays strays, Inheritance inheritance, Clock clock) {
     this.takers = takers;
     this.catalog = catalog;
     this.agenda = agenda;
     this.leases = leases;
     this.strays = strays;
+    this.inheritance = inheritance;
+    this.clock = clock;
     lost = new LostDeliveries(catalog, leases, takers);
   }
 
@@ -57,7 +63,7 @@ public final class Workers {
       case WorkerRequest.Poll poll -> poll(link, worker, poll, now);
       case WorkerRequest.Lost notice -> lost.note(notice);
       case WorkerRequest.ListWorkers list ->
-          link.send(WorkerList.answer(list, catalog, leases, now));
+          link.send(WorkerList.answer(list, catalog, leases, inheritance, clock.wallMillis(), now));
       case WorkerRequest.EndPoll(long id) -> {
         Taker poll = worker == null ? null : worker.takers().get(id);
         if (poll != null && poll.pool().key().polled()) {

@@ -117,6 +117,10 @@ public final class DispatchSide implements Side {
     return dispatcher.usedBytes();
   }
 
+  synchronized void checkAccounts() {
+    dispatcher.checkAccounts();
+  }
+
   synchronized boolean holdsJobs() {
     return dispatcher.holdsJobs();
   }

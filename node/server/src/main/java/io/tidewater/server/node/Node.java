@@ -224,6 +224,11 @@ public final class Node implements Side {
     return log.unfinishedLed();
   }
 
+  /** See {@link io.tidewater.dispatch.Dispatcher#checkAccounts}. */
+  public void checkAccounts() {
+    dispatcher.checkAccounts();
+  }
+
   public long dispatchBytes() {
     return dispatcher.usedBytes();
   }

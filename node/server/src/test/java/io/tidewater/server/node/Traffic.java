@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Dialer;
@@ -53,6 +54,7 @@ final class Traffic {
   private long stalledUntilMillis;
   private boolean producing = true;
   private int sent;
+  private int workersTagged;
   private int jobsPerSecond = 1_000;
   private long owedThousandths;
 
@@ -159,7 +161,8 @@ final class Traffic {
     }
 
     void work() {
-      subscription = core.subscribe(new Demand("default", List.of(), slots, 0), this);
+      var tag = new WorkerTag(++workersTagged, "worker", "", slots);
+      subscription = core.subscribe(new Demand("default", List.of(), slots, 0).with(tag), this);
     }
 
     @Override

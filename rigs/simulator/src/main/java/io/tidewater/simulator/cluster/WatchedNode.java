@@ -28,6 +28,7 @@ public final class WatchedNode implements Program {
   private final Consumer<Node> afterTick;
   private final long memoryBytesMax;
   private long ticks;
+  private long recountedAtTick;
 
   WatchedNode(Platform host, NodeSettings settings, Audits audits, Consumer<Node> afterTick)
       throws IOException {
@@ -93,6 +94,10 @@ public final class WatchedNode implements Program {
   @Override
   public void flush() {
     node.flush();
+    if (ticks - recountedAtTick >= TICKS_PER_CHECK) {
+      recountedAtTick = ticks;
+      node.checkAccounts();
+    }
     long usedBytes = node.dispatchBytes();
     Check.MEMORY_WITHIN_BOUND.require(
         usedBytes >= 0 && usedBytes <= memoryBytesMax, () -> "the dispatcher uses " + usedBytes);
