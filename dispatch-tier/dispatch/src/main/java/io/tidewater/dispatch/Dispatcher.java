@@ -1,7 +1,5 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.dispatch.lease.Inheritance;
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -9,6 +7,7 @@ import io.tidewater.dispatch.catalog.Listings;
 import io.tidewater.dispatch.feed.Intake;
 import io.tidewater.dispatch.feed.Sessions;
 import io.tidewater.dispatch.lease.EarlierLeases;
+import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.lease.Inquests;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.lease.Outbox;
@@ -23,6 +22,7 @@ import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pollers;
 import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.dispatch.worker.Takers;
 import io.tidewater.dispatch.worker.Workers;
@@ -103,7 +103,8 @@ public final class Dispatcher implements Component {
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
     inheritance = new Inheritance(memory, catalog);
-    sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases, inheritance);
+    sessions =
+        new Sessions(platform.network(), memory, table, prefetcher, intake, leases, inheritance);
     takers =
         new Takers(self, platform.random(), memory, catalog, agenda, strays, pollers, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays, inheritance, clock);

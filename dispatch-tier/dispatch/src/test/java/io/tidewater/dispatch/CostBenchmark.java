@@ -135,7 +135,8 @@ final class CostBenchmark implements Clock, Network {
               List.of(),
               List.of(),
               false,
-              false, null);
+              false,
+              null);
       calls.add(() -> dispatcher.receive(feed.shard(), feed));
     }
     if (millis % Dispatcher.TICK_MILLIS == 0) {

@@ -1,7 +1,5 @@
 package io.tidewater.dispatch;
 
-import java.util.LinkedHashSet;
-import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
@@ -9,6 +7,7 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Demand;
 import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.message.RelayMessage.Held;
 import io.tidewater.protocol.message.RelayMessage.ListCursor;
 import io.tidewater.protocol.message.RelayMessage.ListTypes;
@@ -26,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;

@@ -1,9 +1,9 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.log.store.entry.Fence;
-import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.log.limits.Issuer;
+import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -92,7 +92,8 @@ final class IssuerHost implements Issuer.Host, Network {
 
   private void log(LimitMessage.LogStarts request) {
     String queue = request.queue();
-    fences.apply(List.of(Fence.first(queue, request.epoch(), rig.wallMillis()).adding(request.starts())));
+    fences.apply(
+        List.of(Fence.first(queue, request.epoch(), rig.wallMillis()).adding(request.starts())));
     var logged =
         new LimitMessage.StartsLogged(
             SHARD.id(),

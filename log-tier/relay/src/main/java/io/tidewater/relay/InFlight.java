@@ -1,6 +1,5 @@
 package io.tidewater.relay;
 
-import java.util.Optional;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
@@ -9,6 +8,7 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Held;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;

@@ -12,7 +12,6 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -59,7 +58,8 @@ final class LeftLeases {
   void noteCold(ShardStore store) {
     int count = Math.clamp(budgetBytes.getAsLong() / BYTES_PER_LEASE, 1, Integer.MAX_VALUE);
     long[] cold =
-        new Sequences(store).list(Sequences.Kind.MAYBE_LEASED, 0, store.durable().coldBelow(), count);
+        new Sequences(store)
+            .list(Sequences.Kind.MAYBE_LEASED, 0, store.durable().coldBelow(), count);
     new StoreReads(store).find(cold, found -> found.values().forEach(this::note));
   }
 
@@ -94,9 +94,11 @@ final class LeftLeases {
       }
     }
     for (Session session : sessions.all()) {
-      session.tellOf(news.getOrDefault(session, Map.of()).values().stream().limit(TYPES_TOLD_MAX).toList());
+      session.tellOf(
+          news.getOrDefault(session, Map.of()).values().stream().limit(TYPES_TOLD_MAX).toList());
     }
-    reviewAtMillis = bySequence.isEmpty() ? Long.MAX_VALUE : clock.monotonicMillis() + REVIEW_MILLIS;
+    reviewAtMillis =
+        bySequence.isEmpty() ? Long.MAX_VALUE : clock.monotonicMillis() + REVIEW_MILLIS;
   }
 
   private static void count(Left lease, int holder, Map<Kind, ForeignLeases> counts) {
@@ -105,7 +107,10 @@ final class LeftLeases {
         new ForeignLeases(lease.name, holder, 1, lease.sinceMillis),
         (sum, _) ->
             new ForeignLeases(
-                lease.name, holder, sum.count() + 1, Math.min(sum.sinceMillis(), lease.sinceMillis)));
+                lease.name,
+                holder,
+                sum.count() + 1,
+                Math.min(sum.sinceMillis(), lease.sinceMillis)));
   }
 
   private long lastRenewalOf(Lease lease) {

@@ -1,9 +1,8 @@
 package io.tidewater.relay;
 
-import org.jspecify.annotations.Nullable;
-import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.message.RelayMessage.Listed;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** What a session has yet to send, cut into feeds that fit a frame. */
 final class Outbox {
@@ -90,7 +90,12 @@ final class Outbox {
   }
 
   boolean isEmpty() {
-    return verdicts.isEmpty() && dropped.isEmpty() && hasNoParts() && !relist && !recall && foreign == null;
+    return verdicts.isEmpty()
+        && dropped.isEmpty()
+        && hasNoParts()
+        && !relist
+        && !recall
+        && foreign == null;
   }
 
   private boolean hasNoParts() {
@@ -121,7 +126,7 @@ final class Outbox {
             take(listed, list -> list.waiting().stream().mapToLong(Outbox::bytesOf).sum()),
             relist,
             recall && hasNoParts(),
- foreign);
+            foreign);
     foreign = null;
     verdicts.clear();
     dropped.clear();

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.catalog;
 
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.catalog.TypeEviction.Victims;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.dispatch.memory.Memory;
@@ -13,6 +12,7 @@ import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Peers;
 import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.protocol.Policy;

@@ -1,12 +1,12 @@
 package io.tidewater.dispatch.catalog;
 
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.catalog.TypeEviction.Victims;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.protocol.Limits;
@@ -220,7 +220,9 @@ public final class Listings {
   }
 
   void recount(Recount recount) {
-listings.values().forEach(each -> recount.add(Use.SESSIONS, (long) PASS_BYTES * each.passes.size()));
+    listings
+        .values()
+        .forEach(each -> recount.add(Use.SESSIONS, (long) PASS_BYTES * each.passes.size()));
   }
 
   /** One for each pool and shard could fill the memory, and leave no room to finish any. */

@@ -1,13 +1,13 @@
 package io.tidewater.dispatch.feed;
 
-import io.tidewater.dispatch.state.Recount;
-import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.buffer.Prefetcher;
+import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.LongMaps;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.platform.Network;
@@ -57,7 +57,7 @@ public final class Sessions {
       Prefetcher prefetcher,
       Intake intake,
       Leases leases,
- Inheritance inheritance) {
+      Inheritance inheritance) {
     this.network = network;
     this.memory = memory;
     this.table = table;

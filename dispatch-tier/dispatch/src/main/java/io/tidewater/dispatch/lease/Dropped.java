@@ -1,10 +1,10 @@
 package io.tidewater.dispatch.lease;
 
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.protocol.LeaseToken;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,7 +50,7 @@ final class Dropped {
   }
 
   void recount(Recount recount) {
-recount.add(Use.LEASES, (long) Lease.BYTES * byId.size());
+    recount.add(Use.LEASES, (long) Lease.BYTES * byId.size());
   }
 
   void tick(long now) {

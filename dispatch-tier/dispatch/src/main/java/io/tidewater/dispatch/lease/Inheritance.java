@@ -70,7 +70,9 @@ public final class Inheritance {
     changed = false;
     poolsSeen = catalog.poolsMade();
     Map<Pool, Map<String, Integer>> shares = divide();
-    shares.keySet().forEach(pool -> adoptions.computeIfAbsent(pool, _ -> new Adoptions(pool, memory)));
+    shares
+        .keySet()
+        .forEach(pool -> adoptions.computeIfAbsent(pool, _ -> new Adoptions(pool, memory)));
     adoptions.forEach((pool, adopted) ->
         adopted.setForeign(
             shares.getOrDefault(pool, Map.of()),
@@ -101,7 +103,8 @@ public final class Inheritance {
       List<Pool> polled =
           queue.getKey().pools().values().stream().filter(pool -> pool.key().polled()).toList();
       for (var type : queue.getValue().entrySet()) {
-        Pool pool = polled.stream().filter(any -> any.handles(type.getKey())).findFirst().orElse(null);
+        Pool pool =
+            polled.stream().filter(any -> any.handles(type.getKey())).findFirst().orElse(null);
         if (pool != null) {
           int count = (int) Math.min(type.getValue(), room);
           room -= count;

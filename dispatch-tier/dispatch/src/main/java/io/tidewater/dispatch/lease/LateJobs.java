@@ -1,9 +1,9 @@
 package io.tidewater.dispatch.lease;
 
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
@@ -52,7 +52,7 @@ final class LateJobs {
   }
 
   void recount(Recount recount) {
-recount.add(Use.LEASES, (long) BYTES * reportedAt.size());
+    recount.add(Use.LEASES, (long) BYTES * reportedAt.size());
   }
 
   void tick(long now) {

@@ -1,7 +1,5 @@
 package io.tidewater.dispatch.lease;
 
-import io.tidewater.platform.Invariant;
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.limits.StartClaim;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
@@ -16,9 +14,11 @@ import io.tidewater.dispatch.state.LongMaps;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.PendingReport;
 import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
@@ -240,8 +240,8 @@ public final class Leases {
   }
 
   public void recount(Recount recount) {
-dropped.recount(recount);
-lateJobs.recount(recount);
+    dropped.recount(recount);
+    lateJobs.recount(recount);
   }
 
   public void trim() {

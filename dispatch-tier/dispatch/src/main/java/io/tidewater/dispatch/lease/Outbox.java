@@ -1,12 +1,12 @@
 package io.tidewater.dispatch.lease;
 
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.protocol.Delivery;
@@ -102,8 +102,8 @@ public final class Outbox {
   }
 
   public void recount(Recount recount) {
-sending.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
-closing.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
+    sending.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
+    closing.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
   }
 
   private void gone(Worker worker, int bytes, long sentAt) {

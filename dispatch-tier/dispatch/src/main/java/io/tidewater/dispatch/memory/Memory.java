@@ -1,6 +1,7 @@
 package io.tidewater.dispatch.memory;
 
 import io.tidewater.platform.Invariant;
+
 /**
  * The byte bound. A job is paid for before it is asked for, and its bytes then only change their
  * use or are freed, so a full dispatcher still drains.

@@ -1,15 +1,15 @@
 package io.tidewater.dispatch.peers;
 
-import io.tidewater.dispatch.state.Peers;
-import io.tidewater.protocol.Topology;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Peers;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.worker.Takers;
 import io.tidewater.platform.Network;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.DispatchMessage.Need;
 import io.tidewater.protocol.message.DispatchMessage.Restarted;
 import io.tidewater.protocol.message.DispatchMessage.Shortage;
@@ -119,7 +119,8 @@ public final class Balancer {
         Peers peers = Peers.of(next, queue.name());
         if (!peers.nodes().contains(self)) {
           long version = next.map().version();
-          polls.forEach(poll -> takers.dismiss(poll, new Refusal.Redirect(poll.id(), peers.first(), version), now));
+          polls.forEach(poll ->
+              takers.dismiss(poll, new Refusal.Redirect(poll.id(), peers.first(), version), now));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.state;
 
-import java.util.stream.Stream;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.policy.Run;
@@ -10,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The long jobs at one subscription, or at a pool's pollers, that have no lease here. The slot policy counts them as
- * running, as far as memory allows, or it would give a hung type the slots that it has left free.
+ * The long jobs at one subscription, or at a pool's pollers, that have no lease here. The slot
+ * policy counts them as running, as far as memory allows, or it would give a hung type the slots
+ * that it has left free.
  */
 public final class Adoptions {
   public static final int JOB_BYTES = 128;
@@ -69,7 +70,9 @@ public final class Adoptions {
     }
   }
 
-  /** Takes from these counts, by type, the jobs that the queue's subscribed workers say they run. */
+  /**
+   * Takes from these counts, by type, the jobs that the queue's subscribed workers say they run.
+   */
   public static void attribute(JobQueue queue, Map<String, Integer> counts, Owner owner) {
     for (Pool pool : queue.pools().values()) {
       for (Taker taker : pool.takers()) {

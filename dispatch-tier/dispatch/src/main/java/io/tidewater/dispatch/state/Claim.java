@@ -1,8 +1,8 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.policy.Demand;
 import io.tidewater.dispatch.policy.Flow;
+import io.tidewater.platform.Invariant;
 
 /** One type's use of one pool's slots. */
 public final class Claim implements Demand {

@@ -1,9 +1,9 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.limits.Throttle;
 import io.tidewater.dispatch.policy.Breaker;
 import io.tidewater.dispatch.policy.WorkerHealth.PeerResults;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
@@ -204,7 +204,8 @@ public final class JobType implements Throttle.Owner {
   /** The shard has recorded how a stopped lease ended. */
   public void leaseSettled() {
     leases--;
-    Invariant.check(leases >= running && running >= 0, "a lease stops once, and then settles", fullName);
+    Invariant.check(
+        leases >= running && running >= 0, "a lease stops once, and then settles", fullName);
   }
 
   void countAdopted(int change) {
@@ -357,6 +358,7 @@ public final class JobType implements Throttle.Owner {
     newest = job.newer() == null ? job.older() : newest;
     job.unlink();
     buffered--;
-    Invariant.check((buffered == 0) == (oldest == null), "a type counts the jobs in its line", fullName);
+    Invariant.check(
+        (buffered == 0) == (oldest == null), "a type counts the jobs in its line", fullName);
   }
 }

@@ -94,7 +94,7 @@ public final class Matcher {
   }
 
   public void recount(Recount recount) {
-claims.values().forEach(ofPool -> recount.add(Use.LEASES, (long) Claim.BYTES * ofPool.size()));
+    claims.values().forEach(ofPool -> recount.add(Use.LEASES, (long) Claim.BYTES * ofPool.size()));
   }
 
   public boolean isDone() {

@@ -1,7 +1,7 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.policy.SlotController;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeSet;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.memory.Memory;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerRequest;

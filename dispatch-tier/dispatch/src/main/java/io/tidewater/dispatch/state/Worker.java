@@ -1,7 +1,7 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.platform.Invariant;
 import io.tidewater.dispatch.policy.WorkerHealth;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.message.Link;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.worker;
 
-import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.lease.Strays;
@@ -12,6 +11,7 @@ import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pollers;
 import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.protocol.WorkerTag;
@@ -170,7 +170,7 @@ public final class Takers {
   }
 
   public void recount(Recount recount) {
-byLink.values().forEach(recount::add);
+    byLink.values().forEach(recount::add);
   }
 
   public void setCutOff(boolean cutOff) {

@@ -1,25 +1,29 @@
 package io.tidewater.dispatch.worker;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.Map;
-import io.tidewater.dispatch.state.Adoptions;
-import io.tidewater.dispatch.lease.Inheritance;
-import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
+import static java.util.stream.Collectors.toList;
+
 import io.tidewater.dispatch.catalog.Catalog;
+import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.lease.Leases;
+import io.tidewater.dispatch.state.Adoptions;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.WorkerView.Running;
+import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest.ListWorkers;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
-/** One page of the workers that wait here, or hold a lease from here or from a dispatcher that is gone. */
+/**
+ * One page of the workers that wait here, or hold a lease from here or from a dispatcher that is
+ * gone.
+ */
 final class WorkerList {
   private static final int LIMIT_MAX = 2_000;
 
@@ -30,7 +34,13 @@ final class WorkerList {
     this.request = request;
   }
 
-  static WorkerReply answer(ListWorkers request, Catalog catalog, Leases leases, Inheritance inheritance, long wallMillis, long now) {
+  static WorkerReply answer(
+      ListWorkers request,
+      Catalog catalog,
+      Leases leases,
+      Inheritance inheritance,
+      long wallMillis,
+      long now) {
     WorkerList list = new WorkerList(request);
     for (JobQueue queue : catalog.queues()) {
       queue
@@ -53,7 +63,9 @@ final class WorkerList {
   }
 
   private boolean isAlsoAsked(int node, Catalog catalog) {
-    return request.queue().isEmpty() ? node != 0 : catalog.peersOf(request.queue()).nodes().contains(node);
+    return request.queue().isEmpty()
+        ? node != 0
+        : catalog.peersOf(request.queue()).nodes().contains(node);
   }
 
   /** Shards do not know whose a lease is. Those that no worker speaks for make one with no name. */
@@ -72,12 +84,15 @@ final class WorkerList {
           counts,
           (taker, type, adoptedAt) ->
               // A worker speaks of a job once it has run for a second.
-              add(taker, List.of(new Running(type, 1, (now - adoptedAt + Nanos.SECOND) / Nanos.MILLI))));
+              add(
+                  taker,
+                  List.of(new Running(type, 1, (now - adoptedAt + Nanos.SECOND) / Nanos.MILLI))));
     }
     List<Running> rest =
         counts.entrySet().stream()
             .filter(type -> type.getValue() > 0)
-            .map(type -> new Running(type.getKey(), type.getValue(), ages.getOrDefault(type.getKey(), 0L)))
+            .map(type ->
+                new Running(type.getKey(), type.getValue(), ages.getOrDefault(type.getKey(), 0L)))
             .toList();
     long id = WorkerTag.ofPoller(queue, "", "", 0).id();
     if (!rest.isEmpty() && makeRoomFor(id, queue)) {

@@ -1,8 +1,7 @@
 package io.tidewater.dispatch.worker;
 
-import io.tidewater.protocol.Clock;
-import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.catalog.Catalog;
+import io.tidewater.dispatch.lease.Inheritance;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.state.Agenda;
@@ -13,6 +12,7 @@ import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Link;
@@ -41,7 +41,14 @@ public final class Workers {
   private final Inheritance inheritance;
   private final Clock clock;
 
-  public Workers(Takers takers, Catalog catalog, Agenda agenda, Leases leases, Strays strays, Inheritance inheritance, Clock clock) {
+  public Workers(
+      Takers takers,
+      Catalog catalog,
+      Agenda agenda,
+      Leases leases,
+      Strays strays,
+      Inheritance inheritance,
+      Clock clock) {
     this.takers = takers;
     this.catalog = catalog;
     this.agenda = agenda;

@@ -1,26 +1,26 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.message.WorkerRequest;
-import io.tidewater.protocol.message.WorkerReply;
-import io.tidewater.protocol.message.Refusal;
-import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.WorkerView;
-import io.tidewater.protocol.WorkerTag;
-import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.Delivery;
-import io.tidewater.world.Connection;
-import io.tidewater.world.Host;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.WorkerView;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.world.Connection;
+import io.tidewater.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A type hangs, and then the dispatcher that had seen it do so is replaced. */
 class InheritedHangTest {
@@ -118,7 +118,9 @@ class InheritedHangTest {
       int waiting = 0;
       for (long left = millis; left > 0; left -= 20) {
         for (; waiting + hung.size() < 32; waiting++) {
-          link.send(new WorkerRequest.Poll(++requests, "default", List.of(), 1, 60_000, 600_000, false, 0, tag));
+          link.send(
+              new WorkerRequest.Poll(
+                  ++requests, "default", List.of(), 1, 60_000, 600_000, false, 0, tag));
         }
         cluster.world.runFor(20);
         for (Message reply : replies) {
@@ -137,7 +139,9 @@ class InheritedHangTest {
         hung.add(job.lease());
       } else {
         healthyRuns++;
-        link.send(new WorkerRequest.Report(++requests, List.of(Outcome.of(job.lease(), Outcome.Action.COMPLETE))));
+        link.send(
+            new WorkerRequest.Report(
+                ++requests, List.of(Outcome.of(job.lease(), Outcome.Action.COMPLETE))));
       }
     }
   }

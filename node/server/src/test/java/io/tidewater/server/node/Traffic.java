@@ -1,6 +1,5 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.WorkerTag;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Dialer;
@@ -11,6 +10,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.world.Host;
 import io.tidewater.world.Program;
