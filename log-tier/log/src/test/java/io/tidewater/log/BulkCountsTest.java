@@ -4,11 +4,13 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,22 @@ class BulkCountsTest {
 
     assertThat(user.show("doc").atMillis()).isEqualTo(dueAtMillis);
     assertThat(counted).isEqualTo(count(user, Operation.RETRY_NOW, false, null));
+  }
+
+  @ParameterizedTest(name = "{0}, with IDs remembered for {1} ms")
+  @CsvSource({"PURGE,0", "PURGE,60000", "DELETE_DEAD,0", "DELETE_DEAD,60000"})
+  void theStatisticsCountARemovedJobOnce(Operation operation, long rememberMillis) {
+    if (rememberMillis > 0) {
+      user.cluster.rememberRareIdsFor(rememberMillis);
+    }
+    user.enqueue("doc", "x");
+    if (operation == Operation.DELETE_DEAD) {
+      user.run("doc", Action.FAIL_PERMANENTLY);
+    }
+    count(user, operation, false, null);
+
+    var rows = Objects.requireNonNull(user.cluster.host(1).program().leader).typeStats();
+    assertThat(rows.stream().mapToLong(NodeStats.LogType::removed).sum()).isOne();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
@@ -52,6 +53,30 @@ class LeaseCountsTest {
     assertThat(count()).isEqualTo(Map.of("rare", 1));
     user.report(lease, Outcome.Action.COMPLETE, 0);
     assertThat(count()).isEmpty();
+  }
+
+  @Test
+  void aPurgeOfRunningJobsMakesRoomAtTheQuotaAndTheyStillCount() {
+    ShardUser user = new ShardUser(cluster);
+    int running = fill("running");
+    for (int i = 0; i < running; i++) {
+      user.record(user.lease("running" + i), ShardUser.HOUR);
+    }
+    user.pages(Operation.PURGE, RARE);
+    cluster.world.runFor(5_000);
+
+    assertThat(fill("later")).isGreaterThan(running * 3 / 4);
+    assertThat(count()).isEqualTo(Map.of("rare", running));
+  }
+
+  private int fill(String prefix) {
+    int saved = 0;
+    while (cluster.enqueue(
+            new NewJob(prefix + saved, "q", "rare", 0, 0, Map.of(), new byte[20_000]))
+        == EnqueueResult.Status.SAVED) {
+      saved++;
+    }
+    return saved;
   }
 
   private LeaseToken start() {

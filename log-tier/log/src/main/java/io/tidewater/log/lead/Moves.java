@@ -17,7 +17,6 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -131,7 +130,7 @@ final class Moves {
   private void move(Call call, ShardRequest.Move request, CurrentJob current, Job job) {
     NewJob copy =
         new NewJob(
-            newIdIn(request.queue()),
+            new LocalIds(hashRange, random).newIn(request.queue()),
             request.queue(),
             job.type(),
             0,
@@ -164,17 +163,6 @@ final class Moves {
       call.reply(new Refusal.Rejected(call.id(), code, problem));
     }
     return problem == null;
-  }
-
-  /** It falls on this shard, and is too random for any job to have it. */
-  private String newIdIn(String queue) {
-    HexFormat hex = HexFormat.of();
-    String prefix = queue + ":" + hex.toHexDigits(random.nextLong());
-    String id;
-    do {
-      id = prefix + hex.toHexDigits(random.nextLong());
-    } while (!hashRange.serves(JobKey.hashOf(id)));
-    return id;
   }
 
   private void reply(Call call, int count) {

@@ -132,6 +132,7 @@ public final class ShardLeader implements Issuer.Host {
   private final MapInForce mapInForce;
   private final Expiry expiry;
   private final List<Janitor> forgetters;
+  private final EndingPayloads endingPayloads;
   private @Nullable Listener relay;
 
   /**
@@ -219,6 +220,9 @@ public final class ShardLeader implements Issuer.Host {
         List.of(
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, true),
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, false));
+    endingPayloads =
+        new EndingPayloads(
+            store, proposals, transitions, policies, new LocalIds(hashRange, random));
   }
 
   /**
@@ -305,6 +309,7 @@ public final class ShardLeader implements Issuer.Host {
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
     if (relay != null && store.hasRemembered()) {
       forgetters.forEach(forgetter -> forgetter.tick(() -> {}));
+      endingPayloads.tick();
     }
   }
 

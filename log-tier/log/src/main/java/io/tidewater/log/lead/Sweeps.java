@@ -357,7 +357,6 @@ final class Sweeps {
               if (job.sequence() == sequence
                   && isSelected(request, CurrentJob.among(proposals, job, sameId))
                   && cancelled.add(sequence)) {
-                leader.counters.of(job.name()).countRemoved();
                 leader.idHolders.cancel(job, id.id(), sameId);
                 bulkCalls.count(request.attempt(), 1);
               }

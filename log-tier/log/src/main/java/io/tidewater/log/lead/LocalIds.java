@@ -1,0 +1,18 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.protocol.JobKey;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+
+/** Makes IDs that fall on this shard, and are too random for any job to have them. */
+record LocalIds(HashRange hashRange, RandomGenerator random) {
+  String newIn(String queue) {
+    HexFormat hex = HexFormat.of();
+    String prefix = queue + ":" + hex.toHexDigits(random.nextLong());
+    String id;
+    do {
+      id = prefix + hex.toHexDigits(random.nextLong());
+    } while (!hashRange.serves(JobKey.hashOf(id)));
+    return id;
+  }
+}
