@@ -1,15 +1,13 @@
 import { inspect, types } from 'node:util';
 import type { Batcher } from './batcher.js';
 import { JobFailure, type Outcome } from './errors.js';
+import { FRESH_MS, Freshness } from './freshness.js';
 import { admit, endTurn } from './suspects.js';
 
 export const TIMER_MS_MAX = 2 ** 31 - 1;
 
 /** A policy may grant more at first than an extension can. */
 const EXTENSION_MS_MAX = 12 * 3_600_000;
-
-/** With no node in reach, a job that can expire starts untold. */
-const TELLING_MS_MAX = 1000;
 
 /** More than a node keeps of an error's two ends. */
 const ERROR_END_CHARS = 2000;
@@ -48,23 +46,31 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
 /** One attempt at one job. It renews the lease until it has reported its one outcome. */
 export class Run {
   readonly #abort = new AbortController();
-  readonly #timers: NodeJS.Timeout[] = [];
   readonly #extensionMs: number;
+  readonly #freshness: Freshness;
+  #renewal: NodeJS.Timeout | undefined;
+  #overrun: NodeJS.Timeout | undefined;
   #leaseEnd: NodeJS.Timeout | undefined;
+  #leaseEndsAt: number;
   #ended = false;
   #stale = false;
   #watched = false;
   #renewing = false;
+  /** Only a renewal keeps a job from expiring half done. */
+  owesStart: boolean;
 
   constructor(
-    private readonly delivery: Delivery,
+    readonly delivery: Delivery,
+    sentAt: number,
     private readonly outcomes: Batcher,
     private readonly warn: (error: Error) => void,
     private readonly freeSlot: () => void,
   ) {
     this.#extensionMs = Math.min(delivery.lease_ms, EXTENSION_MS_MAX);
-    this.#timers.push(setInterval(() => this.#renew(), this.#extensionMs / 3));
-    this.#loseIn(delivery.lease_ms);
+    this.#freshness = new Freshness(sentAt);
+    this.#leaseEndsAt = sentAt + delivery.lease_ms;
+    this.owesStart = delivery.expires === true;
+    this.#renewIn(sentAt + this.#extensionMs / 3 - performance.now());
   }
 
   /** Takes the job's turn, or gives it back. */
@@ -74,18 +80,32 @@ export class Run {
     return admitted;
   }
 
-  /** Only a renewal keeps a job from expiring half done. Resolves to whether one has left in time. */
-  tellOfStart(): Promise<boolean> {
-    if (this.#renewing) return Promise.resolve(true);
+  /** Whether it may start now, with no `check`. */
+  isFresh(): boolean {
+    return this.#freshness.holds();
+  }
+
+  /** Asks the cluster whether the job may still start, and gives it back if not. */
+  async check(): Promise<boolean> {
+    const askedAt = performance.now();
+    const holds = await this.#renew();
+    if (holds) this.#freshness.checked(askedAt);
+    else this.release();
+    return holds;
+  }
+
+  /** Resolves once a renewal has left, or the job is no longer fresh. */
+  tellOfStart(): Promise<void> {
     return new Promise((resolve) => {
-      setTimeout(resolve, TELLING_MS_MAX, false).unref();
-      void this.#renew(() => resolve(true));
+      setTimeout(resolve, FRESH_MS).unref();
+      void this.#renew(resolve);
     });
   }
 
   async start(handler: Handler): Promise<void> {
     if (this.#ended) return endTurn(this.delivery.lease);
-    this.#timers.push(setTimeout(() => this.#overran(), Math.min(this.delivery.max_run_ms, TIMER_MS_MAX)));
+    this.#overrun = timer(() => this.#overran(), this.delivery.max_run_ms);
+    this.#watchLeaseEnd();
     let outcome: Outcome = { action: 'complete' };
     try {
       if (types.isGeneratorObject(await handler(this.#job()))) throw new TypeError('a handler must not be a generator');
@@ -136,21 +156,35 @@ export class Run {
     };
   }
 
-  async #renew(written?: () => void): Promise<void> {
-    if (this.#renewing || this.#stale) return;
+  #renewIn(ms: number): void {
+    this.#renewal = timer(() => {
+      this.#renewIn(this.#extensionMs / 3);
+      if (!this.#renewing) void this.#renew();
+    }, ms);
+  }
+
+  async #renew(written?: () => void): Promise<boolean> {
+    if (this.#stale || this.#ended) return false;
     this.#renewing = true;
+    this.owesStart = false;
     const endsAt = performance.now() + this.#extensionMs;
     const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs }, written);
     this.#renewing = false;
-    if (this.#ended) return;
-    this.#stale = status === 'stale';
-    if (this.#stale) this.#lose();
-    else if (status === 'ok') this.#loseIn(endsAt - performance.now());
+    if (this.#ended) return false;
+    if (status === 'stale') {
+      this.#stale = true;
+      this.#lose();
+    } else if (status === 'ok') {
+      this.#leaseEndsAt = endsAt;
+      if (this.#overrun) this.#watchLeaseEnd();
+    }
+    return status === 'ok';
   }
 
-  #loseIn(ms: number): void {
+  /** Only from the start on: a signal cannot be taken back, and a late job's check may yet find its lease alive. */
+  #watchLeaseEnd(): void {
     clearTimeout(this.#leaseEnd);
-    this.#leaseEnd = setTimeout(() => this.#lose(), Math.min(Math.max(ms, 1), TIMER_MS_MAX));
+    this.#leaseEnd = timer(() => this.#lose(), this.#leaseEndsAt - performance.now());
   }
 
   #lose(): void {
@@ -160,7 +194,8 @@ export class Run {
   #end(outcome: Outcome): void {
     if (this.#ended) return;
     this.#ended = true;
-    for (const timer of [...this.#timers, this.#leaseEnd]) clearTimeout(timer);
+    for (const each of [this.#renewal, this.#overrun, this.#leaseEnd]) clearTimeout(each);
+    if (!this.#overrun) endTurn(this.delivery.lease);
     void this.#report(outcome);
     this.freeSlot();
   }
@@ -174,6 +209,8 @@ export class Run {
     }
   }
 }
+
+const timer = (action: () => void, ms: number) => setTimeout(action, Math.min(Math.max(ms, 1), TIMER_MS_MAX));
 
 function outcomeOf(thrown: unknown): Outcome {
   try {

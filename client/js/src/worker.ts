@@ -84,36 +84,60 @@ export class Worker {
     }
   }
 
-  async #poll(): Promise<Delivery[]> {
+  async #poll(): Promise<Run[]> {
     const { queue, leaseMs, name = OWN_NAME } = this.options;
     const types = typeof this.handlers === 'function' ? undefined : Object.keys(this.handlers);
     const request = { queue, worker: name, types, max: this.#slots - this.#runs.size, wait_ms: WAIT_MS, lease_ms: leaseMs };
     const headers = { 'tidewater-queues': String(queues.size) };
-    const { jobs = [] } = await this.nodes.post('/v1/leases', JSON.stringify(request), this.#closing.signal, { headers });
-    return jobs as Delivery[];
+    let sentAt = performance.now();
+    const { jobs = [] } = await this.nodes.post('/v1/leases', JSON.stringify(request), this.#closing.signal, {
+      headers,
+      heard: (reply) => {
+        sentAt = Math.min(sentAt + (Number(reply['tidewater-waited']) || 0), performance.now());
+      },
+    });
+    return (jobs as Delivery[]).map((delivery) => this.#hold(delivery, sentAt));
   }
 
-  /** All leases are renewed from now on, and handlers that block take turns with those renewals. */
-  async #start(deliveries: Delivery[]): Promise<void> {
-    const runs = deliveries.map((delivery) => [this.#hold(delivery), delivery] as const);
+  /** Handlers that block take turns with the renewals of the jobs that wait behind them. */
+  async #start(runs: Run[]): Promise<void> {
     let turnAt = performance.now();
-    let inReach = true;
-    for (const [run, { type, expires }] of runs) {
+    let startedSinceCheck = 0;
+    for (let run = runs[0]; run; run = runs[0]) {
       if (performance.now() - turnAt > BLOCKED_MS_MAX) {
-        await this.#report();
+        if (startedSinceCheck > 0) await this.#report();
         turnAt = performance.now();
-      }
-      if (this.#closing.signal.aborted) {
-        run.release();
-      } else if (run.admit()) {
-        if (expires) {
-          // The word leaves first, as the handler may block or end the process.
-          const told = run.tellOfStart();
-          if (inReach) inReach = await told;
-        }
-        void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[type] as Handler));
+      } else if (this.#closing.signal.aborted) {
+        runs.shift()?.release();
+      } else if (!run.isFresh()) {
+        // Where handlers block, only so many will start before they need another check.
+        runs.unshift(...(await this.#check(runs.splice(0, 2 * startedSinceCheck || runs.length))));
+        startedSinceCheck = 0;
+      } else if (!run.admit()) {
+        runs.shift();
+      } else if (run.owesStart) {
+        // The word leaves first, as the handler may block or end the process.
+        await run.tellOfStart();
+      } else {
+        runs.shift();
+        startedSinceCheck++;
+        void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[run.delivery.type] as Handler));
       }
     }
+  }
+
+  /** Gives those that pass soon. A stopped shard must not hold them up, so the rest start by themselves. */
+  async #check(runs: Run[]): Promise<Run[]> {
+    let passed: Run[] | undefined = [];
+    const checks = runs.map(async (run) => {
+      if (!(await run.check())) return;
+      if (passed) passed.push(run);
+      else await nextTurn().then(() => this.#start([run]));
+    });
+    await Promise.race([Promise.all(checks), sleep(REPORTS_MS_MAX, undefined, { ref: false })]);
+    const soon = passed;
+    passed = undefined;
+    return soon;
   }
 
   /** Lets the renewals that are due begin, and waits for them and the outcomes. */
@@ -123,8 +147,8 @@ export class Worker {
     await Promise.race([this.outcomes.flush(), sleep(REPORTS_MS_MAX, undefined, { ref: false })]);
   }
 
-  #hold(delivery: Delivery): Run {
-    const run: Run = new Run(delivery, this.outcomes, this.#warn, () => {
+  #hold(delivery: Delivery, sentAt: number): Run {
+    const run: Run = new Run(delivery, sentAt, this.outcomes, this.#warn, () => {
       this.#runs.delete(run);
       this.#wake();
     });

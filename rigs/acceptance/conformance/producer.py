@@ -13,6 +13,7 @@ servers, queue, timeout_ms, mode = sys.argv[1:]
 caller = threading.local()
 if mode == "traced":
     # Stands in for OpenTelemetry. A job's payload names the trace in which it is enqueued.
+    sys.modules["opentelemetry.trace"] = SimpleNamespace()
     sys.modules["opentelemetry.propagate"] = SimpleNamespace(inject=lambda to: to.update(vars(caller), baggage="b"))
 
 

@@ -9,11 +9,13 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 
 from ._batcher import Batcher
 from ._errors import JobFailure, Json, NotDone, TidewaterError
+from ._freshness import FRESH_S, Freshness
 from ._suspects import end_turn
 
 LOG = logging.getLogger("tidewater")
@@ -23,9 +25,6 @@ ERROR_END_CHARS = 2000
 
 # A policy may grant more at first than an extension can.
 EXTENSION_MS_MAX = 12 * 3_600_000
-
-# With no node in reach, a job that can expire starts untold.
-TELLING_S_MAX = 1.0
 
 
 @dataclass(frozen=True)
@@ -67,7 +66,7 @@ class _Cancelled(threading.Event):
 class Run:
     """One attempt at one job. It renews the lease until it has reported its one outcome."""
 
-    def __init__(self, delivery: Json, outcomes: Batcher, ended: Callable[[Run], None]) -> None:
+    def __init__(self, delivery: Json, sent_at: float, outcomes: Batcher, ended: Callable[[Run], None]) -> None:
         payload = (
             delivery["payload"].encode() if "payload" in delivery else base64.b64decode(delivery["payload_base64"])
         )
@@ -88,15 +87,22 @@ class Run:
         self._has_outcome = threading.Lock()
         self._renewing = False
         self._stale = False
-        self._expires = bool(delivery.get("expires"))
-        self._renew_at = time.monotonic() + self._extension_ms / 3000
-        self._lease_ends_at: float = time.monotonic() + delivery["lease_ms"] / 1000
-        self._overrun_at: float = time.monotonic() + delivery["max_run_ms"] / 1000
+        self._owes_start = bool(delivery.get("expires"))
+        self._freshness = Freshness(sent_at)
+        self._max_run_s: float = delivery["max_run_ms"] / 1000
+        self._renew_at = sent_at + self._extension_ms / 3000
+        self._lease_ends_at: float = sent_at + delivery["lease_ms"] / 1000
+        self._overrun_at = math.inf
 
-    def handle(self, handler: Handler) -> None:
+    def handle(self, handler: Handler, watch: Callable[[Run], None]) -> None:
+        """`watch` is called once the run has its times."""
+        if not self._may_start():
+            end_turn(self._lease)
+            self.release()
+            return
+        self._overrun_at = time.monotonic() + self._max_run_s
+        watch(self)
         outcome: Json = {"action": "complete"}
-        if self._expires:
-            self._tell_of_start()
         try:
             result = handler(self.job)
             if inspect.isawaitable(result):
@@ -114,9 +120,14 @@ class Run:
         self.job.cancelled.set()
 
     def due_at(self) -> float:
+        """Never before it has started: until then its checks renew the lease, and may yet find it alive."""
+        if self._overrun_at == math.inf:
+            return math.inf
         return min(self._renew_at, self._overrun_at, self._lease_ends_at)
 
     def tick(self, now: float) -> None:
+        if now < self.due_at():
+            return
         if now >= self._overrun_at:
             LOG.error("job %r ran for longer than max_run_ms; its slot is taken until its handler returns", self.job.id)
             self._end({"action": "fail", "error": "it ran for longer than max_run_ms"})
@@ -127,33 +138,45 @@ class Run:
         elif now >= self._renew_at:
             self._renew_at = now + self._extension_ms / 3000
             if not self._renewing and not self._stale:
-                self._renew(now)
+                self._renew()
 
-    def _tell_of_start(self) -> None:
-        """Only a renewal keeps a job from expiring half done. It leaves first, as the handler may end the process."""
-        written = threading.Event()
+    def _may_start(self) -> bool:
         with contextlib.suppress(NotDone):
-            self._renew(time.monotonic(), written)
-            written.wait(TELLING_S_MAX)
+            if self._owes_start and self._freshness.holds():
+                # Only a renewal keeps a job from expiring half done. It leaves first: the handler may end the process.
+                written = threading.Event()
+                self._renew(written)
+                written.wait(FRESH_S)
+            while not self._has_outcome.locked():
+                if self._freshness.holds():
+                    return True
+                asked_at = time.monotonic()
+                if not self._renew().result():
+                    break
+                self._renew_at = asked_at + self._extension_ms / 3000
+                self._freshness.checked(asked_at)
+        return False
 
-    def _renew(self, now: float, written: threading.Event | None = None) -> None:
+    def _renew(self, written: threading.Event | None = None) -> Future[bool]:
         self._renewing = True
+        holds: Future[bool] = Future()
         self._outcomes.send(
             {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms},
-            partial(self._renewed, now + self._extension_ms / 1000),
+            partial(self._renewed, time.monotonic() + self._extension_ms / 1000, holds),
             written,
         )
+        return holds
 
-    def _renewed(self, ends_at: float, result: Json | TidewaterError) -> None:
+    def _renewed(self, ends_at: float, holds: Future[bool], result: Json | TidewaterError) -> None:
         self._renewing = False
         self._reported(result)
-        if isinstance(result, TidewaterError):
-            return
-        if result["status"] == "stale":
+        status = None if isinstance(result, TidewaterError) else result["status"]
+        if status == "stale":
             self._stale = True
             self.job.cancelled.set()
-        else:
+        elif status == "ok":
             self._lease_ends_at = max(self._lease_ends_at, ends_at)
+        holds.set_result(status == "ok")
 
     def _end(self, outcome: Json) -> None:
         if self._has_outcome.acquire(blocking=False):

@@ -2,6 +2,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Mapping
+from importlib import import_module
 
 HEADERS_MAX = 16
 HEADER_BYTES_MAX = 8192
@@ -11,12 +12,11 @@ NAMES = ("traceparent", "tracestate")
 def with_trace(headers: Mapping[str, str]) -> dict[str, str]:
     """Adds the caller's trace, if the headers name none and it fits."""
     own = dict(headers)
-    # Every instrumentation of OpenTelemetry's has imported it, so the client needs no copy of its own.
-    propagate = sys.modules.get("opentelemetry.propagate")
-    if propagate is None or any(name in own for name in NAMES):
+    # A process that traces has OpenTelemetry's API, so the client needs no copy of its own.
+    if "opentelemetry.trace" not in sys.modules or any(name in own for name in NAMES):
         return own
     carrier: dict[str, str] = {}
-    propagate.inject(carrier)
+    import_module("opentelemetry.propagate").inject(carrier)
     traced = own | {name: carrier[name] for name in NAMES if name in carrier}
     size = sum(len(f"{name}{value}".encode(errors="replace")) for name, value in traced.items())
     return traced if len(traced) <= HEADERS_MAX and size <= HEADER_BYTES_MAX else own

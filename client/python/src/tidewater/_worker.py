@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Mapping
+from email.message import Message
 from queue import SimpleQueue
 
 from ._batcher import Batcher
@@ -105,10 +106,7 @@ class Worker:
             if self._stopping.is_set():
                 return
             try:
-                headers = {"Tidewater-Queues": str(len(_queues))}
-                reply = self._nodes.post("/v1/leases", request, self._stopping, headers=headers)
-                for delivery in reply["jobs"]:
-                    self._start(delivery)
+                self._poll(request)
                 failures = 0
             except TidewaterError as error:
                 if not error.may_pass():
@@ -118,22 +116,38 @@ class Worker:
                     LOG.warning("no node gives jobs: %s", error)
                 self._stopping.wait(pause_s(failures))
 
-    def _start(self, delivery: Json) -> None:
-        run = Run(delivery, self._outcomes, self._forget)
+    def _poll(self, request: bytes) -> None:
+        sent_at = time.monotonic()
+
+        def heard(reply: Message) -> None:
+            nonlocal sent_at
+            waited = reply.get("Tidewater-Waited", "")
+            sent_at = min(sent_at + (int(waited) / 1000 if waited.isdecimal() else 0), time.monotonic())
+
+        headers = {"Tidewater-Queues": str(len(_queues))}
+        for delivery in self._nodes.post("/v1/leases", request, self._stopping, headers=headers, heard=heard)["jobs"]:
+            self._start(delivery, sent_at)
+
+    def _start(self, delivery: Json, sent_at: float) -> None:
+        run = Run(delivery, sent_at, self._outcomes, self._forget)
         if self._stopping.is_set() or not admit(delivery):
             run.release()
             return
         with self._freed:
             self._free_slots -= 1
             self._runs.add(run)
+        self._ready.put(run)
+
+    def _watch(self, run: Run) -> None:
+        with self._sooner:
             if run.due_at() < self._tick_at:
                 self._tick_at = run.due_at()
                 self._sooner.notify()
-        self._ready.put(run)
 
     def _handle(self) -> None:
         while run := self._ready.get():
-            run.handle(self._handlers[run.job.type] if isinstance(self._handlers, Mapping) else self._handlers)
+            handler = self._handlers[run.job.type] if isinstance(self._handlers, Mapping) else self._handlers
+            run.handle(handler, self._watch)
             with self._freed:
                 self._free_slots += 1
                 self._freed.notify()

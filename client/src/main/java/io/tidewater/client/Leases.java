@@ -33,12 +33,21 @@ public final class Leases {
   public final class Request {
     private final CompletableFuture<List<Delivery>> jobs = new CompletableFuture<>();
     private @Nullable Poll poll;
+    private volatile long waitedMillis;
 
     private Request() {}
 
     /** The jobs as soon as there is one, or none after the wait. Cancelling it gives them back. */
     public CompletableFuture<List<Delivery>> jobs() {
       return jobs;
+    }
+
+    /**
+     * Once it has jobs: their leases were granted no sooner than this after the call. Count the
+     * leases from then, as the jobs may have been held up on their way.
+     */
+    public long waitedMillis() {
+      return waitedMillis;
     }
 
     /** Ends the wait now. Jobs that are already on their way still make up the result. */
@@ -61,6 +70,7 @@ public final class Leases {
         jobs.completeExceptionally(TidewaterException.translate(thrown));
       } else {
         List<Delivery> usable = expand(leased);
+        waitedMillis = Objects.requireNonNull(poll).waitedMillis();
         if (!jobs.complete(usable)) {
           usable.forEach(this::release);
         }

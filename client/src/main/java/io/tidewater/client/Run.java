@@ -6,6 +6,7 @@ import java.io.StringWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,14 @@ final class Run {
   enum Cut {
     OVERRAN,
     SHUTDOWN
+  }
+
+  /** What a handler's thread waits for before it begins. */
+  interface Gate {
+    /** Throws if the job may no longer start. */
+    void awaitFresh() throws InterruptedException, ExecutionException;
+
+    void awaitTelling() throws InterruptedException;
   }
 
   static final String OVERRAN = "the job ran longer than max_run_ms";
@@ -34,11 +43,19 @@ final class Run {
     job = new LeasedJob(lease);
   }
 
-  /** Returns what the handler threw, if anything. {@code first} runs just before it. */
-  @Nullable Throwable call(Runnable first, Handler handler) {
+  /** Returns what the handler threw, if anything. */
+  @Nullable Throwable call(Gate gate, Handler handler) {
     try {
       enter();
-      first.run();
+      gate.awaitFresh();
+      if (!lease.begin((System.nanoTime() - madeAtNanos) / 1_000_000)) {
+        throw JobFailure.release();
+      }
+      if (lease.canExpire()) {
+        gate.awaitTelling();
+        gate.awaitFresh();
+      }
+      markBegun();
       job.expand();
       handler.handle(job);
       return null;
@@ -50,12 +67,7 @@ final class Run {
   }
 
   CompletionStage<?> begin(AsyncHandler handler) throws Exception {
-    synchronized (this) {
-      if (cut != null) {
-        throw JobFailure.release();
-      }
-      begun = true;
-    }
+    markBegun();
     job.expand();
     CompletionStage<?> started = handler.handle(job);
     synchronized (this) {
@@ -132,12 +144,18 @@ final class Run {
   }
 
   private synchronized void enter() {
-    if (cut != null || !lease.begin((System.nanoTime() - madeAtNanos) / 1_000_000)) {
+    if (cut != null) {
       // It was cut short while it waited for a thread.
       throw JobFailure.release();
     }
-    begun = true;
     thread = Thread.currentThread();
+  }
+
+  private synchronized void markBegun() {
+    if (cut != null) {
+      throw JobFailure.release();
+    }
+    begun = true;
   }
 
   private synchronized void leave() {

@@ -14,9 +14,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,8 +28,6 @@ final class Runs implements Subscription.Listener {
 
   /** Keeps a job that no thread would take from coming straight back. */
   private static final Duration NO_THREAD_SNOOZE = Duration.ofSeconds(1);
-
-  private static final long TELLING_MILLIS_MAX = 1_000;
 
   /** A handler of either kind. */
   sealed interface Action {}
@@ -107,24 +105,50 @@ final class Runs implements Subscription.Listener {
       }
     } else if (action instanceof Blocking blocking) {
       lease.awaitThread();
-      try {
-        executor.execute(
-            () -> ended(lease, run, run.call(() -> awaitTelling(lease), blocking.handler)));
-      } catch (Throwable refusal) {
-        LOG.warn("No thread would run {}, so it goes back", run.job, refusal);
-        ended(lease, run, JobFailure.snooze(NO_THREAD_SNOOZE));
-      }
+      execute(lease, run, blocking.handler);
     } else {
       ended(lease, run, JobFailure.release());
     }
   }
 
   private void begin(Lease lease, Run run, AsyncHandler handler) {
+    if (!subscription().isFresh(lease)) {
+      onceChecked(lease, run, () -> begin(lease, run, handler));
+      return;
+    }
     try {
       run.begin(handler).whenComplete((value, thrown) -> ended(lease, run, thrown));
     } catch (Throwable thrown) {
       ended(lease, run, thrown);
     }
+  }
+
+  private void execute(Lease lease, Run run, Handler handler) {
+    try {
+      executor.execute(() -> {
+        if (engine.isOwnThread() && !subscription().isFresh(lease)) {
+          engine.run(() -> onceChecked(lease, run, () -> execute(lease, run, handler)));
+        } else {
+          ended(lease, run, run.call(new Gate(lease), handler));
+        }
+      });
+    } catch (Throwable refusal) {
+      LOG.warn("No thread would run {}, so it goes back", run.job, refusal);
+      ended(lease, run, JobFailure.snooze(NO_THREAD_SNOOZE));
+    }
+  }
+
+  private void onceChecked(Lease lease, Run run, Runnable start) {
+    subscription()
+        .check(
+            lease,
+            mayStart -> {
+              if (mayStart) {
+                start.run();
+              } else {
+                ended(lease, run, JobFailure.release());
+              }
+            });
   }
 
   /** The word leaves before the handler runs, since that may end the process. */
@@ -133,19 +157,32 @@ final class Runs implements Subscription.Listener {
     engine.afterWrite(told);
   }
 
-  /** On the handler's thread. */
-  private void awaitTelling(Lease lease) {
-    if (!lease.canExpire()) {
-      return;
+  /** It keeps its thread while it waits, as another turn in the executor's queue would age it. */
+  private final class Gate implements Run.Gate {
+    private final Lease lease;
+
+    Gate(Lease lease) {
+      this.lease = lease;
     }
-    CountDownLatch told = new CountDownLatch(1);
-    engine.run(() -> tellOfStart(lease, told::countDown));
-    try {
-      if (!engine.isOwnThread() && !told.await(TELLING_MILLIS_MAX, TimeUnit.MILLISECONDS)) {
-        LOG.debug("A job starts before the cluster was told, as the client's I/O thread is busy");
+
+    @Override
+    public void awaitFresh() throws InterruptedException, ExecutionException {
+      while (!subscription().isFresh(lease) && !engine.isOwnThread()) {
+        CompletableFuture<Boolean> mayStart = new CompletableFuture<>();
+        engine.run(() -> subscription().check(lease, mayStart::complete));
+        if (!mayStart.get()) {
+          throw JobFailure.release();
+        }
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    }
+
+    @Override
+    public void awaitTelling() throws InterruptedException {
+      CountDownLatch told = new CountDownLatch(1);
+      engine.run(() -> tellOfStart(lease, told::countDown));
+      if (!engine.isOwnThread()) {
+        told.await();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidewater.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.client.AsyncHandler;
 import io.tidewater.client.JobFailure;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.LeasedJob;
@@ -15,6 +16,7 @@ import io.tidewater.protocol.WorkerView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a job whose handler is cut short, hangs or throws something odd. */
 @Timeout(60)
@@ -273,6 +277,38 @@ final class HandlersTest {
     spinning.acquire(spinners);
     String id = enqueue("quick");
     assertThat(ran.take().id()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pool", "direct", "async"})
+  void aJobThatIsCancelledWhileItWaitsBehindAnotherNeverStarts(String way) throws Exception {
+    // A type's first jobs are handed out a few at a time.
+    Map<String, String> ids = Map.of("a", enqueue("a"), "b", enqueue("b"), "c", enqueue("c"));
+    Semaphore turns = new Semaphore(0);
+    try (var pool = Executors.newSingleThreadExecutor();
+        Tidewater operator = Tidewater.connect(NODE.address())) {
+      Worker.Builder builder = worker().executor(way.equals("pool") ? pool : Runnable::run);
+      for (String type : List.of("a", "b", "c")) {
+        AsyncHandler handler =
+            job -> {
+              ran.add(job);
+              turns.acquireUninterruptibly();
+              return CompletableFuture.completedFuture(true);
+            };
+        var _ = way.equals("async") ? builder.onAsync(type, handler) : builder.on(type, handler::handle);
+      }
+      builder.start();
+      String first = ran.take().type();
+      String cancelled = first.equals("a") ? "b" : "a";
+      try {
+        assertThat(operator.admin().cancel(ids.getOrDefault(cancelled, ""))).isPresent();
+        Thread.sleep(1_000);
+      } finally {
+        turns.release(3);
+      }
+      assertThat(take(confirmed, 3)).containsOnlyOnce("RELEASE STALE");
+      assertThat(ran).extracting(LeasedJob::type).hasSize(1).doesNotContain(cancelled);
+    }
   }
 
   @Test

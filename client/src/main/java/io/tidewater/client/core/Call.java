@@ -63,6 +63,11 @@ abstract class Call {
     return openedAtMillis;
   }
 
+  /** For {@link #answered}: the node sent that reply no earlier. */
+  final long replySentAtMillis() {
+    return Objects.requireNonNull(channel).clock.sentAtMillis();
+  }
+
   /** Sends more about this call on the same connection. */
   final void followUp(Message message) {
     Objects.requireNonNull(channel).send(message);

@@ -4,6 +4,8 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
+import io.tidewater.protocol.message.Stamped;
+import io.tidewater.protocol.message.WorkerReply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Channel implements Dialer.Listener {
   /** The node through which it goes, if any. */
   final @Nullable Peer proxy;
+
+  final NodeClock clock;
 
   private final Peer peer;
   private final Cluster cluster;
@@ -28,6 +32,7 @@ final class Channel implements Dialer.Listener {
     this.proxy = proxy;
     this.peer = peer;
     this.cluster = cluster;
+    clock = new NodeClock(cluster.scheduler.now());
   }
 
   void start(Call call) {
@@ -132,7 +137,13 @@ final class Channel implements Dialer.Listener {
     if (call.kind != Call.Kind.STREAM) {
       forget(reply.requestId());
     }
+    long now = cluster.scheduler.now();
+    Long stamp = reply instanceof Stamped stamped ? stamped.clockMillis() : null;
+    clock.heard(call.openedAtMillis(), stamp, now);
     call.answered(reply);
+    if (stamp != null && reply instanceof WorkerReply.Deliveries && clock.claimsReview(now)) {
+      peer.probe();
+    }
   }
 
   @Override

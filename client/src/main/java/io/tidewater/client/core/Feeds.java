@@ -35,7 +35,7 @@ final class Feeds {
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
-    void delivered(WorkerReply.Deliveries deliveries);
+    void delivered(WorkerReply.Deliveries deliveries, Freshness freshness);
 
     /** A dispatcher has taken the subscription in. */
     void accepted();
@@ -361,7 +361,7 @@ final class Feeds {
           source = peer.id;
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
         }
-        owner.delivered(got);
+        owner.delivered(got, Freshness.ofDelivery(replySentAtMillis()));
         deliveredAtMillis = cluster.scheduler.now();
         lull.ringWithin(LULL_MILLIS);
         boolean first = !hasDelivered;

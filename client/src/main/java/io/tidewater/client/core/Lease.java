@@ -13,20 +13,38 @@ public final class Lease {
   private boolean owesStart;
   private boolean overran;
   private boolean awaitsThread;
-  private long waitedMillis;
+  private long runsFromMillis;
   private boolean stuck;
   private long endsAtMillis;
   private boolean stale;
+  private volatile Freshness freshness;
   private volatile boolean lost;
   private volatile boolean told;
 
-  Lease(Delivery delivery, long nowMillis, long slackMillis) {
+  Lease(Delivery delivery, Freshness freshness, long nowMillis, long slackMillis) {
     this.delivery = delivery;
+    this.freshness = freshness;
     owesStart = canExpire();
     receivedAtMillis = nowMillis;
+    runsFromMillis = nowMillis + Limits.DELAY_MILLIS_MAX;
     slackEndsAtMillis = nowMillis + slackMillis;
-    renewAtMillis = nowMillis + renewalMillis();
-    endsAtMillis = nowMillis + Math.min(delivery.leaseMillis(), Limits.DELAY_MILLIS_MAX);
+    grantedAt(freshness.sinceMillis());
+  }
+
+  private void grantedAt(long millis) {
+    renewAtMillis = millis + renewalMillis();
+    endsAtMillis = millis + Math.min(delivery.leaseMillis(), Limits.DELAY_MILLIS_MAX);
+  }
+
+  Freshness freshness() {
+    return freshness;
+  }
+
+  /** The cluster has granted it anew. */
+  void checked(Freshness found, long nowMillis) {
+    grantedAt(found.sinceMillis());
+    checkEnd(nowMillis);
+    freshness = found;
   }
 
   public Delivery delivery() {
@@ -101,7 +119,7 @@ public final class Lease {
     return owesStart;
   }
 
-  void startRecording() {
+  void startCheck() {
     renewing = true;
   }
 
@@ -115,6 +133,11 @@ public final class Lease {
     renewing = false;
   }
 
+  /** Until this its run has no end in sight, as the wait for a check is no part of it. */
+  synchronized void startAt(long nowMillis) {
+    runsFromMillis = nowMillis;
+  }
+
   /** Its run counts from {@link #begin}. It may wait for that for as long as it may run. */
   public synchronized void awaitThread() {
     awaitsThread = true;
@@ -126,7 +149,7 @@ public final class Lease {
       return false;
     }
     awaitsThread = false;
-    waitedMillis = afterMillis;
+    runsFromMillis += afterMillis;
     return true;
   }
 
@@ -168,8 +191,6 @@ public final class Lease {
   }
 
   synchronized long runEndsAtMillis() {
-    return receivedAtMillis
-        + waitedMillis
-        + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
+    return runsFromMillis        + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
   }
 }

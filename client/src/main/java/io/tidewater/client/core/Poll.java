@@ -37,6 +37,8 @@ public final class Poll {
   private final CompletableFuture<List<Delivery>> result = new CompletableFuture<>();
   private final List<Leg> legs = new ArrayList<>(2);
   private final Scheduler.Alarm alarm;
+  private final long startedAtMillis;
+  private long waitedMillis;
   private long endMillis;
   private int referral;
   private boolean widened;
@@ -53,7 +55,8 @@ public final class Poll {
             ? 0
             : WorkerRequest.Poll.digestOf(demand.types());
     lot = cluster.random.nextInt();
-    endMillis = cluster.scheduler.now() + waitMillis;
+    startedAtMillis = cluster.scheduler.now();
+    endMillis = startedAtMillis + waitMillis;
     alarm = cluster.scheduler.alarm(this::ring);
     alarm.ringWithin(HEAD_START_MILLIS);
   }
@@ -61,6 +64,11 @@ public final class Poll {
   /** The jobs, or none after the wait. If the caller completes it first, they are given back. */
   public CompletableFuture<List<Delivery>> jobs() {
     return result;
+  }
+
+  /** Once it has jobs: their leases were granted no sooner than this after its start. */
+  public long waitedMillis() {
+    return waitedMillis;
   }
 
   /** Ends the wait now. Jobs that are already on their way still make up the result. */
@@ -96,7 +104,7 @@ public final class Poll {
       }
     }
     if (answered && remainingMillis() == 0 && legs.stream().noneMatch(Leg::isAwaited)) {
-      finish(List.of());
+      finish(List.of(), startedAtMillis);
     }
   }
 
@@ -116,7 +124,7 @@ public final class Poll {
     referral = 0;
     long now = cluster.scheduler.now();
     if (now >= endMillis + GRACE_MILLIS && answered) {
-      finish(List.of());
+      finish(List.of(), startedAtMillis);
     } else if (now >= endMillis + OUTAGE_MILLIS) {
       fail(new Failure(Failure.UNAVAILABLE, "no dispatcher answers" + cluster.problems(), false));
     } else {
@@ -150,14 +158,15 @@ public final class Poll {
     return Math.max(0, endMillis - cluster.scheduler.now());
   }
 
-  private void finish(List<Delivery> jobs) {
+  private void finish(List<Delivery> jobs, long sentAtMillis) {
     if (close()) {
-      cluster.scheduler.defer(() -> polls.awaitRecords(jobs, this::handOver));
+      cluster.scheduler.defer(() -> polls.awaitChecks(jobs, Freshness.ofDelivery(sentAtMillis), this::handOver));
     }
   }
 
   /** If every job had to be given back, the rest of the wait is still owed. */
-  private void handOver(List<Delivery> ready) {
+  private void handOver(List<Delivery> ready, long grantedAtMillis) {
+    waitedMillis = grantedAtMillis - startedAtMillis;
     if (ready.isEmpty() && !ending && !result.isDone() && remainingMillis() > 0) {
       done = false;
       polls.add(this);
@@ -233,7 +242,7 @@ public final class Poll {
         fail(new Failure(rejected.code(), rejected.message(), false));
       } else if (reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty()) {
         polls.favour(got.jobs());
-        finish(got.jobs());
+        finish(got.jobs(), replySentAtMillis());
       } else {
         if (reply instanceof Refusal.Redirect redirect) {
           referral = redirect.leader();

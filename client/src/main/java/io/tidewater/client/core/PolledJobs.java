@@ -3,52 +3,64 @@ package io.tidewater.client.core;
 import io.tidewater.protocol.Delivery;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** A poll's jobs, held back until the leases of the limited ones are on record. */
-@SuppressWarnings("FutureReturnValueIgnored") // Recording does not fail.
+/** A poll's jobs, held back until the limited ones are on record and the late ones are checked. */
 final class PolledJobs {
   /** The leases of jobs that are ready run down meanwhile, so a slow shard is not waited for. */
   private static final long STRAGGLER_MILLIS = 250;
 
+  private final Scheduler scheduler;
   private final Settlements settlements;
-  private final Consumer<List<Delivery>> done;
+  private final ObjLongConsumer<List<Delivery>> done;
   private final Scheduler.Alarm patience;
   private final List<Delivery> ready = new ArrayList<>();
+  private long freshSinceMillis = Long.MAX_VALUE;
+  private long freshUntilMillis = Long.MAX_VALUE;
   private int awaited;
   private boolean handedOver;
 
-  private PolledJobs(Scheduler scheduler, Settlements settlements, Consumer<List<Delivery>> done) {
+  private PolledJobs(
+      Scheduler scheduler, Settlements settlements, ObjLongConsumer<List<Delivery>> done) {
+    this.scheduler = scheduler;
     this.settlements = settlements;
     this.done = done;
     patience = scheduler.alarm(() -> scheduler.defer(this::handOver));
   }
 
-  /** Passes on those that may start, and gives the others back. */
+  /**
+   * Passes on those that may start, with a time before which none of their leases was granted, and
+   * gives the others back.
+   */
   static void await(
       List<Delivery> jobs,
+      Freshness sent,
       Scheduler scheduler,
       Settlements settlements,
-      Consumer<List<Delivery>> done) {
-    if (jobs.stream().allMatch(job -> job.lease().epoch() == null)) {
-      done.accept(jobs);
+      ObjLongConsumer<List<Delivery>> done) {
+    boolean areFresh = jobs.isEmpty() || sent.holdsAt(scheduler.now());
+    if (areFresh && jobs.stream().allMatch(job -> job.lease().epoch() == null)) {
+      done.accept(jobs, sent.sinceMillis());
       return;
     }
     PolledJobs polled = new PolledJobs(scheduler, settlements, done);
     polled.awaited = jobs.size();
     for (Delivery job : jobs) {
-      if (job.lease().epoch() == null) {
-        polled.decided(job, true);
+      if (areFresh && job.lease().epoch() == null) {
+        polled.decided(job, sent);
       } else {
-        settlements.record(job).thenAccept(recorded -> polled.decided(job, recorded));
+        settlements.check(job, sent, checked -> polled.decided(job, checked));
       }
     }
   }
 
-  private void decided(Delivery job, boolean mayStart) {
-    if (mayStart && !handedOver) {
+  private void decided(Delivery job, @Nullable Freshness freshness) {
+    if (freshness != null && !handedOver) {
       ready.add(job);
-      patience.ringWithin(STRAGGLER_MILLIS);
+      freshSinceMillis = Math.min(freshSinceMillis, freshness.sinceMillis());
+      freshUntilMillis = Math.min(freshUntilMillis, freshness.untilMillis());
+      patience.ringWithin(Math.min(STRAGGLER_MILLIS, (freshUntilMillis - scheduler.now()) / 2));
     } else {
       settlements.release(List.of(job));
     }
@@ -61,7 +73,12 @@ final class PolledJobs {
     if (!handedOver) {
       handedOver = true;
       patience.cancel();
-      done.accept(ready);
+      if (scheduler.now() > freshUntilMillis) {
+        // The process has stood still.
+        settlements.release(ready);
+        ready.clear();
+      }
+      done.accept(ready, Math.min(freshSinceMillis, scheduler.now()));
     }
   }
 }

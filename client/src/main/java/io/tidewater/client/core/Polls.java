@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** The open polls, and which dispatcher each queue's jobs have lately come from. */
 final class Polls implements Part {
@@ -86,8 +86,8 @@ final class Polls implements Part {
     habit.dispatcher = jobs.get(0).lease().dispatcher();
   }
 
-  void awaitRecords(List<Delivery> jobs, Consumer<List<Delivery>> ready) {
-    PolledJobs.await(jobs, cluster.scheduler, settlements, ready);
+  void awaitChecks(List<Delivery> jobs, Freshness sent, ObjLongConsumer<List<Delivery>> ready) {
+    PolledJobs.await(jobs, sent, cluster.scheduler, settlements, ready);
   }
 
   /** Their dispatcher lost a race, and goes first in the next so that its jobs do not starve. */

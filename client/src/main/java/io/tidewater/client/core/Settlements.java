@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports outcomes: to the lease's dispatcher, and to the job's shard if the dispatcher is gone,
@@ -88,14 +90,27 @@ final class Settlements extends Batcher<Settlements.Pending> {
   }
 
   /**
-   * Puts a limited job's lease on record, so that it counts whichever node fails. The result is
-   * whether the job may start. If it may not, the caller gives it back.
+   * Extends the lease of a job that has yet to start. That shows that the job is unfinished, and
+   * puts a limited one on record, so that it counts whichever node fails. It asks again if the
+   * answer is itself too old. {@code then} gets null if the job may not start, and gives it back.
    */
-  CompletableFuture<Boolean> record(Delivery job) {
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is passed on as null.
+  void check(Delivery job, Freshness before, Consumer<@Nullable Freshness> then) {
+    long askedAt = cluster.scheduler.now();
     long millis =
         job.leaseMillis() <= Limits.LEASE_MILLIS_MAX ? job.leaseMillis() : Outcome.BY_POLICY;
-    return report(new Outcome(job.lease(), Outcome.Action.EXTEND, "", millis, true))
-        .handle((status, failure) -> status == Outcome.Status.OK);
+    report(new Outcome(job.lease(), Outcome.Action.EXTEND, "", millis, true))
+        .whenComplete((status, failure) -> {
+          long now = cluster.scheduler.now();
+          Freshness after = before.checked(askedAt, now);
+          if (status != Outcome.Status.OK) {
+            then.accept(null);
+          } else if (after.holdsAt(now)) {
+            then.accept(after);
+          } else {
+            check(job, after, then);
+          }
+        });
   }
 
   /** Gives back jobs that nobody is going to start. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,8 @@ public final class Subscription implements Part {
   public interface Listener {
     /**
      * A slot is taken until {@link Subscription#finish}. If the lease is then to {@link
-     * Lease#awaitThread}, its start is told only by {@link Subscription#tellOfStart}.
+     * Lease#awaitThread}, its start is told only by {@link Subscription#tellOfStart}. A handler
+     * that does not begin at once must first ask {@link Subscription#isFresh}.
      */
     void start(Lease lease);
 
@@ -83,6 +85,29 @@ public final class Subscription implements Part {
   /** Completes after {@link #stop}, or fails if the cluster turns the worker away. */
   public CompletableFuture<@Nullable Void> stopped() {
     return stopped;
+  }
+
+  /** Whether its handler may begin now, with no {@link #check}. Safe on any thread. */
+  public boolean isFresh(Lease lease) {
+    return lease.freshness().holdsAt(scheduler.now());
+  }
+
+  /** Asks the cluster whether a job may still start. If not, the caller gives it back. */
+  public void check(Lease lease, Consumer<Boolean> mayStart) {
+    lease.startCheck();
+    settlements.check(
+        lease.delivery(),
+        lease.freshness(),
+        found -> {
+          lease.answered();
+          if (found == null || !running.contains(lease)) {
+            mayStart.accept(false);
+          } else {
+            lease.checked(found, scheduler.now());
+            upkeep.ringBy(lease.renewAtMillis());
+            mayStart.accept(true);
+          }
+        });
   }
 
   /** Renews a lease whose job could expire, as nothing else shows the cluster that it has begun. */
@@ -182,10 +207,10 @@ public final class Subscription implements Part {
         continue;
       }
       running.add(lease);
-      if (lease.delivery().lease().epoch() == null) {
+      if (lease.delivery().lease().epoch() == null && isFresh(lease)) {
         start(lease);
       } else {
-        startOnceRecorded(lease);
+        startOnceChecked(lease);
       }
     }
     if (!excess.isEmpty()) {
@@ -194,6 +219,7 @@ public final class Subscription implements Part {
   }
 
   private void start(Lease lease) {
+    lease.startAt(scheduler.now());
     upkeep.ringBy(Math.min(lease.renewAtMillis(), lease.runEndsAtMillis()));
     scheduler.defer(() -> {
       listener.start(lease);
@@ -203,13 +229,11 @@ public final class Subscription implements Part {
     });
   }
 
-  private void startOnceRecorded(Lease lease) {
-    lease.startRecording();
-    settlements
-        .record(lease.delivery())
-        .thenAccept(recorded -> {
-          lease.answered();
-          if (recorded && !stopping && !lease.hasOverrun()) {
+  private void startOnceChecked(Lease lease) {
+    check(
+        lease,
+        mayStart -> {
+          if (mayStart && !stopping) {
             start(lease);
           } else {
             finish(lease, Outcome.Action.RELEASE, "", Outcome.BY_POLICY);
@@ -299,10 +323,10 @@ public final class Subscription implements Part {
 
   private final class Intake implements Feeds.Owner {
     @Override
-    public void delivered(WorkerReply.Deliveries deliveries) {
+    public void delivered(WorkerReply.Deliveries deliveries, Freshness freshness) {
       long now = scheduler.now();
       for (Delivery job : deliveries.jobs()) {
-        Lease lease = new Lease(job, now, deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS);
+        Lease lease = new Lease(job, freshness, now, deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS);
         if (stopping) {
           release(lease);
         } else {

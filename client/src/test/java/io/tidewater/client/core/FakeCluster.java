@@ -104,6 +104,8 @@ final class FakeCluster implements Dialer, Clock {
   /** Each shard's bound is later than this by its number. */
   long boundMillis = 1_000;
 
+  boolean stamps = true;
+  double clockRate = 1;
   int probes;
   int checks;
   int dials;
@@ -157,6 +159,16 @@ final class FakeCluster implements Dialer, Clock {
             0,
             List.of(),
             null);
+  }
+
+  /** The nodes' clock, which has another origin than the client's. */
+  @Nullable Long stamp() {
+    return stamps ? 777_000 + Math.round(nowMillis * clockRate) : null;
+  }
+
+  /** Time passes, and the client does not run. */
+  void pauseClient(long millis) {
+    nowMillis += millis;
   }
 
   Topology topology() {
@@ -271,7 +283,7 @@ final class FakeCluster implements Dialer, Clock {
               link.node,
               staleMaps.getOrDefault(link.node, map),
               List.of(),
-              new TreeMap<>(leaders)));
+              new TreeMap<>(leaders), null, null, null, stamp()));
     }
   }
 }

@@ -196,7 +196,7 @@ public final class Dispatcher implements Component {
     if (!woundUp) {
       scheduler.run(now);
     }
-    outbox.send(poll -> takers.end(poll, now), now);
+    outbox.send(poll -> takers.end(poll, now), now, (origin + now) / Nanos.MILLI);
     intake.limitFresh(now);
     prefetcher.pull(now);
     listings.flush(now);

@@ -110,6 +110,6 @@ final class MapWatchers {
             replicas.leaders(),
             cache.finishedSplits(),
             cutOff ? true : null,
-            cache.formatWait()));
+            cache.formatWait(), platform.clock().monotonicMillis()));
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Stands before a node, and lets a test decide what becomes of each next POST. */
 final class FaultyProxy implements AutoCloseable {
   private static final String TIME = "Tidewater-Time";
+  private static final String WAITED = "Tidewater-Waited";
 
   /** Gives the reply, or null to hang up. */
   interface Fault {
@@ -124,6 +125,7 @@ final class FaultyProxy implements AutoCloseable {
           .headers()
           .firstValue(TIME)
           .ifPresent(time -> headers.put(TIME, shift(time, aheadMillis)));
+      response.headers().firstValue(WAITED).ifPresent(millis -> headers.put(WAITED, millis));
       return new Reply(response.statusCode(), response.body(), headers);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -34,15 +34,16 @@ public sealed interface ControlReply extends Reply {
       Map<Integer, Integer> leaders,
       @Extension(value = 145, advisory = true) @Nullable List<Integer> finishedSplits,
       @Extension(value = 190, advisory = true) @Nullable Boolean cutOff,
-      @Extension(value = 400, advisory = true) @Nullable FormatWait formatWait)
-      implements ControlReply {
+      @Extension(value = 400, advisory = true) @Nullable FormatWait formatWait,
+      @Extension(value = 521, advisory = true) @Nullable Long clockMillis)
+      implements ControlReply, Stamped {
     public MapUpdate(
         long requestId,
         int node,
         @Nullable ClusterMap whole,
         List<MapDelta> deltas,
         Map<Integer, Integer> leaders) {
-      this(requestId, node, whole, deltas, leaders, null, null, null);
+      this(requestId, node, whole, deltas, leaders, null, null, null, null);
     }
 
     /** The same object if nothing is new. */

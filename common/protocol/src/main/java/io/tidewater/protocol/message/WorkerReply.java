@@ -3,8 +3,10 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerView;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a dispatcher sends to a worker. */
 public sealed interface WorkerReply extends Reply {
@@ -14,11 +16,12 @@ public sealed interface WorkerReply extends Reply {
    * @param requestId that of the poll, or the subscription's number
    * @param slackMillis how long these jobs may hold their slots without keeping another waiting.
    *     Until then the worker may keep a completion, to report it with the others
+   * @param clockMillis the node's monotonic clock when it leased the jobs
    */
   @Tag(40)
-  record Deliveries(long requestId, List<Delivery> jobs, int slackMillis) implements WorkerReply {
+  record Deliveries(long requestId, List<Delivery> jobs, int slackMillis, @Extension(value = 520, advisory = true) @Nullable Long clockMillis) implements WorkerReply, Stamped {
     public Deliveries(long requestId, List<Delivery> jobs) {
-      this(requestId, jobs, 0);
+      this(requestId, jobs, 0, null);
     }
   }
 

@@ -67,11 +67,11 @@ public final class Outbox {
     }
   }
 
-  /** Calls {@code answered} for each poll that got jobs. */
-  public void send(Consumer<Taker> answered, long now) {
+  /** Calls {@code answered} for each poll that got jobs. {@code clockMillis} is {@code now} on the node's clock. */
+  public void send(Consumer<Taker> answered, long now, long clockMillis) {
     for (Taker taker : filled) {
       List<Delivery> jobs = Objects.requireNonNull(taker.outbox());
-      var deliveries = new Deliveries(taker.id(), jobs, Slack.millisOf(taker, jobs));
+      var deliveries = new Deliveries(taker.id(), jobs, Slack.millisOf(taker, jobs), clockMillis);
       Worker worker = taker.worker();
       int bytes = taker.outboxBytes();
       taker.clearOutbox();

@@ -25,6 +25,8 @@ final class LeasesApi {
   /** A header, as an earlier release would refuse a new field. */
   private static final String QUEUES = "tidewater-queues";
 
+  private static final String WAITED = "tidewater-waited";
+
   private LeasesApi() {}
 
   static CompletableFuture<Response> lease(Call call) {
@@ -35,7 +37,7 @@ final class LeasesApi {
     Integer queues = said == null ? null : Integer.valueOf(said);
     return call.cluster()
         .poll(call.request().json(in -> read(in, queues)), call.request())
-        .thenApply(leased -> reply(call.cluster(), leased, call.request().replyRoomBytes()));
+        .thenApply(leased -> reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes()).with(WAITED, Long.toString(leased.waitedMillis())));
   }
 
   private static Response reply(Cluster cluster, List<Delivery> leased, long roomBytes) {

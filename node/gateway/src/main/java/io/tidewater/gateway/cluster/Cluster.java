@@ -94,15 +94,19 @@ public record Cluster(
     return client.passOn(jobs, origins, caller);
   }
 
+  /** A poll's jobs, whose leases were granted no sooner than so long after it began. */
+  public record Leased(List<Delivery> jobs, long waitedMillis) {}
+
   /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
-  public CompletableFuture<List<Delivery>> poll(Poll poll, Request request) {
+  public CompletableFuture<Leased> poll(Poll poll, Request request) {
     List<String> types = typeLists.keep(poll.types);
     var tag =
         WorkerTag.ofPoller(poll.queue, poll.worker, request.callerHost(), poll.max)
             .withQueues(poll.queues);
     var demand =
         new Demand(poll.queue, types, poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
-    CompletableFuture<List<Delivery>> jobs = client.leases().lease(demand, poll.waitMillis).jobs();
+    Leases.Request asked = client.leases().lease(demand, poll.waitMillis);
+    CompletableFuture<List<Delivery>> jobs = asked.jobs();
     // The request may outlive this poll, and must not keep its jobs.
     AtomicReference<@Nullable Future<?>> waiting = new AtomicReference<>(jobs);
     var _ =
@@ -116,7 +120,7 @@ public record Cluster(
                 ? completedFuture(List.of())
                 : CompletableFuture.failedFuture(failure));
     request.whenAbandoned(() -> Optional.ofNullable(waiting.get()).ifPresent(w -> w.cancel(false)));
-    return answer;
+    return answer.thenApply(leased -> new Leased(leased, asked.waitedMillis()));
   }
 
   public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {

@@ -70,6 +70,7 @@ final class Receiving {
     long startNanos = System.nanoTime();
     return call.cluster()
         .poll(poll, call.request())
+        .thenApply(Cluster.Leased::jobs)
         .thenCompose(jobs ->
             jobs.stream().noneMatch(job -> job.lease().attempt() > 1)
                 ? completedFuture(jobs)

@@ -74,6 +74,8 @@ paths:
       responses:
         "200":
           description: The jobs; none if the wait ran out
+          headers:
+            Tidewater-Waited: {description: The leases began at least so many milliseconds after the request was sent, schema: {type: integer, format: int64}}
           content:
             application/json:
               schema:

@@ -1,0 +1,33 @@
+package io.tidewater.client.core;
+
+/**
+ * How lately a leased job is known to have been unfinished, on the client's clock. No job may start
+ * over a second after its completion or cancel was confirmed, so one that is not fresh is checked
+ * with the cluster first. The Node.js and Python clients have the same rule.
+ *
+ * @param sinceMillis its delivery was sent, or its lease last granted, no earlier than this
+ * @param lastCheckMillis how long the latest check took; 0 if there was none
+ */
+record Freshness(
+    long sinceMillis, long untilMillis, long lastCheckMillis, long earlierCheckMillis) {
+  /** The rest of the second is for getting the handler going. */
+  private static final long MILLIS = 750;
+
+  private static final long JITTER_MILLIS = 100;
+
+  static Freshness ofDelivery(long sentAtMillis) {
+    return new Freshness(sentAtMillis, sentAtMillis + MILLIS, 0, 0);
+  }
+
+  boolean holdsAt(long nowMillis) {
+    return nowMillis <= untilMillis;
+  }
+
+  /** Three slow checks running show a way that allows no quicker, and jobs must still start. */
+  Freshness checked(long askedAtMillis, long nowMillis) {
+    long took = nowMillis - askedAtMillis;
+    long quickest = Math.min(took, Math.min(lastCheckMillis, earlierCheckMillis));
+    long until = askedAtMillis + Math.max(MILLIS, quickest + JITTER_MILLIS);
+    return new Freshness(askedAtMillis, until, took, lastCheckMillis);
+  }
+}
