@@ -295,7 +295,10 @@ final class HandlersTest {
               turns.acquireUninterruptibly();
               return CompletableFuture.completedFuture(true);
             };
-        var _ = way.equals("async") ? builder.onAsync(type, handler) : builder.on(type, handler::handle);
+        var _ =
+            way.equals("async")
+                ? builder.onAsync(type, handler)
+                : builder.on(type, handler::handle);
       }
       builder.start();
       String first = ran.take().type();

@@ -191,6 +191,6 @@ public final class Lease {
   }
 
   synchronized long runEndsAtMillis() {
-    return runsFromMillis        + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
+    return runsFromMillis + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
   }
 }

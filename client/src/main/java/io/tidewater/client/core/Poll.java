@@ -160,7 +160,8 @@ public final class Poll {
 
   private void finish(List<Delivery> jobs, long sentAtMillis) {
     if (close()) {
-      cluster.scheduler.defer(() -> polls.awaitChecks(jobs, Freshness.ofDelivery(sentAtMillis), this::handOver));
+      cluster.scheduler.defer(
+          () -> polls.awaitChecks(jobs, Freshness.ofDelivery(sentAtMillis), this::handOver));
     }
   }
 

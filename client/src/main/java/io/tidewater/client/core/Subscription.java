@@ -326,7 +326,8 @@ public final class Subscription implements Part {
     public void delivered(WorkerReply.Deliveries deliveries, Freshness freshness) {
       long now = scheduler.now();
       for (Delivery job : deliveries.jobs()) {
-        Lease lease = new Lease(job, freshness, now, deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS);
+        Lease lease =
+            new Lease(job, freshness, now, deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS);
         if (stopping) {
           release(lease);
         } else {

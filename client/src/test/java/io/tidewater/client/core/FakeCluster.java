@@ -283,7 +283,11 @@ final class FakeCluster implements Dialer, Clock {
               link.node,
               staleMaps.getOrDefault(link.node, map),
               List.of(),
-              new TreeMap<>(leaders), null, null, null, stamp()));
+              new TreeMap<>(leaders),
+              null,
+              null,
+              null,
+              stamp()));
     }
   }
 }

@@ -128,7 +128,9 @@ final class LateDeliveryTest {
 
   private void send(Arrival<?> asked, long number, int count, long heldMillis) {
     List<Delivery> jobs =
-        Stream.generate(() -> FakeCluster.delivery(asked.node(), ++delivered)).limit(count).toList();
+        Stream.generate(() -> FakeCluster.delivery(asked.node(), ++delivered))
+            .limit(count)
+            .toList();
     asked.answer(new WorkerReply.Deliveries(number, jobs, 0, cluster.stamp()));
     cluster.pauseClient(heldMillis);
     cluster.run(1);

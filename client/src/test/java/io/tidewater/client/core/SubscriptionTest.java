@@ -535,7 +535,9 @@ final class SubscriptionTest implements Subscription.Listener {
     Arrival<Subscribe> feed = feeds.get(dispatcher);
     List<Delivery> jobs =
         Stream.generate(() -> FakeCluster.delivery(dispatcher, ++delivered)).limit(count).toList();
-    feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), jobs, slackMillis, cluster.stamp()));
+    feed.answer(
+        new WorkerReply.Deliveries(
+            feed.message().subscription(), jobs, slackMillis, cluster.stamp()));
     cluster.run(1);
   }
 

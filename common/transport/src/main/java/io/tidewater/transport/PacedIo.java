@@ -73,7 +73,7 @@ final class PacedIo implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return handler.register(handle);
+    return new KeptRegistration(handler.register(handle));
   }
 
   @Override

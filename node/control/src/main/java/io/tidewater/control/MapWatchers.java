@@ -110,6 +110,7 @@ final class MapWatchers {
             replicas.leaders(),
             cache.finishedSplits(),
             cutOff ? true : null,
-            cache.formatWait(), platform.clock().monotonicMillis()));
+            cache.formatWait(),
+            platform.clock().monotonicMillis()));
   }
 }

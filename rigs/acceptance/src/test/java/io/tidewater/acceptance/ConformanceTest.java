@@ -45,28 +45,35 @@ class ConformanceTest {
     NODE,
     PYTHON;
 
-    Program start(Path installed, LocalCluster cluster, String urls, String command, String queue, Object... numbers) throws IOException {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    Stream<String> program =
-        switch (this) {
-          case JAVA ->
-              Stream.of(
-                  java,
-                  "-Xmx256m",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  "Driver.java",
-                  command,
-                  String.join(",", cluster.addresses()),
-                  queue);
-          case NODE -> Stream.of("node", "driver.mjs", command, urls, queue);
-          case PYTHON -> Stream.of("python3", "driver.py", command, urls, queue);
-        };
-    return Program.start(
-        installed,
-        Map.of(),
-        Stream.concat(program, Stream.of(numbers).map(String::valueOf)).toList());
-  }
+    Program start(
+        Path installed,
+        LocalCluster cluster,
+        String urls,
+        String command,
+        String queue,
+        Object... numbers)
+        throws IOException {
+      String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+      Stream<String> program =
+          switch (this) {
+            case JAVA ->
+                Stream.of(
+                    java,
+                    "-Xmx256m",
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    "Driver.java",
+                    command,
+                    String.join(",", cluster.addresses()),
+                    queue);
+            case NODE -> Stream.of("node", "driver.mjs", command, urls, queue);
+            case PYTHON -> Stream.of("python3", "driver.py", command, urls, queue);
+          };
+      return Program.start(
+          installed,
+          Map.of(),
+          Stream.concat(program, Stream.of(numbers).map(String::valueOf)).toList());
+    }
   }
 
   private Path installed;

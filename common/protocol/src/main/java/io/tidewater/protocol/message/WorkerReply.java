@@ -19,7 +19,12 @@ public sealed interface WorkerReply extends Reply {
    * @param clockMillis the node's monotonic clock when it leased the jobs
    */
   @Tag(40)
-  record Deliveries(long requestId, List<Delivery> jobs, int slackMillis, @Extension(value = 520, advisory = true) @Nullable Long clockMillis) implements WorkerReply, Stamped {
+  record Deliveries(
+      long requestId,
+      List<Delivery> jobs,
+      int slackMillis,
+      @Extension(value = 520, advisory = true) @Nullable Long clockMillis)
+      implements WorkerReply, Stamped {
     public Deliveries(long requestId, List<Delivery> jobs) {
       this(requestId, jobs, 0, null);
     }

@@ -67,7 +67,10 @@ public final class Outbox {
     }
   }
 
-  /** Calls {@code answered} for each poll that got jobs. {@code clockMillis} is {@code now} on the node's clock. */
+  /**
+   * Calls {@code answered} for each poll that got jobs. {@code clockMillis} is {@code now} on the
+   * node's clock.
+   */
   public void send(Consumer<Taker> answered, long now, long clockMillis) {
     for (Taker taker : filled) {
       List<Delivery> jobs = Objects.requireNonNull(taker.outbox());

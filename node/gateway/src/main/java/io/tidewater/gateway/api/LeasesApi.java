@@ -37,7 +37,9 @@ final class LeasesApi {
     Integer queues = said == null ? null : Integer.valueOf(said);
     return call.cluster()
         .poll(call.request().json(in -> read(in, queues)), call.request())
-        .thenApply(leased -> reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes()).with(WAITED, Long.toString(leased.waitedMillis())));
+        .thenApply(leased ->
+            reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes())
+                .with(WAITED, Long.toString(leased.waitedMillis())));
   }
 
   private static Response reply(Cluster cluster, List<Delivery> leased, long roomBytes) {

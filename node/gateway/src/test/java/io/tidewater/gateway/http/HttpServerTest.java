@@ -571,6 +571,26 @@ class HttpServerTest {
     assertThat(client.hasEnded()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void soDoesOneWhoseRepliesAreLargeOrPipelined(int requests) throws Exception {
+    start();
+    String large = "x".repeat(900_000);
+    // The end of input may be read with the requests or after them.
+    for (int round = 0; round < 20; round++) {
+      try (RawHttp client = connect().send(post("/held", "").repeat(requests))) {
+        Thread.sleep(round % 2 * 5L);
+        client.socket.shutdownOutput();
+        for (int i = 0; i < requests; i++) {
+          calls.take().answer(large);
+          Thread.sleep(5);
+          assertThat(client.reply().body().length()).isEqualTo(large.length());
+        }
+        assertThat(client.hasEnded()).isTrue();
+      }
+    }
+  }
+
   @Test
   void aReplyThatIsNeverReadIsUndone() throws Exception {
     start(Duration.ofSeconds(1));

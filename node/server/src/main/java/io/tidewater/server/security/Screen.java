@@ -25,7 +25,8 @@ final class Screen {
           new WorkerReply.Deliveries(
               reply.requestId(),
               deliveries.jobs().stream().map(d -> sealed(seals, d)).toList(),
-              deliveries.slackMillis(), deliveries.clockMillis());
+              deliveries.slackMillis(),
+              deliveries.clockMillis());
       case ShardReply.Page page -> page(token, page);
       case ControlReply.MapUpdate update -> withoutSchedules(update);
       case ControlReply.Stats stats -> stats(token, stats);
@@ -81,7 +82,8 @@ final class Screen {
         update.leaders(),
         update.finishedSplits(),
         update.cutOff(),
-        update.formatWait(), update.clockMillis());
+        update.formatWait(),
+        update.clockMillis());
   }
 
   private static MapDelta withoutSchedules(MapDelta delta) {
