@@ -22,7 +22,7 @@ So the stack grew with the number of such lanes. The first guess, one lane with 
 | The Java client's and the gateway's paging | Futures complete from a queue, never within the call |
 | Codecs, JSON, folders, handovers of leaders | Bounded by declarations or constants |
 
-It does not follow a callback that is passed to another callback, or a future's dependents. The latter were read, as were the regular expressions, and the Node.js client's batcher and worker, where halving a refused batch goes ten deep.
+It does not follow a callback that is passed to another callback, or a future's dependents. The latter were read, as were the regular expressions, and the Node.js and Python clients' batchers, where halving a refused batch goes ten deep.
 
 ## The drain was slow too
 

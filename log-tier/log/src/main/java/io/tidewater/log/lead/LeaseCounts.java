@@ -87,7 +87,7 @@ final class LeaseCounts {
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, Watch> watches = new LinkedHashMap<>();
 
-  /** Which policies had a concurrency, in the map with this version. */
+  /** Of the policies that set any limit, which had a concurrency in the map that was seen last. */
   private Map<TypeName, Boolean> coveredPolicies = Map.of();
 
   private long seenMapVersion = -1;
@@ -233,7 +233,9 @@ final class LeaseCounts {
     seenMapVersion = map.version();
     Map<TypeName, Boolean> before = coveredPolicies;
     coveredPolicies =
-        map.policies().keySet().stream().collect(Collectors.toMap(name -> name, this::isLimited));
+        map.policies().entrySet().stream()
+            .filter(own -> own.getValue().concurrency() != null || own.getValue().limit() != null)
+            .collect(Collectors.toMap(Map.Entry::getKey, own -> isLimited(own.getKey())));
     if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
       Consumer<JobRef> cover = job -> fences.cover(job.name().queue(), job.atMillis());
       Runnable done =
