@@ -32,6 +32,8 @@ A job now carries on only if its node is still the shard's only replica, the old
 
 **A replaced job makes one letter.** Its first record and its newest payload are read in either order, perhaps from two disks. The reader leaves the first out if it can read the newest. Merging them at the leader, as for an only copy, would have let the second disk add the stale payload again.
 
+**Leaving a job out needs no room.** At first a full shard made the salvage wait. Its jobs would have finished meanwhile, and then filled it again as letters.
+
 **It works at cluster format 4,** since lost members keep the format from rising. A leader of 18101d19 would ignore a flag that asks for salvaged letters only, and delete them all. So such a selection looks empty to it.
 
 **The count is a bitmap in each spill's row.** It was first a field of each type's tally. But a tally is as of the last checkpoint, and would have drifted below zero once 18101d19 had rewritten it.

@@ -343,3 +343,13 @@ test('on a phone the dialogs can be read', async () => {
   const state = await page.locator('#listing td:nth-child(2)').boundingBox();
   assert.deepEqual([field.x >= dialog.x + 20, state.width > 60], [true, true]);
 });
+
+test('salvaged dead letters are counted, and listed apart from the others', async () => {
+  await bury('failed', 2);
+  await openWith((stats) => (stats.salvaged = 1200));
+
+  await page.getByRole('button', { name: '1,200 salvaged' }).click();
+
+  await page.getByText('No dead letters').waitFor();
+  assert.ok(await page.locator('#redrive-all').isDisabled());
+});

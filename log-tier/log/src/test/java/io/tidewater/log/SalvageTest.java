@@ -17,9 +17,12 @@ import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.Seals;
+import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.Index;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
@@ -200,6 +203,37 @@ class SalvageTest {
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 2));
+  }
+
+  @Test
+  void anOnlyCopyRunsNoJobThatItHadHandedOverInASplit() throws IOException {
+    LogCluster cluster = cluster(1, 1);
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 1_000);
+    List<String> moved =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> "a-job-of-two-kilobytes-" + i)
+            .filter(id -> JobKey.hashOf(id) >= Long.MAX_VALUE / 2)
+            .toList();
+    cluster.startSplit();
+    cluster.world.runFor(5_000);
+    moved.forEach(cluster::complete);
+
+    // The parent no longer knows that it has removed its copies.
+    Keys parent = new Keys(1);
+    cluster.host(1).crash();
+    cluster
+        .host(1)
+        .drive()
+        .index()
+        .write(List.of(new Index.DeleteRange(parent.of(Keys.SHARD), parent.after(Keys.ID_BLOB))));
+    loseIndex(cluster.host(1));
+    cluster.host(1).start();
+    cluster.world.await("the salvage ends", () -> !hasSetAside(cluster.host(1)), 60_000);
+
+    assertThat(moved)
+        .flatMap(cluster::lookUp)
+        .map(JobView::cause)
+        .containsOnly(JobView.Cause.SALVAGED);
   }
 
   @Test

@@ -95,6 +95,24 @@ class SalvagedLettersTest {
   }
 
   @Test
+  void aFullShardNeedsNoRoomToLeaveOutTheJobsThatItHas() {
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      cluster.enqueueBacklog("a-job-of-two-kilobytes-" + part + "-", 50);
+    }
+    stopSurvivor();
+    cluster.hosts.subList(0, 2).forEach(Disasters::loseIndex);
+    cluster.host(2).drive().wipe();
+    cluster.quotaBytes -= Disasters.QUOTA_BYTES / 20;
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+
+    Disasters.acceptRisk(cluster);
+
+    cluster.world.await("the salvage ends", () -> !Disasters.hasSetAside(cluster.host(1)), 60_000);
+    checkCount(0);
+  }
+
+  @Test
   void aLetterHoldsNoIdAndDisplacesNoJob() {
     cluster.rememberRareIdsFor(HOUR);
     stopSurvivor();

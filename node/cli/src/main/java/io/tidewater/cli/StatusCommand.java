@@ -105,7 +105,7 @@ final class StatusCommand extends ClientCommand {
       lines.add(
           String.format(
               Locale.ROOT,
-              "%,d salvaged jobs wait as dead letters. See: tidewater dead list --salvaged",
+              "Salvaged jobs that wait as dead letters, to be redriven or deleted: %,d",
               stats.salvagedCount()));
     }
     if (!stats.shardsMissing().isEmpty()) {

@@ -10,12 +10,14 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +25,31 @@ import org.jspecify.annotations.Nullable;
  * kept. Of two jobs that would both run, the earlier becomes a dead letter.
  */
 final class Merger {
-  private final ShardLeader leader;
+  private final Transitions transitions;
+  private final Supplier<Policies> policies;
+  private final Clock clock;
+  private final IdHolders idHolders;
+  private final Supplier<ShardLeader.Listener> relay;
   private final Proposals proposals;
 
   /** Salvaged records are of this cluster's own history, and a replaced job comes as several. */
   private final boolean salvaged;
 
-  Merger(ShardLeader leader, boolean salvaged) {
-    this.leader = leader;
+  Merger(
+      Proposals proposals,
+      Transitions transitions,
+      Supplier<Policies> policies,
+      Clock clock,
+      IdHolders idHolders,
+      Supplier<ShardLeader.Listener> relay,
+      boolean salvaged) {
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.policies = policies;
+    this.clock = clock;
+    this.idHolders = idHolders;
+    this.relay = relay;
     this.salvaged = salvaged;
-    proposals = leader.proposals;
   }
 
   void take(JobView view, List<JobRef> sameId, Kin kin) {
@@ -62,23 +79,27 @@ final class Merger {
 
   /** It changes no job here, and is left out only if one has its very payload. */
   private void takeLetter(JobView view, List<JobRef> sameId, Kin kin) {
-    if (sameId.stream().noneMatch(record -> kin.holdsPayloadOf(record, view.job()))) {
-      proposals.restore(recordOf(view), JobViews.imported(view, leader.clock.wallMillis()));
+    if (!needsNoLetterFor(view, sameId, kin)) {
+      proposals.restore(recordOf(view), JobViews.imported(view, clock.wallMillis()));
     }
   }
 
+  boolean needsNoLetterFor(JobView view, List<JobRef> sameId, Kin kin) {
+    return view.cause() == Cause.SALVAGED
+        && sameId.stream().anyMatch(record -> kin.holdsPayloadOf(record, view.job()));
+  }
+
   private Job recordOf(JobView view) {
-    return leader.topology().map().hasFormat(5) ? view.job() : view.job().with(null);
+    return policies.get().topology().map().hasFormat(5) ? view.job() : view.job().with(null);
   }
 
   void supersede(JobRef record) {
-    leader.transitions.apply(
-        record, new Supersede(leader.relay().mayBeDispatched(record.sequence())));
+    transitions.apply(record, new Supersede(relay.get().mayBeDispatched(record.sequence())));
   }
 
   private void fitIn(JobView view, List<CurrentJob> here) {
     Job job = recordOf(view);
-    JobState state = JobViews.imported(view, leader.clock.wallMillis());
+    JobState state = JobViews.imported(view, clock.wallMillis());
     long time = job.enqueuedAtMillis();
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
     if (!(state instanceof Whole arrived)) {
@@ -97,7 +118,7 @@ final class Merger {
           displace(unfinished.job());
         }
         proposals.restore(job, arrived);
-        leader.idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
+        idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
       }
     }
   }
@@ -137,9 +158,9 @@ final class Merger {
       supersede(owner);
     } else if (owner.isLeased() || arrived.equals(Waiting.of(payload))) {
       // Its job runs here, or the payload has no past that could be read.
-      leader.transitions.apply(owner, new Replace(payload, proposals.nextSequence()));
+      transitions.apply(owner, new Replace(payload, proposals.nextSequence()));
     } else {
-      leader.transitions.apply(owner, new Mend(payload, proposals.nextSequence(), arrived));
+      transitions.apply(owner, new Mend(payload, proposals.nextSequence(), arrived));
     }
   }
 
@@ -157,16 +178,16 @@ final class Merger {
       displace(unfinished.job());
     }
     proposals.restore(standIn, state);
-    leader.idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
+    idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
   }
 
   /** It comes before what takes its place, as the two may fall into different entries. */
   private void displace(JobRef job) {
-    leader.transitions.apply(job, displacement());
+    transitions.apply(job, displacement());
   }
 
   private Dead gaveWay(Whole arrived) {
-    return Dead.of(arrived, Cause.DISPLACED, displacement().error(), leader.clock.wallMillis());
+    return Dead.of(arrived, Cause.DISPLACED, displacement().error(), clock.wallMillis());
   }
 
   private Displace displacement() {

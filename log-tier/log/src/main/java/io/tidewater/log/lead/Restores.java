@@ -1,14 +1,18 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
@@ -23,7 +27,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes requests with jobs from a backup or from salvaged files. */
@@ -31,18 +38,43 @@ final class Restores {
   /** An ID may have any number of dead letters, and each that is read takes memory. */
   private static final int READ_BYTES = 1 << 20;
 
-  private final ShardLeader leader;
+  private final Group group;
+  private final ShardStore store;
+  private final StoreReads reads;
+  private final Transitions transitions;
+  private final Supplier<Policies> policies;
+  private final Clock clock;
+  private final LongPredicate owns;
+  private final BooleanSupplier isOnlyCopy;
   private final Proposals proposals;
   private final Merger merger;
   private final boolean salvaged;
   private final Kin kin;
 
-  Restores(ShardLeader leader, boolean salvaged) {
-    merger = new Merger(leader, salvaged);
+  Restores(
+      Group group,
+      ShardStore store,
+      StoreReads reads,
+      Proposals proposals,
+      Transitions transitions,
+      Supplier<Policies> policies,
+      Clock clock,
+      LongPredicate owns,
+      BooleanSupplier isOnlyCopy,
+      Merger merger,
+      boolean salvaged) {
     this.salvaged = salvaged;
-    kin = new Kin(leader::policies);
-    this.leader = leader;
-    proposals = leader.proposals;
+    kin = new Kin(policies);
+    this.group = group;
+    this.store = store;
+    this.reads = reads;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.policies = policies;
+    this.clock = clock;
+    this.owns = owns;
+    this.isOnlyCopy = isOnlyCopy;
+    this.merger = merger;
   }
 
   void receive(Call call, Restore request) {
@@ -65,14 +97,14 @@ final class Restores {
 
   /** The reads also show damage, and a job that is left out may be the last whole copy. */
   private void readKin(Restore request, List<ScopedId> ids, Consumer<IdMatches> done) {
-    leader.reads.findIds(
+    reads.findIds(
         ids,
         matches -> {
           Set<JobRef> unread = nextUnread(request, ids, matches);
           if (unread.isEmpty()) {
             done.accept(matches);
           } else {
-            leader.reads.load(
+            reads.load(
                 unread,
                 loaded -> {
                   kin.note(unread, loaded);
@@ -127,7 +159,7 @@ final class Restores {
   }
 
   private void decide(Call call, Restore request, List<ScopedId> ids, IdMatches matches) {
-    Room room = leader.group.majorityRoom();
+    Room room = group.majorityRoom();
     boolean hasRoom = room == Room.AVAILABLE && proposals.hasRoomForJobs();
     int done = 0;
     while (done < ids.size() && take(request, done, ids.get(done), matches, hasRoom)) {
@@ -158,7 +190,7 @@ final class Restores {
     for (JobRef owner : sameId) {
       if (Objects.equals(owner.version(), damaged.sequence())
           && owner.state() instanceof Whole state) {
-        leader.transitions.apply(owner, new Mend(payload, proposals.nextSequence(), state));
+        transitions.apply(owner, new Mend(payload, proposals.nextSequence(), state));
         return;
       }
     }
@@ -172,16 +204,16 @@ final class Restores {
 
   /** A node of 18101d19 sends the jobs that it salvages as they stood. */
   private JobView asSentToday(JobView view) {
-    ClusterMap map = leader.topology().map();
+    ClusterMap map = policies.get().topology().map();
     return salvaged && map.copies() > 1 && !map.hasFormat(5)
-        ? JobViews.inDoubt(view, leader.clock.wallMillis())
+        ? JobViews.inDoubt(view, clock.wallMillis())
         : view;
   }
 
   /** False if the job must be sent again later, or to another shard. */
   private boolean take(Restore request, int i, ScopedId id, IdMatches matches, boolean hasRoom) {
     long serial = request.serials()[i];
-    if (!leader.owns(id.hash())) {
+    if (!owns.test(id.hash())) {
       return false;
     }
     if (hasRunOrIsHere(request, i)
@@ -190,23 +222,24 @@ final class Restores {
       return true;
     }
     List<JobRef> damaged = new ArrayList<>(matches.damagedWith(id));
-    leader.store.hot().withId(id).stream().filter(leader.store::isDamaged).forEach(damaged::add);
+    store.hot().withId(id).stream().filter(store::isDamaged).forEach(damaged::add);
     if (proposals.addedWithId(id.queue(), id.id()) != null
-        || leader.store.hasHotPlaceholder()
-        || !(damaged.isEmpty() || leader.isOnlyCopy())) {
+        || store.hasHotPlaceholder()
+        || !(damaged.isEmpty() || isOnlyCopy.getAsBoolean())) {
       return false;
     }
 
     JobView view = asSentToday(request.jobs().get(i));
     JobRef ruin =
         proposals.withId(id, damaged).stream()
-            .filter(record -> leader.store.isDamaged(record) && isCopyOf(view.job(), record))
+            .filter(record -> store.isDamaged(record) && isCopyOf(view.job(), record))
             .findFirst()
             .orElse(null);
-    if (!hasRoom) {
-      return false;
-    }
     List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
+    if (!hasRoom) {
+      // Otherwise the jobs that fill the shard would finish first, and then fill it as letters.
+      return ruin == null && merger.needsNoLetterFor(view, sameId, kin);
+    }
     if (ruin == null) {
       merger.take(view, sameId, kin);
     } else if (ruin.isLaterPayload()) {

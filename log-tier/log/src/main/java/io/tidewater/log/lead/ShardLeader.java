@@ -262,7 +262,7 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
       case ShardRequest.Restore restore -> {
         clock.inheritJobs();
-        new Restores(this, client instanceof SalvagerLink).receive(call, restore);
+        newRestores(client instanceof SalvagerLink).receive(call, restore);
       }
       case ShardRequest.GetBound bound -> bounds.give(call, bound);
       case ShardRequest.Sweep asked -> {
@@ -464,5 +464,22 @@ public final class ShardLeader implements Issuer.Host {
 
   Listener relay() {
     return Objects.requireNonNull(relay);
+  }
+
+  private Restores newRestores(boolean salvaged) {
+    var merger =
+        new Merger(proposals, transitions, policies, clock, idHolders, this::relay, salvaged);
+    return new Restores(
+        group,
+        store,
+        reads,
+        proposals,
+        transitions,
+        policies,
+        clock,
+        hashRange::serves,
+        this::isOnlyCopy,
+        merger,
+        salvaged);
   }
 }
