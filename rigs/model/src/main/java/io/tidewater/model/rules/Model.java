@@ -204,7 +204,7 @@ public final class Model {
               n ->
                   total == null
                       || (least - own.getMin() + n <= total && total <= most - own.getMax() + n));
-      if (own.getMin() > 0 || namesIn(exchange).anyMatch(name::equals)) {
+      if (own.getMin() > 0 || exchange.call() instanceof Call.Statistic || namesIn(exchange).anyMatch(name::equals)) {
         meet(name, exchange, Objects.requireNonNull(before.get(name)));
       }
     });

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which settings may have been in force at which times. */
 final class Policies {
-  private static final long APPLIES_WITHIN_MILLIS = 1_000;
+  
 
   /** Any other field is 0, for none. */
   private static final Map<Field, List<Long>> DEFAULTS =
@@ -119,14 +119,19 @@ final class Policies {
   private Span applies(Exchange change) {
     Span call = timeline.of(change);
     return new Span(
-        call.from(), change.isUnknown() ? Span.NEVER : call.to() + APPLIES_WITHIN_MILLIS);
+        call.from(), change.isUnknown() ? Span.NEVER : call.to() + lagOf(change.call()));
   }
 
   private static List<Long> defaultOf(Field field) {
     return DEFAULTS.getOrDefault(field, List.of(0L));
   }
 
-  private static Span within(Span span, long from, long to) {
+  /** A change is in force once confirmed, but dispatchers may have a second's permits of a limit. */
+private static long lagOf(Call change) {
+return change instanceof Call.SetPolicy set && !List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field()) ? 0 : 1_000;
+}
+
+private static Span within(Span span, long from, long to) {
     return new Span(Math.max(span.from(), from), Math.min(span.to(), to));
   }
 

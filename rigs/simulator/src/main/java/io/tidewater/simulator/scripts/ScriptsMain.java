@@ -40,7 +40,10 @@ public final class ScriptsMain implements Callable<Integer> {
   @Option(names = "--quick", description = "Stop as soon as every pair of features has met.")
   private boolean quick;
 
-  @Option(names = "--without", split = ",", description = "Verbs and options to leave out.")
+  @Option(names = "--any-pairs", description = "Pass even if some pairs never met, as in a short run.")
+private boolean anyPairs;
+
+@Option(names = "--without", split = ",", description = "Verbs and options to leave out.")
   private Set<String> without = Set.of();
 
   @Option(names = "--replay", description = "Play the script in this file, and show its answers.")
@@ -86,7 +89,7 @@ public final class ScriptsMain implements Callable<Integer> {
         });
     List.copyOf(failed.values()).parallelStream().limit(failuresMax).forEach(ScriptsMain::show);
     List<String> unmet = pairs.unmet();
-    if (failed.isEmpty()) {
+    if (failed.isEmpty() && !anyPairs) {
       unmet.forEach(pair -> System.out.println("NEVER MET: " + pair));
     }
     System.out.printf(
@@ -97,7 +100,7 @@ public final class ScriptsMain implements Callable<Integer> {
         pairs.count() - unmet.size(),
         pairs.count(),
         (System.nanoTime() - startNanos) / 1_000_000_000);
-    return failed.isEmpty() && unmet.isEmpty();
+    return failed.isEmpty() && (anyPairs || unmet.isEmpty());
   }
 
   private boolean allows(String feature) {
