@@ -103,6 +103,7 @@ public final class Simulation {
     }
     await(Check.CLUSTER_RECOVERS, cluster::isSettled);
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
+    load.judgeScripts();
     History history = cluster.audits().history();
     awaitTicks(history);
     load.deleteSchedule();

@@ -14,6 +14,8 @@ public sealed interface Answer {
 
   record Invalid() implements Answer {}
 
+  record NoRoom() implements Answer {}
+
   record Saved() implements Answer {}
 
   record Duplicate(String type) implements Answer {}

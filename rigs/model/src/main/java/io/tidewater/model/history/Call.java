@@ -131,10 +131,14 @@ public sealed interface Call {
     SPLIT,
     MOVE,
     /** A backup is restored into a new cluster, which takes the place of the old. */
-    RESTORE;
+    RESTORE,
+    /** Any of the simulator's faults, such as partitions, pauses and lost disks. */
+    STORM,
+    /** No fault, but other queues' jobs may fill the disks. */
+    CROWDING;
 
     public boolean losesDispatcher() {
-      return this == FAILOVER || this == POWER_CUT || this == RESTORE;
+      return this == FAILOVER || this == POWER_CUT || this == RESTORE || this == STORM;
     }
   }
 }

@@ -83,17 +83,22 @@ public final class Model {
     return exchange.startNanos() - (exchange.call() instanceof Call.Statistic ? SECOND_NANOS : 0);
   }
 
-  private boolean isAlone(Exchange exchange) {
+  private Stream<Call> beside(Exchange exchange) {
     return history.stream()
-        .noneMatch(other ->
+        .filter(other ->
             other.number() != exchange.number()
-                && !(other.call() instanceof Call.Disturb)
                 && other.endNanos() > earliestNanos(exchange)
-                && !exchange.precedes(other));
+                && !exchange.precedes(other))
+        .map(Exchange::call)
+        .filter(call -> !(call instanceof Call.Disturb));
   }
 
-  private Scan scan(Call.Filter filter, Exchange exchange) {
-    return new Scan(filter, isAlone(exchange) ? Span.NEVER : timeline.of(exchange).from());
+  /** Two scans can pass each other among the dead letters of one ID. */
+  private Scan scan(Call.Filter filter, Exchange exchange, State state) {
+    boolean mayCross =
+        state.dead().size() > 1 && beside(exchange).anyMatch(Call.Bulk.class::isInstance);
+    boolean raced = beside(exchange).findAny().isPresent();
+    return new Scan(filter, mayCross ? 0 : raced ? timeline.of(exchange).from() : Span.NEVER);
   }
 
   private void begin(Exchange exchange) {
@@ -130,7 +135,8 @@ public final class Model {
       case Call.Bulk call when covers(call.filter(), name) ->
           counting(
               exchange,
-              state -> Operations.bulk(life, state, call, scan(call.filter(), exchange), now));
+              state ->
+                  Operations.bulk(life, state, call, scan(call.filter(), exchange, state), now));
       case Call.LookUp call when known && call.name().equals(name) ->
           plain(exchange, state -> views.lookUp(state, viewsOf(name, exchange), now));
       case Call.Listing call when known && covers(call.filter(), name) ->
@@ -138,11 +144,15 @@ public final class Model {
               exchange,
               state ->
                   views.list(
-                      state, call, scan(call.filter(), exchange), viewsOf(name, exchange), now));
+                      state,
+                      call,
+                      scan(call.filter(), exchange, state),
+                      viewsOf(name, exchange),
+                      now));
       case Call.Statistic call
           when known
               && call.queue().equals(name.queue())
-              && isAlone(exchange)
+              && beside(exchange).findAny().isEmpty()
               && !timeline.isUpset(now) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
       case Call.Disturb(var upset) when upset == Call.Upset.RESTORE ->
@@ -204,7 +214,9 @@ public final class Model {
               n ->
                   total == null
                       || (least - own.getMin() + n <= total && total <= most - own.getMax() + n));
-      if (own.getMin() > 0 || exchange.call() instanceof Call.Statistic || namesIn(exchange).anyMatch(name::equals)) {
+      if (own.getMin() > 0
+          || exchange.call() instanceof Call.Statistic
+          || namesIn(exchange).anyMatch(name::equals)) {
         meet(name, exchange, Objects.requireNonNull(before.get(name)));
       }
     });

@@ -48,6 +48,7 @@ final class Operations {
   private static Stream<Counted> retryNow(State state, List<Job> jobs, Span now) {
     if (jobs.isEmpty()
         || !(jobs.getFirst().phase() instanceof Waiting waiting)
+        || waiting.hold() == Hold.NONE
         || waiting.hold() == Hold.SNOOZE) {
       return Stream.of(new Counted(state, 0));
     }

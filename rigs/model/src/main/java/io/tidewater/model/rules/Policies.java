@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Which settings may have been in force at which times. */
 final class Policies {
-  
 
   /** Any other field is 0, for none. */
   private static final Map<Field, List<Long>> DEFAULTS =
@@ -126,12 +125,17 @@ final class Policies {
     return DEFAULTS.getOrDefault(field, List.of(0L));
   }
 
-  /** A change is in force once confirmed, but dispatchers may have a second's permits of a limit. */
-private static long lagOf(Call change) {
-return change instanceof Call.SetPolicy set && !List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field()) ? 0 : 1_000;
-}
+  /**
+   * A change is in force once confirmed, but dispatchers may have a second's permits of a limit.
+   */
+  private static long lagOf(Call change) {
+    return change instanceof Call.SetPolicy set
+            && !List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field())
+        ? 0
+        : 1_000;
+  }
 
-private static Span within(Span span, long from, long to) {
+  private static Span within(Span span, long from, long to) {
     return new Span(Math.max(span.from(), from), Math.min(span.to(), to));
   }
 

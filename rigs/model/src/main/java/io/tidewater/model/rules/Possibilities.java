@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 
 /** The states that one ID may be in, given every order in which its open calls may take effect. */
 final class Possibilities {
+  private static final int BRANCHES_MAX = 5_000;
   private static final int RECURRENCES_MAX = 4;
 
   /** What a call does to this ID, at one moment from {@code startNanos} until its answer. */
@@ -71,6 +72,9 @@ final class Possibilities {
     ArrayDeque<Branch> unexplored = new ArrayDeque<>(branches);
     branches = new LinkedHashSet<>();
     while (!unexplored.isEmpty()) {
+      if (seen.size() > BRANCHES_MAX) {
+        throw new Undecided();
+      }
       Branch branch = unexplored.remove();
       if (branch.counts.containsKey(ending.number())) {
         branches.add(branch);

@@ -48,7 +48,9 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
   record Payload(
       String text, Span enqueued, Span due, @Nullable Long expiresIn, List<String> leases) {
     Payload leasedAs(String token) {
-      return new Payload(text, enqueued, due, expiresIn, plus(leases, token));
+      return leases.contains(token)
+          ? this
+          : new Payload(text, enqueued, due, expiresIn, plus(leases, token));
     }
   }
 

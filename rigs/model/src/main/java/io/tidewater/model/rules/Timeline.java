@@ -16,13 +16,19 @@ final class Timeline {
   private static final long RECOVERY_MILLIS = 3_000;
 
   private final long skewMillis;
+  private final boolean crowded;
   private final List<Exchange> upsets;
 
   Timeline(List<Exchange> history, long skewMillis) {
     this.skewMillis = skewMillis;
+    crowded =
+        history.stream().anyMatch(each -> each.call().equals(new Call.Disturb(Upset.CROWDING)));
     upsets =
         history.stream()
-            .filter(each -> each.call() instanceof Call.Disturb(var upset) && upset != Upset.SPILL)
+            .filter(each ->
+                each.call() instanceof Call.Disturb(var upset)
+                    && upset != Upset.SPILL
+                    && upset != Upset.CROWDING)
             .toList();
   }
 
@@ -43,6 +49,10 @@ final class Timeline {
       }
     }
     return by;
+  }
+
+  boolean mayLackRoom() {
+    return crowded;
   }
 
   boolean isUpset(Span during) {

@@ -76,7 +76,9 @@ final class Views {
   private boolean mayShow(Job job, View view, Span now) {
     int used = job.tries().used();
     boolean outdated = job.phase() instanceof Running run && Life.isOutdated(job, run);
-    if (!outdated && !view.error().equals(job.tries().error())) {
+    if (!outdated
+        && !(timeline.mayLackRoom() && view.error().equals("[no room]"))
+        && !view.error().equals(job.tries().error())) {
       return false;
     }
     return switch (job.phase()) {

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 
 /** Every verb and option of a script, and the drawing of scripts. Any step may follow any. */
 public final class Grammar {
+  public static final List<String> TYPES = List.of("t", "u");
+
   private static final String TIMES = "200 700 2000 5000 60000";
 
   /** An option is drawn so many times in a hundred, with one of its values or as a flag. */
@@ -27,7 +29,7 @@ public final class Grammar {
 
   private static final Option ID = new Option("id", 50, "b c long");
   private static final Option QUEUE = new Option("queue", 6, "r");
-  private static final Option TYPE = new Option("type", 15, "t u");
+  private static final Option TYPE = new Option("type", 15, String.join(" ", TYPES));
   private static final Option BESIDE = new Option("&", 20, "");
   private static final Option BACK = new Option("back", 15, "1 2 3");
   private static final Option CLEAR = new Option("clear", 15, "");
@@ -139,7 +141,7 @@ public final class Grammar {
           .collect(Collectors.toUnmodifiableSet());
 
   /** Shows where every job has got to. */
-  private static final List<Step> ENDING =
+  static final List<Step> ENDING =
       Stream.of(
               "list-waiting",
               "list-dead",

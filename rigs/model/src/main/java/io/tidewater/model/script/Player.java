@@ -8,6 +8,7 @@ import io.tidewater.model.history.Exchange;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.rules.Mismatch;
 import io.tidewater.model.rules.Model;
+import io.tidewater.model.rules.Undecided;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Player {
   private final List<Offer> leases = new ArrayList<>();
   private final List<Offer> unreported = new ArrayList<>();
   private final Map<String, Name> keysSeen = new LinkedHashMap<>();
+  private volatile int skipBelow;
 
   /** With a prefix for its queues and its limit, a script can share a cluster with others. */
   public Player(Script script, Door door, String prefix) {
@@ -38,12 +40,17 @@ public final class Player {
     this.door = door;
   }
 
-  /** The model's verdict on what has been played. */
-  public synchronized Trial judge() {
+  /** The model's verdict on what has been played, amid these upsets with negative numbers. */
+  public synchronized Trial judge(List<Exchange> upsets) {
     List<Model.Meeting> meetings = new ArrayList<>();
     try {
-      Model.check(history, door.skewMillis(), meetings::add);
-      return new Trial(script, List.copyOf(history), meetings, null);
+      Model.check(
+          Stream.concat(history.stream(), upsets.stream()).toList(),
+          door.skewMillis(),
+          meetings::add);
+      return new Trial(script, List.copyOf(history), meetings, true, null);
+    } catch (Undecided e) {
+      return new Trial(script, List.copyOf(history), meetings, false, null);
     } catch (Mismatch e) {
       return failedWith(e);
     }
@@ -51,7 +58,7 @@ public final class Player {
 
   /** For a run that ended early, as when a node threw. */
   public synchronized Trial failedWith(Throwable failure) {
-    return new Trial(script, List.copyOf(history), List.of(), failure);
+    return new Trial(script, List.copyOf(history), List.of(), false, failure);
   }
 
   /** Completes once every step has its answer. */
@@ -62,9 +69,18 @@ public final class Player {
             : DONE;
     for (int number : IntStream.range(0, script.steps().size()).toArray()) {
       Step step = script.steps().get(number);
-      done = done.thenCompose(_ -> prepare(step)).thenCompose(_ -> take(step, number));
+      done =
+          done.thenCompose(_ ->
+              number < skipBelow
+                  ? DONE.thenApply(_ -> true)
+                  : prepare(step).thenCompose(_ -> take(step, number)).thenApply(_ -> true));
     }
     return done.thenCompose(_ -> allAnswered());
+  }
+
+  /** For a drawn script whose time is up. */
+  public void skipToEnding() {
+    skipBelow = script.steps().size() - Grammar.ENDING.size();
   }
 
   private CompletableFuture<?> prepare(Step step) {

@@ -7,10 +7,11 @@ import java.util.function.Function;
 /** Takes steps and options out of a script for as long as it fails in the same way. */
 public final class Shrinker {
   /** A step less shifts all later timing, so a race may need another seed to show again. */
-  private static final int SEEDS = 3;
+  private static final List<Integer> SEEDS = List.of(1, 4, 16);
 
   private final Function<Script, Trial> play;
   private Trial smallest;
+  private int seeds;
 
   private Shrinker(Trial failed, Function<Script, Trial> play) {
     this.play = play;
@@ -19,12 +20,15 @@ public final class Shrinker {
 
   public static Trial shrink(Trial failed, Function<Script, Trial> play) {
     Shrinker shrinker = new Shrinker(failed, play);
-    List<Step> before;
-    do {
-      before = shrinker.steps();
-      shrinker.dropSteps();
-      shrinker.dropOptions();
-    } while (!shrinker.steps().equals(before));
+    for (int count : SEEDS) {
+      shrinker.seeds = count;
+      List<Step> before;
+      do {
+        before = shrinker.steps();
+        shrinker.dropSteps();
+        shrinker.dropOptions();
+      } while (!shrinker.steps().equals(before));
+    }
     return shrinker.smallest;
   }
 
@@ -49,7 +53,7 @@ public final class Shrinker {
   }
 
   private void attempt(List<Step> steps) {
-    for (int i = 0; i < SEEDS; i++) {
+    for (int i = 0; i < seeds; i++) {
       Trial trial = play.apply(new Script(smallest.script().seed() + Script.SHAPES * i, steps));
       if (trial.verdict().equals(smallest.verdict())) {
         smallest = trial;

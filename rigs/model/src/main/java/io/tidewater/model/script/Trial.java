@@ -14,6 +14,7 @@ public record Trial(
     Script script,
     List<Exchange> history,
     List<Model.Meeting> meetings,
+    boolean judgedToEnd,
     @Nullable Throwable failure) {
 
   /** The same for failures that look alike, and empty if it passed. */

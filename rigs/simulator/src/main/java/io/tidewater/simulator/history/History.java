@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The record of one run, and the checks that need nothing but the record so far. */
 public final class History {
+  /** Queues whose names start with this are left to the reference model. */
+  public static final String SCRIPTED = "script";
+
   static final long NEVER = Long.MAX_VALUE;
   static final long MILLI = 1_000_000;
 
@@ -51,6 +55,7 @@ public final class History {
   private final Map<List<String>, TreeSet<Long>> cancels = new HashMap<>();
   private final TreeSet<Long> purges = new TreeSet<>();
   private @Nullable TickAudit ticks;
+  final Set<JobKey> scriptedKeys = new HashSet<>();
   final EditAudit edits = new EditAudit();
   private long lastRetryNowAt = -NEVER;
   private long skewNanos;
@@ -106,6 +111,10 @@ public final class History {
     }
     Check.REFUSED_ONLY_AT_QUOTA.require(
         status != EnqueueResult.Status.INVALID, submission::toString);
+  }
+
+  public static boolean isScripted(String queue) {
+    return queue.startsWith(SCRIPTED);
   }
 
   public int unanswered() {
@@ -291,7 +300,7 @@ public final class History {
   }
 
   /** Clocks are read in whole milliseconds, so even true ones may seem two apart. */
-  long clockToleranceNanos() {
+  public long clockToleranceNanos() {
     return Math.max(skewNanos, borrowedNanos) + 2 * MILLI;
   }
 

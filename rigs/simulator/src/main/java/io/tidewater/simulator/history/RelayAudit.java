@@ -144,6 +144,9 @@ public final class RelayAudit {
   }
 
   private void relayed(int node, Reign reign, RelayMessage.Relayed job) {
+    if (History.isScripted(job.job().queue())) {
+      return;
+    }
     JobStory story = history.seen(job.key(), job.job());
     List<Confirmed> earlier = confirmations.get(job.key());
     if (earlier == null) {

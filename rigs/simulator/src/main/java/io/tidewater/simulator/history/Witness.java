@@ -1,5 +1,6 @@
 package io.tidewater.simulator.history;
 
+import io.tidewater.model.script.Grammar;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
@@ -49,6 +50,9 @@ public final class Witness {
   }
 
   public void heard(Link client, Message message) {
+    if (isScripted(message)) {
+      return;
+    }
     if (message instanceof ShardRequest
         || message instanceof WorkerRequest.Report
         || message instanceof WorkerRequest.Poll) {
@@ -75,6 +79,12 @@ public final class Witness {
   }
 
   public void told(Link client, Message message) {
+    if (isScripted(message)) {
+      ((WorkerReply.Deliveries) message)
+          .jobs()
+          .forEach(job -> history.scriptedKeys.add(job.lease().key()));
+      return;
+    }
     if (message instanceof WorkerReply.Deliveries deliveries) {
       boolean polled = open.remove(new Call(client, deliveries.requestId())) != null;
       relays.losses.delivered(client, deliveries.jobs(), polled);
@@ -95,6 +105,28 @@ public final class Witness {
           history.ambiguous(lookup.id());
       default -> {}
     }
+  }
+
+  private boolean isScripted(Message message) {
+    return switch (message) {
+      case ShardRequest.Enqueue enqueue ->
+          enqueue.jobs().stream().anyMatch(job -> History.isScripted(job.queue()));
+      case ShardRequest.Lookup lookup -> lookup.queues().stream().anyMatch(History::isScripted);
+      case ShardRequest.Cancel cancel -> History.isScripted(cancel.queue());
+      case ShardRequest.Sweep sweep ->
+          History.isScripted(sweep.selection().queue())
+              || Grammar.TYPES.contains(sweep.selection().type());
+      case ShardRequest.Settle settle -> isScripted(settle.outcomes());
+      case WorkerRequest.Report report -> isScripted(report.outcomes());
+      case WorkerReply.Deliveries deliveries ->
+          deliveries.jobs().stream().anyMatch(job -> History.isScripted(job.job().queue()));
+      default -> false;
+    };
+  }
+
+  private boolean isScripted(List<Outcome> outcomes) {
+    return outcomes.stream()
+        .anyMatch(outcome -> history.scriptedKeys.contains(outcome.lease().key()));
   }
 
   private void sweepHeard(ShardRequest.Sweep sweep) {

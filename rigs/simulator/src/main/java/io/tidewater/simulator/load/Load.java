@@ -42,6 +42,7 @@ public final class Load {
   private final Console console;
   private final Mix mix;
   private final LimitAudit limits;
+  private final Scripts scripts;
   private final boolean stormy;
   private final List<Host<Client>> hosts = new ArrayList<>();
   private final List<Producer> producers = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class Load {
     console = new Console(world, cluster);
     mix = new Mix(world, cluster.audits().history(), scenario);
     limits = new LimitAudit(cluster.audits().history());
+    scripts = new Scripts(world, cluster, scenario);
     stormy = scenario.weather().isStormy();
   }
 
@@ -96,6 +98,7 @@ public final class Load {
       subscribe(client, Mix.BEACONS, List.of(), 8);
       new PollWorker(world, client, limits).poll();
     });
+    addHost(scripts::begin);
     addHost(client -> {
       operator = new Operator(world, cluster.audits().history(), client, mix, () -> active);
       operator.act();
@@ -112,10 +115,15 @@ public final class Load {
   /** Producers and the operator finish the calls that they have made. Workers go on. */
   public void stop() {
     active = false;
+    scripts.stop();
+  }
+
+  public void judgeScripts() {
+    scripts.judge();
   }
 
   public boolean isQuiet() {
-    return cluster.audits().history().unanswered() == 0 && operator().isIdle();
+    return cluster.audits().history().unanswered() == 0 && operator().isIdle() && scripts.isQuiet();
   }
 
   /** Runs the world until the schedule is gone. */

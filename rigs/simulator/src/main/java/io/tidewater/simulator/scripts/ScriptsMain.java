@@ -40,10 +40,15 @@ public final class ScriptsMain implements Callable<Integer> {
   @Option(names = "--quick", description = "Stop as soon as every pair of features has met.")
   private boolean quick;
 
-  @Option(names = "--any-pairs", description = "Pass even if some pairs never met, as in a short run.")
-private boolean anyPairs;
+  @Option(
+      names = "--any-pairs",
+      description = "Pass even if some pairs never met, as in a short run.")
+  private boolean anyPairs;
 
-@Option(names = "--without", split = ",", description = "Verbs and options to leave out.")
+  @Option(names = "--whole", description = "Do not shrink the scripts that fail.")
+  private boolean whole;
+
+  @Option(names = "--without", split = ",", description = "Verbs and options to leave out.")
   private Set<String> without = Set.of();
 
   @Option(names = "--replay", description = "Play the script in this file, and show its answers.")
@@ -72,6 +77,7 @@ private boolean anyPairs;
     long startNanos = System.nanoTime();
     Pairs pairs = new Pairs(this::allows);
     ConcurrentSkipListMap<Long, Trial> failed = new ConcurrentSkipListMap<>();
+    AtomicLong cutShort = new AtomicLong();
     AtomicLong drawn = new AtomicLong();
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
@@ -82,33 +88,38 @@ private boolean anyPairs;
                   && (n = drawn.getAndIncrement()) < count; ) {
             Trial trial = play(Grammar.draw(first + n, this::allows));
             pairs.add(trial);
+            cutShort.addAndGet(trial.judgedToEnd() || trial.failure() != null ? 0 : 1);
             if (trial.failure() != null) {
+              System.err.println("seed " + (first + n) + ": " + trial.verdict());
               failed.put(first + n, trial);
             }
           }
         });
-    List.copyOf(failed.values()).parallelStream().limit(failuresMax).forEach(ScriptsMain::show);
+    List.copyOf(failed.values()).parallelStream().limit(failuresMax).forEach(this::show);
     List<String> unmet = pairs.unmet();
     if (failed.isEmpty() && !anyPairs) {
       unmet.forEach(pair -> System.out.println("NEVER MET: " + pair));
     }
     System.out.printf(
-        "%d scripts from seed %d, %d failed, %d of %d pairs met, in %d s%n",
+        "%d scripts from seed %d, %d failed, %d judged only in part, %d of %d pairs met, in %d s%n",
         Math.min(count, drawn.get()),
         first,
         failed.size(),
+        cutShort.get(),
         pairs.count() - unmet.size(),
         pairs.count(),
         (System.nanoTime() - startNanos) / 1_000_000_000);
-    return failed.isEmpty() && (anyPairs || unmet.isEmpty());
+    return failed.isEmpty()
+        && cutShort.get() <= 1 + drawn.get() / 100
+        && (anyPairs || unmet.isEmpty());
   }
 
   private boolean allows(String feature) {
     return Stream.of(feature.split(" ")).noneMatch(without::contains);
   }
 
-  private static void show(Trial failed) {
-    Trial shrunk = Shrinker.shrink(failed, ScriptsMain::play);
+  private void show(Trial failed) {
+    Trial shrunk = whole ? failed : Shrinker.shrink(failed, ScriptsMain::play);
     System.out.printf(
         "# FAILED at seed %d: %s%n%s%n%n", failed.script().seed(), failed.verdict(), shrunk);
   }

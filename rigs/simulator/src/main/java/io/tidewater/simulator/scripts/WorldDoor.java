@@ -2,7 +2,6 @@ package io.tidewater.simulator.scripts;
 
 import io.tidewater.client.Selections;
 import io.tidewater.client.core.ClientCore;
-import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
@@ -19,6 +18,7 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.LogTap;
 import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.simulator.load.NativeCalls;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Real nodes and the Java client's core, in simulated time. It has every feature of a script. */
 public final class WorldDoor implements Door {
-  /** The queue of the jobs that push the script's out of memory. */
-  static final String FILLER = "filler";
-
   private static final long PATIENCE_MILLIS = 200_000;
 
   private final World world;
@@ -73,7 +70,7 @@ public final class WorldDoor implements Door {
       CompletableFuture<?> played = lastUpset.thenCompose(_ -> player.play());
       world.await("the script ends", played::isDone, PATIENCE_MILLIS);
       played.join();
-      return player.judge();
+      return player.judge(List.of());
     } catch (RuntimeException | AssertionError e) {
       return player.failedWith(e);
     }
@@ -91,14 +88,7 @@ public final class WorldDoor implements Door {
         lastUpset = lastUpset.thenCompose(_ -> sleep(0)).thenCompose(_ -> begin(upset));
         yield lastUpset.thenApply(_ -> new Answer.Ok());
       }
-      default ->
-          nodes
-              .call(core -> NativeCalls.send(core, call))
-              .thenApply(answer -> leadersChanged ? NativeCalls.afterResends(call, answer) : answer)
-              .exceptionallyCompose(thrown ->
-                  isUnknown(thrown) && leadersChanged
-                      ? CompletableFuture.completedFuture(new Answer.Unknown())
-                      : CompletableFuture.failedFuture(thrown));
+      default -> nodes.call(core -> NativeCalls.send(core, call, () -> leadersChanged));
     };
   }
 
@@ -124,11 +114,6 @@ public final class WorldDoor implements Door {
     return 5_000;
   }
 
-  private static boolean isUnknown(Throwable thrown) {
-    Failure failure = Failure.of(thrown);
-    return failure != null && failure.code().equals(Failure.UNAVAILABLE);
-  }
-
   private CompletableFuture<?> begin(Call.Upset upset) {
     return switch (upset) {
       case SPILL -> fillUntil(nodes.watchSpills());
@@ -138,6 +123,7 @@ public final class WorldDoor implements Door {
       case SPLIT -> nodes.split();
       case MOVE -> nodes.move();
       case RESTORE -> restore();
+      case STORM, CROWDING -> throw new IllegalArgumentException("no step: " + upset);
     };
   }
 
@@ -145,14 +131,15 @@ public final class WorldDoor implements Door {
     if (spilled.getAsBoolean()) {
       long bound = nowNanos() / 1_000_000 + skewMillis();
       Call purge =
-          new Call.Bulk(Call.Sweep.PURGE, new Call.Filter(FILLER, null, null, 0, bound), false);
+          new Call.Bulk(
+              Call.Sweep.PURGE, new Call.Filter(NativeCalls.FILLER, null, null, 0, bound), false);
       return nodes.call(core -> NativeCalls.send(core, purge));
     }
     return nodes
         .call(core ->
             CompletableFuture.allOf(
                 IntStream.range(0, 100)
-                    .mapToObj(_ -> new Name(FILLER, "f" + fillers++))
+                    .mapToObj(_ -> new Name(NativeCalls.FILLER, "f" + fillers++))
                     .map(name ->
                         NativeCalls.send(
                             core, new Call.Enqueue(name, "f", "", 600_000, null, false)))

@@ -27,7 +27,7 @@ class ScriptsTest {
     Script script = Script.parse(Files.readString(file));
     for (int i = 0; i < 24; i++) {
       Trial trial = WorldDoor.play(new Script(script.seed() + i, script.steps()), null);
-      assertThat(trial.failure()).as(trial::toString).isNull();
+      assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
     }
   }
 

@@ -1,4 +1,4 @@
-package io.tidewater.simulator.scripts;
+package io.tidewater.simulator.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -32,18 +32,48 @@ import io.tidewater.protocol.message.ControlRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the model's calls with the Java client's core, and puts the replies in its terms. */
-final class NativeCalls {
+public final class NativeCalls {
+  /** The queue of the jobs that push a script's out of memory. */
+  public static final String FILLER = "filler";
 
   private static final String SUM = "sum";
   private static final String ALIAS = "alias";
 
   private NativeCalls() {}
 
-  static CompletableFuture<Answer> send(ClientCore core, Call any) {
+  /** Unless there has been a fault, a call that gets no definite answer fails. */
+  public static CompletableFuture<Answer> send(
+      ClientCore core, Call call, BooleanSupplier hadFault) {
+    return send(core, call)
+        .handle((answer, thrown) -> {
+          Failure failure = thrown == null ? null : Failure.of(thrown);
+          // A move says only whether its last try moved the job.
+          boolean inDoubt =
+              failure != null
+                  ? failure.mayBeDone() || failure.code().equals(Failure.UNAVAILABLE)
+                  : call instanceof Call.Forward && answer instanceof Answer.Stale;
+          if (inDoubt && hadFault.getAsBoolean()) {
+            return new Answer.Unknown();
+          }
+          if (failure != null && failure.code().equals(Failure.QUOTA_EXHAUSTED)) {
+            return inDoubt || !(call instanceof Call.Enqueue)
+                ? new Answer.Unknown()
+                : new Answer.NoRoom();
+          }
+          if (thrown != null) {
+            throw new CompletionException(thrown);
+          }
+          return answer;
+        });
+  }
+
+  public static CompletableFuture<Answer> send(ClientCore core, Call any) {
     return switch (any) {
       case Call.Enqueue call -> enqueue(core, call);
       case Call.Poll call ->
@@ -94,16 +124,10 @@ final class NativeCalls {
     };
   }
 
-  /** A move says only whether its last try moved the job. */
-  static Answer afterResends(Call call, Answer answer) {
-    return call instanceof Call.Forward && answer instanceof Answer.Stale
-        ? new Answer.Unknown()
-        : answer;
-  }
-
   /** All pages as one. They are short, so that cursors come into play. */
-  static CompletableFuture<JobPage> sweep(ClientCore core, Sweep sweep, @Nullable String cursor) {
-    int limit = sweep.selection().queue().equals(WorldDoor.FILLER) ? 1_000 : 2;
+  public static CompletableFuture<JobPage> sweep(
+      ClientCore core, Sweep sweep, @Nullable String cursor) {
+    int limit = sweep.selection().queue().equals(FILLER) ? 1_000 : 2;
     return core.sweep(sweep, limit, cursor)
         .thenCompose(page ->
             page.cursor() == null
