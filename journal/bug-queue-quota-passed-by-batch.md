@@ -9,3 +9,5 @@
 **Cost.** A job of a queue with a quota is encoded once more.
 
 **Tests.** `QueueQuotaTest.oneBatchPassesAQueuesQuotaByAJobAtMost` and `jobsCountWhileTheirCommitIsSlow`.
+
+**What it left** was that every shard could pass its share by one job, so a queue of large jobs held 450% of its quota. That is [fixed too](queue-quotas.md): `QueueQuotaAcrossShardsTest.onlyOneOfManyLargeJobsPassesTheQuota`.

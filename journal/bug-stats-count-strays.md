@@ -1,11 +1,26 @@
-# After a split, statistics count the child's jobs twice for a while
+# After a split, statistics counted the child's jobs twice for a while
 
-Open. **Found by** an independent, model-run test of memory, which read 4.22 million unfinished jobs of 3.2 million just as a split ended.
+Fixed. **Found by** an independent, model-run test of memory, which read 4.22 million unfinished jobs of 3.2 million just as a split ended.
 
-**Cause.** The parent keeps the jobs that it gave away until the map lists the child, and then removes them, 4,096 at a step. Both shards count them meanwhile. No job runs twice, and the counts are never too low.
+**Cause.** The parent keeps the jobs that it gave away, its strays, until the map lists the child, and then removes them, 4,096 at a step. Both shards counted them meanwhile, also against a queue's quota.
+A shard tallies its jobs by type and not by hash, so it learnt which were the child's only by the walk that removed them.
 
-**Weighed, and not built.** A shard tallies its jobs by type and not by hash, so it learns which are the child's only by the walk that removes them.
-Calling the shard missing until then would fail `/v1/stats` and `status` for the whole walk, after every split. An estimate from the share of the hashes could be too low, and make a queue look empty.
-The child knows the exact tallies as it opens. It could send them to the parent, which would store them and count them down. That is a new message and a stored row for each type.
+Only the last of these was built.
 
-**Test.** `SplitCountsTest.eachJobIsCountedOnceAsASplitEnds`, which is expected to fail.
+| Option | Against it |
+|---|---|
+| Call the shard missing until they are gone | `/v1/stats` and `status` would fail for the whole walk, after every split |
+| Estimate from the share of the hashes | It could be too low, and make a queue look empty |
+| The child sends its opening tallies | It serves jobs before the parent has them. It must store them in case it fails over, and its tallies of spilled jobs trail by a checkpoint |
+| The parent's leader counts them after the handover | The counts are wrong until it has read every slot, and again after each failover |
+| **Every replica's checkpoints count the jobs above the split's hash apart, while the child is being filled** | The handover waits for that count, and the next split for the last one's strays |
+
+The count lies in the same rows as the tallies and changes in the same writes, so the two agree through any crash, and it needs no message. Outside a split it costs one comparison for each job.
+
+**A trap.** The parent's strays had covered for the child between the handover and the map that lists it. Without them the total would have been too low then.
+The sum now includes a child as soon as it leads, and calls a shard missing, as in a failover, while its range is not the expected one.
+
+**What it leaves.** While a shard has strays, a spilled job that finishes leaves the cluster's total at the next checkpoint, as it does its type's row. At cluster format 4 nothing is counted apart.
+A replica that comes to lead before it has finished its own count shows too many jobs until it has, and takes no part in a quota meanwhile.
+
+**Tests.** `SplitCountsTest.eachJobIsCountedOnceAsASplitEnds` and `SplitStatsTest`.

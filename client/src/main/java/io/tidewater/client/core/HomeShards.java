@@ -95,7 +95,7 @@ final class HomeShards {
     homes.removeIf(home -> home.shard == shard);
   }
 
-  /** Each shard holds only its share of a queue's quota, which a stay at one home could use up. */
+  /** A stay at one home could use up that shard's part of a queue's quota, and then must wait. */
   private String spreadId() {
     for (int choice = 1; choice <= CHOICES_MAX; choice++) {
       ClusterMap.Shard shard = cluster.topology().shardOf((salt + ++spread * GOLDEN_STEP) >>> 1);

@@ -63,6 +63,8 @@ public record NodeStats(
 
   /**
    * A replica here; shard 0 is the control group. {@code trouble} says for whom it waits and why.
+   *
+   * @param lastHash where the range of a leader ends, which a split changes before the map does
    */
   public record Replica(
       int shard,
@@ -72,7 +74,8 @@ public record NodeStats(
       long unfinished,
       long dead,
       String trouble,
-      @Extension(value = 453, advisory = true) @Nullable Long salvaged) {
+      @Extension(value = 453, advisory = true) @Nullable Long salvaged,
+      @Extension(value = 541, advisory = true) @Nullable Long lastHash) {
     public Replica(
         int shard,
         boolean leading,
@@ -81,7 +84,7 @@ public record NodeStats(
         long unfinished,
         long dead,
         String trouble) {
-      this(shard, leading, leader, term, unfinished, dead, trouble, null);
+      this(shard, leading, leader, term, unfinished, dead, trouble, null, null);
     }
 
     /** Those of the dead letters that a salvage has made. */
@@ -157,9 +160,11 @@ public record NodeStats(
     /** A list of types must fit a message, and a small node. This is some 50,000 short names. */
     public static final long LIST_BYTES_MAX = 5 << 20;
 
+    public static final long ROW_BYTES = 64;
+
     /** What a row counts for in a list. */
     public static long bytesOf(TypeName name) {
-      return 64L + name.sizeBytes();
+      return ROW_BYTES + name.sizeBytes();
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Departures;
 import io.tidewater.log.salvage.Opening;
 import io.tidewater.log.salvage.Salvage;
@@ -32,6 +33,7 @@ import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
@@ -304,6 +306,12 @@ public final class LogTier implements Component {
     }
   }
 
+  public void receive(int from, QuotaMessage message) {
+    Optional.ofNullable(replicas.get(message.shard()))
+        .flatMap(Replica::openLeader)
+        .ifPresent(leader -> leader.receive(from, message));
+  }
+
   public void receive(Link client, ShardRequest request) {
     Replica replica = replicas.get(request.shard());
     if (replica != null
@@ -387,8 +395,7 @@ public final class LogTier implements Component {
     if (replicas.isEmpty()) {
       return NodeStats.Space.NONE;
     }
-    List<ShardLeader> leaders =
-        replicas.values().stream().flatMap(replica -> replica.openLeader().stream()).toList();
+    List<ShardLeader> leaders = openLeaders();
     return new NodeStats.Space(
         quota.roomBytes(),
         leaders.stream().anyMatch(ShardLeader::isOutOfRoom),
@@ -400,19 +407,27 @@ public final class LogTier implements Component {
     return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();
   }
 
-  /** The rows that {@link #typeStats} lacks now, since only the disk has their types. */
-  public void readOtherTypeStats(String queue, Consumer<List<NodeStats.LogType>> done) {
-    List<NodeStats.LogType> rows = new ArrayList<>();
-    int[] awaited = {replicas.size() + 1};
-    Consumer<List<NodeStats.LogType>> part =
-        more -> {
-          rows.addAll(more);
-          if (--awaited[0] == 0) {
-            done.accept(rows);
-          }
-        };
-    replicas.values().forEach(replica -> replica.readOtherTypeStats(queue, part));
-    part.accept(List.of());
+  /** A list from each shard that this node leads. See {@link ShardLeader#readTypes}. */
+  public void readTypes(String queue, Consumer<List<TypeList>> done) {
+    List<ShardLeader> leaders = openLeaders();
+    List<TypeList> lists = new ArrayList<>();
+    if (leaders.isEmpty()) {
+      done.accept(lists);
+    }
+    for (ShardLeader leader : leaders) {
+      leader.readTypes(
+          queue,
+          list -> {
+            lists.add(list);
+            if (lists.size() == leaders.size()) {
+              done.accept(lists);
+            }
+          });
+    }
+  }
+
+  private List<ShardLeader> openLeaders() {
+    return replicas.values().stream().flatMap(replica -> replica.openLeader().stream()).toList();
   }
 
   /** The tallies since {@link #takeActivity}. A large job counts for several. */

@@ -29,7 +29,6 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -234,6 +233,7 @@ final class Replica implements StateMachine {
   }
 
   void tick() {
+    store.follow(topology().map());
     checkpointer.tick();
     repair.tick();
     Changes.Range range = store.range();
@@ -323,7 +323,8 @@ final class Replica implements StateMachine {
         store.unfinishedCount(),
         store.deadCount(),
         trouble,
-        salvaged == 0 ? null : salvaged);
+        salvaged == 0 ? null : salvaged,
+        openLeader().map(open -> open.hashRange().served().last()).orElse(null));
   }
 
   long unfinishedLed() {
@@ -332,12 +333,6 @@ final class Replica implements StateMachine {
 
   Optional<ShardLeader> openLeader() {
     return Optional.ofNullable(leader).filter(ShardLeader::isOpen);
-  }
-
-  void readOtherTypeStats(String queue, Consumer<List<NodeStats.LogType>> done) {
-    openLeader()
-        .ifPresentOrElse(
-            open -> open.readOtherTypeStats(queue, done), () -> done.accept(List.of()));
   }
 
   List<NodeStats.LogType> typeStats() {

@@ -6,6 +6,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
@@ -54,6 +55,8 @@ final class LogNode implements Program {
   public void receive(int from, Message message) {
     if (message instanceof LogMessage logMessage) {
       log.receive(from, logMessage);
+    } else if (message instanceof QuotaMessage quotaMessage) {
+      log.receive(from, quotaMessage);
     } else if (!(message instanceof LimitMessage.HorizonWanted)) {
       consensus.receive(from, (ConsensusMessage) message);
     }

@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueueQuotaTest {
   private final LogCluster cluster = new LogCluster(1, 4_000_000);
@@ -89,7 +88,6 @@ class QueueQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(value = "queue-quota-refuses-early", withExceptions = AssertionError.class)
   void jobsWhoseIdsFallOnOneShardGetTheWholeQuota() {
     cluster.enqueueIn("other", "first");
     cluster.startSplit();

@@ -2,11 +2,15 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
+import io.tidewater.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitCountsTest {
   private static final int JOBS = 30_000;
@@ -28,11 +32,34 @@ class SplitCountsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "stats-count-strays", withExceptions = AssertionError.class)
   void eachJobIsCountedOnceAsASplitEnds() {
     split();
 
     assertThat(cluster.unfinishedOn(1)).isEqualTo(JOBS);
+  }
+
+  @Test
+  void soIsEachSalvagedDeadLetter() {
+    ShardUser source = new ShardUser();
+    source.cluster.enqueueAtOnce("j", 60);
+    List<JobView> jobs =
+        source.sweep(Operation.EXPORT, ShardUser.ALL).stream()
+            .map(job -> JobViews.inDoubt(job, Host.EPOCH_MILLIS))
+            .toList();
+    ShardUser user = new ShardUser(new LogCluster(1, 64_000_000));
+    user.enqueue("once the shard is open", "");
+    jobs.subList(0, 40).forEach(user::salvage);
+    user.cluster.enqueueBacklog("push", 3_000);
+    jobs.subList(40, 60).forEach(user::salvage);
+    LogTier log = user.cluster.host(1).program().log;
+    assertThat(log.replicas().getFirst().salvagedCount()).isEqualTo(60);
+
+    user.cluster.startSplit();
+    user.cluster.world.await("the child", () -> !log.finishedSplits().isEmpty(), 60_000);
+
+    assertThat(log.replicas().stream().mapToLong(NodeStats.Replica::dead).sum()).isEqualTo(60);
+    assertThat(log.replicas().stream().mapToLong(NodeStats.Replica::salvagedCount).sum())
+        .isEqualTo(60);
   }
 
   @Test

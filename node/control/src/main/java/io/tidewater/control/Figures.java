@@ -6,10 +6,11 @@ import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,36 +18,41 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The stats of some nodes, with their types taken out and summed. */
+/**
+ * The stats of some nodes, with their types taken out and summed.
+ *
+ * @param unlistedFrom as in a {@link TypeList}
+ */
 public record Figures(
-    List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes) {
+    List<NodeStats> nodes,
+    List<LogType> logTypes,
+    List<DispatchType> dispatchTypes,
+    @Extension(value = 545, advisory = true) byte @Nullable [] unlistedFrom) {
+
+  static Figures of(TypeList types) {
+    return new Figures(List.of(), types.rows(), List.of(), types.unlistedFrom());
+  }
 
   static Figures of(NodeStats stats) {
     return new Figures(
-        List.of(stats.summary(stats.space())), stats.logTypes(), stats.dispatchTypes());
+        List.of(stats.summary(stats.space())), stats.logTypes(), stats.dispatchTypes(), null);
   }
 
   /** The result's nodes are in order of ID, and its types in order of name. */
   static Figures sum(List<Figures> parts) {
+    TypeList logTypes =
+        TypeSums.ofLogs(
+            parts.stream().map(part -> new TypeList(part.logTypes, part.unlistedFrom)).toList());
     return new Figures(
         inOrder(parts.stream().flatMap(part -> part.nodes.stream())),
-        withinBound(
-            sumByName(
-                parts.stream().flatMap(part -> part.logTypes.stream()),
-                LogType::name,
-                Figures::add)),
-        busiest(
-            sumByName(
-                parts.stream().flatMap(part -> part.dispatchTypes.stream()),
-                DispatchType::name,
-                Figures::add),
-            DispatchType::name,
-            type -> type.running() + type.buffered()));
+        logTypes.rows(),
+        TypeSums.ofDispatchers(parts.stream().flatMap(part -> part.dispatchTypes.stream())),
+        logTypes.unlistedFrom());
   }
 
   boolean listsEveryType() {
@@ -60,13 +66,17 @@ public record Figures(
         : new Figures(
             nodes,
             logTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
-            dispatchTypes.stream().filter(type -> type.name().queue().equals(queue)).toList());
+            dispatchTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
+            unlistedFrom);
   }
 
   /** Adds nodes that have no types. */
   Figures with(List<NodeStats> more) {
     return new Figures(
-        inOrder(Stream.concat(nodes.stream(), more.stream())), logTypes, dispatchTypes);
+        inOrder(Stream.concat(nodes.stream(), more.stream())),
+        logTypes,
+        dispatchTypes,
+        unlistedFrom);
   }
 
   private static List<NodeStats> inOrder(Stream<NodeStats> nodes) {
@@ -96,10 +106,11 @@ public record Figures(
     long unfinished = 0;
     long dead = 0;
     long salvaged = 0;
-    for (ClusterMap.Shard shard : topology.shards()) {
+    // A split's child leads only once it has its range.
+    for (ClusterMap.Shard shard : topology.updated(topology.map(), leaders.keySet()).shards()) {
       NodeStats.Replica replica = best.get(shard.id());
       // A leader that has not yet heard of its successor has counted the shard's types again.
-      if (leaders.getOrDefault(shard.id(), 0L) != 1) {
+      if (leaders.getOrDefault(shard.id(), 0L) != 1 || !hasRangeOf(replica, shard)) {
         missing.add(shard.id());
       }
       if (replica != null) {
@@ -108,93 +119,18 @@ public record Figures(
         salvaged += replica.salvagedCount();
       }
     }
+    // With only a dispatcher's row, a type would seem to have no jobs.
+    Predicate<TypeName> isCounted = TypeSums.countedIn(new TypeList(logTypes, unlistedFrom));
+    List<DispatchType> dispatched =
+        dispatchTypes.stream().filter(type -> isCounted.test(type.name())).toList();
     return new ControlReply.Stats(
         requestId,
         new ClusterStats(
-            nodes,
-            List.copyOf(silent),
-            missing,
-            unfinished,
-            dead,
-            logTypes,
-            dispatchTypes,
-            salvaged));
+            nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatched, salvaged));
   }
 
-  private static <T> List<T> sumByName(
-      Stream<T> rows, Function<T, TypeName> name, BinaryOperator<T> add) {
-    // Most parts are in order already, which makes this a merge.
-    List<T> sums = new ArrayList<>();
-    for (T row : rows.sorted(Comparator.comparing(name)).toList()) {
-      boolean again = !sums.isEmpty() && name.apply(sums.getLast()).compareTo(name.apply(row)) == 0;
-      sums.add(again ? add.apply(sums.removeLast(), row) : row);
-    }
-    return Collections.unmodifiableList(sums);
-  }
-
-  /** The types that are left out are summed as {@link TypeName#OTHERS}. */
-  private static List<LogType> withinBound(List<LogType> types) {
-    List<LogType> kept = busiest(types, LogType::name, type -> type.unfinished() + type.dead());
-    if (kept.size() == types.size()) {
-      return types;
-    }
-    Set<TypeName> names = kept.stream().map(LogType::name).collect(Collectors.toSet());
-    LogType others = new LogType(TypeName.OTHERS, 0, 0, 0, 0, 0, 0, 0, 0, 0);
-    for (LogType type : types) {
-      others = names.contains(type.name()) ? others : add(others, type);
-    }
-    return sumByName(Stream.concat(kept.stream(), Stream.of(others)), LogType::name, Figures::add);
-  }
-
-  /** Those with the most jobs, as many as fit. It keeps the order of their names. */
-  private static <T> List<T> busiest(
-      List<T> rows, Function<T, TypeName> name, ToLongFunction<T> jobs) {
-    ToLongFunction<T> bytes = row -> LogType.bytesOf(name.apply(row));
-    if (rows.stream().mapToLong(bytes).sum() <= LogType.LIST_BYTES_MAX) {
-      return rows;
-    }
-    long[] left = {LogType.LIST_BYTES_MAX};
-    return rows.stream()
-        .sorted(Comparator.comparingLong(jobs).reversed())
-        .takeWhile(row -> (left[0] -= bytes.applyAsLong(row)) >= 0)
-        .sorted(Comparator.comparing(name))
-        .toList();
-  }
-
-  private static LogType add(LogType a, LogType b) {
-    return new LogType(
-            a.name(),
-            a.unfinished() + b.unfinished(),
-            a.delayed() + b.delayed(),
-            a.dead() + b.dead(),
-            a.bytes() + b.bytes(),
-            oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
-            a.enqueued() + b.enqueued(),
-            a.completed() + b.completed(),
-            a.failed() + b.failed(),
-            a.removed() + b.removed())
-        .withRecordedLeases(a.recordedLeases() + b.recordedLeases());
-  }
-
-  private static DispatchType add(DispatchType a, DispatchType b) {
-    int running = a.running() + b.running();
-    long meanRunMicros =
-        running == 0
-            ? Math.max(a.meanRunMicros(), b.meanRunMicros())
-            : (a.meanRunMicros() * a.running() + b.meanRunMicros() * b.running()) / running;
-    boolean firstExplains =
-        b.cause() == NodeStats.Cause.NONE
-            || (a.cause() != NodeStats.Cause.NONE && a.buffered() >= b.buffered());
-    return new DispatchType(
-        a.name(),
-        a.buffered() + b.buffered(),
-        running,
-        meanRunMicros,
-        oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
-        firstExplains ? a.cause() : b.cause());
-  }
-
-  private static long oldest(long a, long b) {
-    return a == 0 || b == 0 ? a + b : Math.min(a, b);
+  private static boolean hasRangeOf(NodeStats.@Nullable Replica replica, ClusterMap.Shard shard) {
+    return replica != null
+        && (replica.lastHash() == null || replica.lastHash() == shard.lastHash());
   }
 }

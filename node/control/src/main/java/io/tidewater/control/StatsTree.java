@@ -188,10 +188,10 @@ final class StatsTree {
     }
     if (withOwn && withTypes) {
       sum.branchesOpen++;
-      tiers.readOtherTypes(
+      tiers.readTypes(
           queue,
-          types -> {
-            sum.parts.add(new Figures(List.of(), types, List.of()));
+          shards -> {
+            shards.forEach(types -> sum.parts.add(Figures.of(types)));
             closeBranch(sum);
           });
     }

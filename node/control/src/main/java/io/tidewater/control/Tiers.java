@@ -6,6 +6,7 @@ import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,10 +58,11 @@ public interface Tiers {
   /** How much more this node would take in jobs. */
   long roomBytes();
 
+  /** Without the types of its shards. */
   NodeStats stats(boolean withTypes);
 
-  /** The types that {@link #stats} lacks now, since only the disk has them: one queue's, or all. */
-  default void readOtherTypes(String queue, Consumer<List<NodeStats.LogType>> done) {
+  /** The types of each shard that it leads: one queue's, or all. */
+  default void readTypes(String queue, Consumer<List<TypeList>> done) {
     done.accept(List.of());
   }
 }

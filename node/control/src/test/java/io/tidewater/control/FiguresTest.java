@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +27,7 @@ class FiguresTest {
 
   @Test
   void ofTooManyTypesTheLargestAreListedAndTheRestSummed() {
-    var large = new Figures(List.of(), List.of(row("zebra", 9)), List.of());
+    var large = new Figures(List.of(), List.of(row("zebra", 9)), List.of(), null);
 
     List<LogType> sum =
         Figures.sum(List.of(withOneJobEach(100_000, "x".repeat(100)), large)).logTypes();
@@ -30,6 +35,33 @@ class FiguresTest {
     assertThat(sum).hasSizeLessThan(40_000).contains(row("zebra", 9));
     assertThat(sum.getFirst().name()).isEqualTo(TypeName.OTHERS);
     assertThat(sum.stream().mapToLong(LogType::unfinished).sum()).isEqualTo(100_009);
+  }
+
+  @Test
+  void everyTypeThatIsListedHasAllItsJobsThoughEachBranchLeftSomeOut() {
+    var random = new SplittableRandom(1);
+    Map<TypeName, Long> jobs = new HashMap<>();
+    List<Figures> branches = new ArrayList<>();
+    for (int branch = 0; branch < 3; branch++) {
+      List<LogType> rows = new ArrayList<>(List.of(row("zebra", 100)));
+      random
+          .ints(70_000, 0, 150_000)
+          .forEach(i -> rows.add(row("x".repeat(100) + i, random.nextInt(1, 9))));
+      rows.forEach(row -> jobs.merge(row.name(), row.unfinished(), Long::sum));
+      branches.add(Figures.sum(List.of(Figures.of(new TypeList(rows, null)))));
+    }
+
+    List<LogType> sum = Figures.sum(branches).logTypes();
+
+    assertThat(sum).hasSizeGreaterThan(25_000).contains(row("zebra", 300));
+    assertThat(
+            sum.stream()
+                .skip(1)
+                .filter(row -> row.unfinished() != jobs.getOrDefault(row.name(), 0L))
+                .count())
+        .isZero();
+    assertThat(sum.stream().mapToLong(LogType::unfinished).sum())
+        .isEqualTo(jobs.values().stream().mapToLong(count -> count).sum());
   }
 
   @Test
@@ -64,7 +96,10 @@ class FiguresTest {
 
   private static Figures withOneJobEach(int types, String prefix) {
     return new Figures(
-        List.of(), IntStream.range(0, types).mapToObj(i -> row(prefix + i, 1)).toList(), List.of());
+        List.of(),
+        IntStream.range(0, types).mapToObj(i -> row(prefix + i, 1)).toList(),
+        List.of(),
+        null);
   }
 
   private static LogType row(String type, long jobs) {

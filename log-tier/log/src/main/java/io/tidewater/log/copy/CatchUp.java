@@ -5,8 +5,10 @@ import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.checkpoint.Checkpointer;
+import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.platform.Platform;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -117,6 +119,7 @@ public final class CatchUp {
                 ending == null ? List.of() : replacing(ending.holders()),
                 ending == null || !hasAllJobs ? null : page.range(),
                 page.to())
+            .withNotes(ending == null ? null : noAllowances())
             .withNotes(page.notes())
             .with(ending == null ? List.of() : ending.outcomes())
             .withFences(ending == null ? List.of() : ending.fences());
@@ -131,6 +134,10 @@ public final class CatchUp {
       restUntilMillis = platform.clock().monotonicMillis() + FULL_REST_MILLIS;
       pass = null;
     }
+  }
+
+  private List<Note> noAllowances() {
+    return store.notes().queuesWithAllowance().stream().<Note>map(Allowance::none).toList();
   }
 
   private List<Changes.Holders> replacing(List<Changes.Holders> holders) {

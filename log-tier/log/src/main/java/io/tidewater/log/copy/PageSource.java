@@ -7,6 +7,7 @@ import io.tidewater.log.copy.LogMessage.PageRequest;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
@@ -138,6 +139,7 @@ public final class PageSource {
       if (to >= end) {
         Notes.Stored stored = store.notes().stored();
         notes.addAll(stored.notes());
+        notes.removeIf(note -> note instanceof Allowance && request.asker() != request.shard());
         ending =
             new LogMessage.Ending(
                 stored.marks(),

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.life.JobEvent.Replace;
@@ -7,20 +8,17 @@ import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.resend.SqsCalls;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
-import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +30,6 @@ final class Admission {
    */
   static final long REFUSING_MILLIS = 2_000;
 
-  private static final int LOOKUPS_MAX = 4;
-  private static final int JOBS_PER_LOOKUP = 256;
-  private static final long HELD_BACK_MILLIS = 100;
-  private static final long WARN_EVERY_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final EnqueueResult NO_ROOM =
       EnqueueResult.failed(
@@ -53,162 +47,107 @@ final class Admission {
       EnqueueResult.failed(
           Status.INVALID, "id belongs to a job whose only copy is damaged; cancel that job first");
 
-  private record Waiting(
-      Call call,
-      Enqueue request,
-      List<ScopedId> ids,
-      SqsCalls.@Nullable Lookup sqsCalls,
-      long sinceMillis) {
-    boolean isReady() {
-      return sqsCalls == null || sqsCalls.isReady();
-    }
-  }
+  private static final EnqueueResult QUOTA_IN_DOUBT =
+      EnqueueResult.failed(
+          Status.UNKNOWN,
+          "the queue may be at its quota, and some shard does not say what it holds");
 
-  private final ShardLeader leader;
+  /**
+   * No answer, and nothing is recorded. The job is to be decided again after {@link #awaitQuota}.
+   */
+  static final EnqueueResult AWAITS_QUOTA =
+      EnqueueResult.failed(Status.UNKNOWN, "it awaits its queue's quota");
+
+  /** A request, with the hashes of its IDs and what the index knows of its SQS calls. */
+  record Arrival(
+      Call call, Enqueue request, List<ScopedId> ids, SqsCalls.@Nullable Lookup sqsCalls) {}
+
+  private final Group group;
   private final Proposals proposals;
+  private final Transitions transitions;
+  private final IdHolders idHolders;
   private final QueueQuotas queueQuotas;
   private final Resends resends;
   private final SqsRetries sqsRetries;
-  private final Histogram times;
-  private final int batchBytes;
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private int lookups;
+  private final Counters counters;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final BooleanSupplier isOnlyCopy;
+  private final Clock clock;
   private long refusingUntilMillis = Long.MIN_VALUE;
-  private long warnAtMillis = Long.MIN_VALUE;
 
-  Admission(ShardLeader leader, Histogram times, int batchBytes) {
-    this.times = times;
-    this.leader = leader;
-    this.batchBytes = batchBytes;
-    proposals = leader.proposals;
-    queueQuotas = new QueueQuotas(leader);
-    resends = leader.resends;
-    sqsRetries = leader.sqsRetries;
+  Admission(
+      Group group,
+      Proposals proposals,
+      Transitions transitions,
+      IdHolders idHolders,
+      QueueQuotas queueQuotas,
+      Resends resends,
+      SqsRetries sqsRetries,
+      Counters counters,
+      Supplier<ShardLeader.Listener> relay,
+      BooleanSupplier isOnlyCopy,
+      Clock clock) {
+    this.group = group;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.idHolders = idHolders;
+    this.queueQuotas = queueQuotas;
+    this.resends = resends;
+    this.sqsRetries = sqsRetries;
+    this.counters = counters;
+    this.relay = relay;
+    this.isOnlyCopy = isOnlyCopy;
+    this.clock = clock;
   }
 
   boolean isRefusing() {
-    return leader.group.majorityRoom() == Room.EXHAUSTED
-        || leader.clock.monotonicMillis() < refusingUntilMillis;
+    return group.majorityRoom() == Room.EXHAUSTED || clock.monotonicMillis() < refusingUntilMillis;
   }
 
   private EnqueueResult refuse() {
-    refusingUntilMillis = leader.clock.monotonicMillis() + REFUSING_MILLIS;
+    refusingUntilMillis = clock.monotonicMillis() + REFUSING_MILLIS;
     return NO_ROOM;
-  }
-
-  List<String> fullQueues() {
-    return queueQuotas.fullQueues();
-  }
-
-  void receive(Call call, Enqueue request) {
-    List<ScopedId> ids = new ArrayList<>(request.jobs().size());
-    request.jobs().forEach(job -> ids.add(ScopedId.of(job.queue(), job.id())));
-    waiting.add(
-        new Waiting(
-            call, request, ids, sqsRetries.lookUp(request), leader.clock.monotonicMillis()));
-  }
-
-  /** Requests that must wait stay here, and the server then stops reading their sockets. */
-  void flush() {
-    while (hasReady()
-        && (lookups == 0 || (lookups < LOOKUPS_MAX && waiting.size() > JOBS_PER_LOOKUP / 8))
-        && mayDecide()) {
-      lookUpNextBatch(leader.majorityHasRoom());
-    }
-  }
-
-  private boolean hasReady() {
-    return !waiting.isEmpty() && waiting.element().isReady();
   }
 
   /** Whether a new job can be taken or refused now. */
   boolean mayDecide() {
-    Room room = leader.group.majorityRoom();
+    Room room = group.majorityRoom();
     return proposals.hasRoomForJobs() && room != Room.RECLAIMING && room != Room.OVERRUN;
   }
 
-  /** For a job that comes by no enqueue. Says which quota refuses it, or null. */
-  @Nullable String admitCopy(NewJob job) {
-    if (leader.group.majorityRoom() == Room.EXHAUSTED) {
-      return refuse().message();
+  /** Takes room for a job that comes by no enqueue, or else says why not. */
+  @Nullable EnqueueResult admitCopy(NewJob job) {
+    long now = clock.wallMillis();
+    EnqueueResult obstacle =
+        group.majorityRoom() == Room.EXHAUSTED ? refuse() : takeQueueRoom(Job.of(job, now, now));
+    if (obstacle == null) {
+      counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
     }
-    queueQuotas.recountIfDue();
-    if (!queueQuotas.tryAdmit(job)) {
-      return NO_ROOM_IN_QUEUE.message();
-    }
-    leader.counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
-    return null;
+    return obstacle;
   }
 
-  void tick() {
-    queueQuotas.tick();
-    long now = leader.clock.monotonicMillis();
-    if (!waiting.isEmpty()
-        && now - waiting.element().sinceMillis() > HELD_BACK_MILLIS
-        && now >= warnAtMillis) {
-      warnAtMillis = now + WARN_EVERY_MILLIS;
-      String cause =
-          lookups > 0 || !hasReady()
-              ? "ID look-ups are slow"
-              : leader.group.majorityRoom() == Room.RECLAIMING
-                  ? "a majority is spilling or reclaiming space"
-                  : "the log is being written as fast as it can be";
-      LOG.info("shard {} is holding enqueues back: {}", leader.shard(), cause);
-    }
+  private @Nullable EnqueueResult takeQueueRoom(Job job) {
+    return switch (queueQuotas.take(job)) {
+      case ADMITTED -> null;
+      case REFUSED -> NO_ROOM_IN_QUEUE;
+      case WAITS -> AWAITS_QUOTA;
+      case UNKNOWN -> QUOTA_IN_DOUBT;
+    };
   }
 
-  private void lookUpNextBatch(boolean hasRoom) {
-    List<Waiting> batch = new ArrayList<>();
-
-    List<ScopedId> ids = new ArrayList<>();
-    for (long bytes = 0; hasReady() && bytes < batchBytes && ids.size() < JOBS_PER_LOOKUP; ) {
-      Waiting next = waiting.remove();
-      batch.add(next);
-      ids.addAll(next.ids());
-      for (NewJob job : next.request().jobs()) {
-        bytes += job.payload().length;
-      }
-    }
-    lookups++;
-    leader.reads.findIds(
-        ids,
-        jobsWithId -> {
-          lookups--;
-          batch.forEach(request -> decide(request, jobsWithId, hasRoom));
-          proposals.flushIfFull();
-        });
+  /** See {@link QueueQuotas#await}. */
+  void awaitQuota(String queue, Runnable retry) {
+    queueQuotas.await(queue, retry);
   }
 
-  private void decide(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
-    for (ScopedId id : next.ids()) {
-      if (!leader.owns(id.hash())) {
-        next.call().redirect();
-        return;
-      }
-      leader.removals.guard(next.call(), id.hash());
-    }
-    queueQuotas.recountIfDue();
-    List<EnqueueResult> results = new ArrayList<>(next.ids().size());
-    // A job that is left open will come again, and must not then follow a later one with its ID.
-    Map<ScopedId, EnqueueResult> open = new HashMap<>();
-    for (int i = 0; i < next.ids().size(); i++) {
-      ScopedId id = next.ids().get(i);
-      EnqueueResult result = open.isEmpty() ? null : open.get(id);
-      if (result == null) {
-        result = decide(next, i, jobsWithId, hasRoom);
-      }
-      if (result.status() == Status.UNKNOWN) {
-        open.put(id, result);
-      }
-      results.add(result);
-    }
-    proposals.afterCommit(() -> {
-      times.add(leader.clock.monotonicMillis() - next.sinceMillis(), results.size());
-      next.call().reply(new ShardReply.Enqueued(next.call().id(), results));
-    });
-  }
-
-  private EnqueueResult decide(Waiting next, int i, IdMatches jobsWithId, boolean hasRoom) {
+  /**
+   * Decides one of a request's jobs.
+   *
+   * @param refusal that of an earlier job of the request with the same ID. This one must not be
+   *     stored then, or a resend could store the earlier one over it
+   */
+  EnqueueResult decide(
+      Arrival next, int i, IdMatches jobsWithId, boolean hasRoom, @Nullable EnqueueResult refusal) {
     Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
     String problem = Limits.check(job);
@@ -221,13 +160,13 @@ final class Admission {
     }
     EnqueueResult earlier = resends.recognise(request, i);
     if (earlier != null) {
-      LOG.debug("shard {} recognised a resend", leader.shard());
+      LOG.debug("shard {} recognised a resend", request.shard());
       if (job.runsAgain()) {
         answerAfterDrops(next);
       }
       return earlier;
     }
-    long now = leader.clock.wallMillis();
+    long now = clock.wallMillis();
     if (job.dueAtMillis() > now + Limits.DELAY_MILLIS_MAX) {
       return EnqueueResult.failed(
           Status.INVALID, "due_at_ms must be within ten years, got " + job.dueAtMillis());
@@ -243,31 +182,36 @@ final class Admission {
           "if_running cannot change a job's type, and this ID's is " + replaced.name().type();
       return resends.turnedDown(request, i, EnqueueResult.failed(Status.INVALID, why));
     }
-    JobRef existing = job.runsAgain() ? null : leader.idHolders.among(sameId);
+    JobRef existing = job.runsAgain() ? null : idHolders.among(sameId);
     List<JobRef> damaged = jobsWithId.damagedWith(id);
-    boolean inDoubt =
-        !damaged.isEmpty() && leader.idHolders.among(proposals.withId(id, damaged)) != null;
-    if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
-      if (inDoubt && leader.isOnlyCopy()) {
-        return resends.turnedDown(request, i, HELD_BY_DAMAGED);
-      }
+    boolean inDoubt = !damaged.isEmpty() && idHolders.among(proposals.withId(id, damaged)) != null;
+    if (inDoubt && isOnlyCopy.getAsBoolean()) {
+      return resends.turnedDown(request, i, HELD_BY_DAMAGED);
+    }
+    if (existing != null) {
       return resends.turnedDown(
-          request,
-          i,
-          existing != null
-              ? EnqueueResult.duplicateOf(job.queue(), existing.name().type())
-              : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : refuse());
+          request, i, EnqueueResult.duplicateOf(job.queue(), existing.name().type()));
+    }
+    if (inDoubt || !hasRoom) {
+      return resends.turnedDown(request, i, inDoubt ? IN_DOUBT : refuse());
     }
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
     long dueAt =
         Math.max(job.delayMillis() == 0 ? now : now + job.delayMillis() + 1, job.dueAtMillis());
+    // Salvage tells the newer of two records by this time.
+    long enqueuedAt = replaced == null ? now : Math.max(now, replaced.enqueuedAtMillis() + 1);
+    Job stored = Job.of(job, enqueuedAt, dueAt);
+    EnqueueResult obstacle =
+        refusal != null
+            ? refusal
+            : takeQueueRoom(replaced == null ? stored : stored.asVersion(proposals.nextSequence()));
+    if (obstacle != null) {
+      return obstacle.equals(AWAITS_QUOTA) ? obstacle : resends.turnedDown(request, i, obstacle);
+    }
     if (replaced == null) {
-      add(job, dueAt, sameId);
+      add(stored, sameId);
     } else {
-      // Salvage tells the newer of two records by this time.
-      long enqueuedAt = Math.max(now, replaced.enqueuedAtMillis() + 1);
-      Job payload = Job.of(job, enqueuedAt, dueAt);
-      leader.transitions.apply(replaced, new Replace(payload, proposals.nextSequence()));
+      transitions.apply(replaced, new Replace(stored, proposals.nextSequence()));
     }
     if (job.runsAgain()) {
       answerAfterDrops(next);
@@ -282,8 +226,8 @@ final class Admission {
   }
 
   /** A dispatcher may have an older payload in its buffer, even one that has been cancelled. */
-  private void answerAfterDrops(Waiting next) {
-    next.call().answeredThrough(leader.relay()::afterDrops);
+  private void answerAfterDrops(Arrival next) {
+    next.call().answeredThrough(relay.get()::afterDrops);
   }
 
   /**
@@ -292,15 +236,15 @@ final class Admission {
    */
   void admitScheduled(NewJob job, long tickMillis, ScopedId id, IdMatches jobsWithId) {
     List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
-    if (leader.idHolders.among(sameId) == null) {
-      add(job, tickMillis + job.delayMillis(), sameId);
+    if (idHolders.among(sameId) == null) {
+      long now = clock.wallMillis();
+      add(Job.of(job, now, Math.max(now, tickMillis + job.delayMillis())), sameId);
     }
   }
 
-  private void add(NewJob job, long dueAtMillis, List<JobRef> sameId) {
-    long now = leader.clock.wallMillis();
-    proposals.add(Job.of(job, now, Math.max(now, dueAtMillis)));
-    leader.idHolders.forgetStandIns(sameId);
-    leader.counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
+  private void add(Job job, List<JobRef> sameId) {
+    proposals.add(job);
+    idHolders.forgetStandIns(sameId);
+    counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
   }
 }

@@ -9,6 +9,7 @@ import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
+import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Topology;
 import java.util.List;
 import java.util.Map;
@@ -48,11 +49,21 @@ public final class HashRange {
    */
   public void giveAway(long firstHash) {
     askedAtMillis = leader.clock.monotonicMillis();
-    if (withdrawnFrom < 0 && serves(firstHash) && mayGiveAway(firstHash)) {
+    if (withdrawnFrom < 0
+        && serves(firstHash)
+        && mayGiveAway(firstHash)
+        && knowsWhatGoes(firstHash)) {
       withdrawnFrom = firstHash;
       withdrawnAtMillis = askedAtMillis;
       leader.relay().recallBuffered();
     }
+  }
+
+  /** The count needs the last split's strays gone, which cannot be while their heir is awaited. */
+  private boolean knowsWhatGoes(long firstHash) {
+    return !leader.topology().map().hasFormat(5)
+        || awaitsHeir()
+        || leader.store.strays().areCountedAbove(firstHash - 1);
   }
 
   /** After a loss the range may reach past the split's, and those jobs would have no heir. */
@@ -106,6 +117,12 @@ public final class HashRange {
   /** The logged range is not enough, as the map may have given its upper part to another shard. */
   boolean serves(long hash) {
     return hash <= servedThrough && proposals.owns(hash);
+  }
+
+  /** The shard must be open. */
+  public Hashes served() {
+    Range range = Objects.requireNonNull(proposals.range());
+    return new Hashes(range.firstHash(), Math.min(range.lastHash(), servedThrough));
   }
 
   boolean mayRelay(long hash) {

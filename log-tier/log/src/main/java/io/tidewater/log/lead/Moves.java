@@ -7,6 +7,7 @@ import io.tidewater.log.life.Run;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -139,7 +140,7 @@ final class Moves {
             job.payload(),
             job.plainBytes());
     Decision decision = transitions.decide(current.job(), eventOf(request.lease(), copy));
-    if (decision.accepted() && !admit(call, copy)) {
+    if (decision.accepted() && !admit(new Pending(call, request), copy)) {
       return;
     }
     transitions.propose(current, job, decision);
@@ -154,15 +155,26 @@ final class Moves {
         Job.of(copy, now, now));
   }
 
-  /** If it cannot, it refuses the call. */
-  private boolean admit(Call call, NewJob copy) {
+  /** If it cannot, it ends the call or lets it wait. */
+  private boolean admit(Pending move, NewJob copy) {
+    Call call = move.call;
     String invalid = Limits.check(copy);
-    String problem = invalid != null ? invalid : admission.admitCopy(copy);
-    if (problem != null) {
-      String code = invalid != null ? "invalid" : "quota_exhausted";
-      call.reply(new Refusal.Rejected(call.id(), code, problem));
+    if (invalid != null) {
+      call.reply(new Refusal.Rejected(call.id(), "invalid", invalid));
+      return false;
     }
-    return problem == null;
+    EnqueueResult obstacle = admission.admitCopy(copy);
+    if (obstacle == null) {
+      return true;
+    }
+    if (obstacle.equals(Admission.AWAITS_QUOTA)) {
+      admission.awaitQuota(copy.queue(), () -> waiting.addFirst(move));
+    } else if (obstacle.status() == EnqueueResult.Status.UNKNOWN) {
+      call.redirect();
+    } else {
+      call.reply(new Refusal.Rejected(call.id(), "quota_exhausted", obstacle.message()));
+    }
+    return false;
   }
 
   private void reply(Call call, int count) {

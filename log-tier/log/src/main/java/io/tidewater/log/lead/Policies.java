@@ -17,15 +17,11 @@ public final class Policies {
   private final Topology topology;
   private final Set<String> queuesThatRemember = new HashSet<>();
   private final Map<TypeName, Long> expiries = new HashMap<>();
+  private final Map<String, Long> quotas = new HashMap<>();
   private final List<String> queuesWithQuota;
 
   public Policies(Topology topology) {
     this.topology = topology;
-    queuesWithQuota =
-        topology.map().policies().entrySet().stream()
-            .filter(own -> own.getValue().queueQuotaBytes() != null)
-            .map(own -> own.getKey().queue())
-            .toList();
     topology
         .map()
         .policies()
@@ -36,7 +32,11 @@ public final class Policies {
           if (policy.expiresInMillis() != null) {
             expiries.put(name, policy.expiresInMillis());
           }
+          if (policy.queueQuotaBytes() != null) {
+            quotas.put(name.queue(), policy.queueQuotaBytes());
+          }
         });
+    queuesWithQuota = List.copyOf(quotas.keySet());
   }
 
   public Topology topology() {
@@ -86,7 +86,7 @@ public final class Policies {
   }
 
   long quotaBytes(String queue) {
-    return queuesWithQuota.isEmpty() ? 0 : topology.policyOf(queue, TypeName.ANY).queueQuotaBytes();
+    return quotas.isEmpty() ? 0 : quotas.getOrDefault(queue, 0L);
   }
 
   List<String> queuesWithQuota() {

@@ -1,110 +1,140 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.consensus.Room;
-import io.tidewater.log.store.Sequences;
-import io.tidewater.log.store.entry.Changes;
+import io.tidewater.consensus.Group;
+import io.tidewater.log.quota.Divider;
+import io.tidewater.log.quota.QuotaMessage;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.JobRecords;
-import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
-import io.tidewater.protocol.NewJob;
-import java.util.HashMap;
+import io.tidewater.protocol.Topology;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Holds each queue to this shard's share of its optional quota, which is its share of the hashes.
- */
+/** Holds the queues that have a quota to it: a {@link QuotaAccount} each, and a {@link Divider}. */
 final class QueueQuotas {
-  private static final long RECOUNT_MILLIS = 200;
+  private static final int REVIEWS_PER_TICK = 32;
 
-  private final ShardLeader leader;
-  private final Map<String, Long> usedBytes = new HashMap<>();
-  private final Map<String, Long> unappliedBytes = new HashMap<>();
-  private final Map<String, Long> coldBytes = new HashMap<>();
-  private final Map<String, Long> refusingUntilMillis = new HashMap<>();
-  private final Janitor marker;
-  private boolean allMarked;
-  private long recountAtMillis = Long.MIN_VALUE;
+  /** Beside a silent shard no review is answered, and thousands of queues may want one. */
+  private static final int ASKING_MAX = 8;
 
-  QueueQuotas(ShardLeader leader) {
-    this.leader = leader;
-    marker =
-        new Janitor(
-            leader.store,
-            leader.proposals,
-            Sequences.Kind.REMEMBERED,
-            this::lacksMark,
-            leader.proposals::storeAgain,
-            false);
+  enum Verdict {
+    ADMITTED,
+    REFUSED,
+    /** The quota is being divided anew, which the caller may {@link #await}. */
+    WAITS,
+    /** Some shard does not tell what it holds. */
+    UNKNOWN
   }
 
-  /** IDs that were remembered before cluster format 4 count as jobs until they are marked. */
-  void tick() {
-    Changes.Range range = leader.proposals.range();
-    if (!allMarked
-        && range != null
-        && range.seal() != null
-        && leader.store.hasRemembered()
-        && !leader.policies().queuesWithQuota().isEmpty()
-        && leader.proposals.hasRoomForJobs()
-        && leader.group.majorityRoom() == Room.AVAILABLE) {
-      marker.tick(() -> allMarked = true);
-    }
+  private final Proposals proposals;
+  private final Supplier<Policies> policies;
+  private final QuotaAccount.Shard shard;
+  private final Divider divider;
+  private final Map<String, QuotaAccount> accounts = new LinkedHashMap<>();
+  private final Set<QuotaAccount> asking = new LinkedHashSet<>();
+  private @Nullable Policies followed;
+  private int reviewed;
+
+  QueueQuotas(
+      Group group,
+      ShardStore store,
+      Proposals proposals,
+      HashRange hashRange,
+      Supplier<Policies> policies,
+      Platform platform) {
+    this.proposals = proposals;
+    this.policies = policies;
+    Supplier<Topology> topology = () -> policies.get().topology();
+    shard =
+        new QuotaAccount.Shard(
+            store.shard(), group, store, proposals, platform, hashRange::served, topology);
+    divider =
+        new Divider(store.shard(), platform, topology, hashRange::serves, proposals::afterCommit);
   }
 
-  private boolean lacksMark(JobRef job) {
-    return job.isStandIn()
-        && !job.statusOrInitial().isFreeOfQueueQuota()
-        && leader.owns(job.hash())
-        && !leader.proposals.isChanging(job.sequence());
+  /** An admitted job must be the next that is added. */
+  Verdict take(Job job) {
+    QuotaAccount account = accountOf(job.queue());
+    if (account == null) {
+      return Verdict.ADMITTED;
+    }
+    Verdict verdict = account.take(job.id(), JobRecords.lengthOf(job));
+    watch(account);
+    return verdict;
   }
 
-  boolean tryAdmit(NewJob job) {
-    if (leader.policies().quotaBytes(job.queue()) == 0) {
-      return true;
-    }
-    if (isFull(job.queue())) {
-      refusingUntilMillis.put(
-          job.queue(), leader.clock.monotonicMillis() + Admission.REFUSING_MILLIS);
-      return false;
-    }
-    String queue = job.queue();
-    long now = leader.clock.wallMillis();
-    long bytes = JobRecords.lengthOf(Job.of(job, now, now));
-    usedBytes.merge(queue, bytes, Long::sum);
-    unappliedBytes.merge(queue, bytes, Long::sum);
-    leader.proposals.afterCommit(() ->
-        unappliedBytes.computeIfPresent(queue, (_, sum) -> sum == bytes ? null : sum - bytes));
-    return true;
+  /** Straight after {@link Verdict#WAITS}. The action is to put its job at the head of its line. */
+  void await(String queue, Runnable retry) {
+    Objects.requireNonNull(accounts.get(queue)).await(retry);
   }
 
   List<String> fullQueues() {
-    recountIfDue();
-    refusingUntilMillis.values().removeIf(until -> until <= leader.clock.monotonicMillis());
-    return leader.policies().queuesWithQuota().stream()
-        .filter(queue -> refusingUntilMillis.containsKey(queue) || isFull(queue))
+    return policies.get().queuesWithQuota().stream()
+        .filter(queue -> accounts.containsKey(queue) && accounts.get(queue).isFull())
         .toList();
   }
 
-  /** Not amid a request, whose refused job could then be resent over a later one with its ID. */
-  void recountIfDue() {
-    long now = leader.clock.monotonicMillis();
-    if (now >= recountAtMillis && !leader.policies().queuesWithQuota().isEmpty()) {
-      recountAtMillis = now + RECOUNT_MILLIS;
-      usedBytes.clear();
-      usedBytes.putAll(unappliedBytes);
-      coldBytes.clear();
-      leader.store.forEachHotType(
-          (name, tally) -> usedBytes.merge(name.queue(), tally.jobBytes(), Long::sum));
+  void receive(int from, QuotaMessage message) {
+    QuotaAccount account = accountOf(message.queue());
+    if (account == null) {
+      return;
+    }
+    switch (message) {
+      case QuotaMessage.DivisionWanted(_, String queue) ->
+          divider.divide(queue, policies.get().quotaBytes(queue));
+      case QuotaMessage.CountBytes request -> account.receive(from, request);
+      case QuotaMessage.BytesCounted report -> divider.receive(from, report);
+      case QuotaMessage.Allowed allowed -> account.receive(allowed);
     }
   }
 
-  private boolean isFull(String queue) {
-    Changes.Range range = Objects.requireNonNull(leader.proposals.range());
-    double share = (double) (range.lastHash() - range.firstHash()) / (double) Long.MAX_VALUE;
-    return usedBytes.getOrDefault(queue, 0L)
-            + coldBytes.computeIfAbsent(queue, leader.store::coldBytesOf)
-        >= (long) Math.ceil(share * (double) leader.policies().quotaBytes(queue));
+  void tick() {
+    List<String> queues = currentPolicies().queuesWithQuota();
+    divider.tick();
+    asking.forEach(QuotaAccount::tick);
+    asking.removeIf(account -> !account.isAsking());
+    for (int i = Math.min(REVIEWS_PER_TICK, queues.size());
+        i > 0 && asking.size() < ASKING_MAX;
+        i--) {
+      reviewed = (reviewed + 1) % queues.size();
+      QuotaAccount account = Objects.requireNonNull(accountOf(queues.get(reviewed)));
+      account.review();
+      watch(account);
+    }
+  }
+
+  private void watch(QuotaAccount account) {
+    if (account.isAsking()) {
+      asking.add(account);
+    }
+  }
+
+  private @Nullable QuotaAccount accountOf(String queue) {
+    long quotaBytes = currentPolicies().quotaBytes(queue);
+    return quotaBytes == 0
+        ? null
+        : accounts.computeIfAbsent(queue, _ -> new QuotaAccount(queue, quotaBytes, shard));
+  }
+
+  private Policies currentPolicies() {
+    Policies now = policies.get();
+    if (!now.equals(followed)) {
+      followed = now;
+      accounts.forEach((queue, account) -> account.setQuota(now.quotaBytes(queue)));
+      accounts.keySet().removeIf(queue -> now.quotaBytes(queue) == 0);
+      // Other shards now grow unchecked, so a quota that is set again must be divided again.
+      proposals.notes().queuesWithAllowance().stream()
+          .filter(queue -> now.quotaBytes(queue) == 0)
+          .forEach(queue -> proposals.note(Allowance.none(queue)));
+    }
+    return now;
   }
 }

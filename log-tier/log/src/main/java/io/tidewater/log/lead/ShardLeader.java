@@ -5,6 +5,7 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.limits.Issuer;
+import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
@@ -22,6 +23,7 @@ import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
@@ -119,7 +121,10 @@ public final class ShardLeader implements Issuer.Host {
   private final int predecessor;
   private final Supplier<Policies> policies;
   private final Calls calls;
+  private final QueueQuotas queueQuotas;
+  private final OldStandIns oldStandIns;
   private final Admission admission;
+  private final EnqueueLine enqueues;
   private final Settlement settlement;
   private final Moves moves;
   private final Lookups lookups;
@@ -176,10 +181,36 @@ public final class ShardLeader implements Issuer.Host {
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
-    admission = new Admission(this, enqueueTimes, entryBytes);
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
     hashRange = new HashRange(this);
+    queueQuotas = new QueueQuotas(group, store, proposals, hashRange, policies, platform);
+    oldStandIns = new OldStandIns(group, store, proposals, hashRange, policies);
+    admission =
+        new Admission(
+            group,
+            proposals,
+            transitions,
+            idHolders,
+            queueQuotas,
+            resends,
+            sqsRetries,
+            counters,
+            this::relay,
+            this::isOnlyCopy,
+            clock);
+    enqueues =
+        new EnqueueLine(
+            admission,
+            group,
+            reads,
+            proposals,
+            hashRange,
+            removals,
+            sqsRetries,
+            clock,
+            enqueueTimes,
+            entryBytes);
     expiry =
         new Expiry(
             store,
@@ -254,7 +285,7 @@ public final class ShardLeader implements Issuer.Host {
       return;
     }
     switch (request) {
-      case ShardRequest.Enqueue enqueue -> admission.receive(call, enqueue);
+      case ShardRequest.Enqueue enqueue -> enqueues.receive(call, enqueue);
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
       case ShardRequest.Cancel cancel ->
@@ -291,12 +322,17 @@ public final class ShardLeader implements Issuer.Host {
     }
   }
 
+  public void receive(int from, QuotaMessage message) {
+    queueQuotas.receive(from, message);
+  }
+
   public void applied(long index) {
     proposals.applied(index);
   }
 
   public void tick() {
-    admission.tick();
+    enqueues.tick();
+    oldStandIns.tick();
     hashRange.tick();
     withheld.tick();
     issuer.tick();
@@ -305,6 +341,7 @@ public final class ShardLeader implements Issuer.Host {
     if (relay != null) {
       schedules.tick();
       expiry.tick();
+      queueQuotas.tick();
     }
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
     if (relay != null && store.hasRemembered()) {
@@ -317,7 +354,7 @@ public final class ShardLeader implements Issuer.Host {
     bounds.flush();
     settlement.flush();
     moves.flush();
-    admission.flush();
+    enqueues.flush();
     proposals.flush();
   }
 
@@ -326,17 +363,17 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public List<String> fullQueues() {
-    return admission.fullQueues();
+    return queueQuotas.fullQueues();
   }
 
-  /** Several rows for a type, to be summed. */
+  /** The types that memory has, with several rows each. */
   public List<LogType> typeStats() {
-    return TypeStats.of(this);
+    return new TypeStats(store, relay(), counters).inMemory();
   }
 
-  /** The rows that {@link #typeStats} lacks now, since only the disk has their types. */
-  public void readOtherTypeStats(String queue, Consumer<List<LogType>> done) {
-    TypeStats.readUncached(this, queue, done);
+  /** Also those that only the disk has: of one queue, or with an empty name of all. */
+  public void readTypes(String queue, Consumer<TypeList> done) {
+    new TypeStats(store, relay(), counters).read(queue, done);
   }
 
   public Activity.Mean commitTime() {

@@ -1,8 +1,10 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.LaneReads;
+import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,27 +14,27 @@ import java.util.function.Consumer;
  * A leader's figures by type, a row from each source. Matching thousands of names would hold up its
  * thread for tens of milliseconds, so summing them is left to the background.
  */
-final class TypeStats {
-  private TypeStats() {}
-
-  static List<LogType> of(ShardLeader leader) {
+record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters) {
+  List<LogType> inMemory() {
     List<LogType> rows = new ArrayList<>();
-    leader.store.forEachTally((name, tally) -> rows.add(stored(name, tally)));
-    leader.store.forEachDueCount((name, due) -> rows.add(noLongerDelayed(name, due)));
-    leader.relay().forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
-    leader.counters.forEach(counts -> rows.add(counted(counts)));
+    store.forEachTally((name, tally) -> rows.add(stored(name, tally)));
+    store.forEachDueCount((name, due) -> rows.add(noLongerDelayed(name, due)));
+    relay.forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
+    counters.forEach(counts -> rows.add(counted(counts)));
     return rows;
   }
 
-  static void readUncached(ShardLeader leader, String queue, Consumer<List<LogType>> done) {
-    new LaneReads(leader.store)
+  void read(String queue, Consumer<TypeList> done) {
+    List<LogType> rows = inMemory();
+    rows.removeIf(row -> !queue.isEmpty() && !row.name().queue().equals(queue));
+    new LaneReads(store)
         .tallyUncached(
             queue,
-            tallies ->
-                done.accept(
-                    tallies.entrySet().stream()
-                        .map(type -> stored(type.getKey(), type.getValue()))
-                        .toList()));
+            rows.stream().map(LogType::name),
+            others -> {
+              others.byName().forEach((name, tally) -> rows.add(stored(name, tally)));
+              done.accept(new TypeList(rows, others.unlistedFrom()));
+            });
   }
 
   private static LogType stored(TypeName name, Tally tally) {

@@ -3,10 +3,12 @@ package io.tidewater.log.store;
 import io.tidewater.log.store.cold.ColdLanes;
 import io.tidewater.log.store.entry.Position;
 import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.index.Cut;
 import io.tidewater.log.store.index.LaneRows;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,8 +30,11 @@ public final class LaneReads {
   /** {@code lastType} is where to go on; null at the queue's end. */
   public record Page(List<TypeName> due, @Nullable String lastType) {}
 
-  /** For a queue with more types, one pass over all rows is quicker. */
-  private static final int LOOKUPS_MAX = 4_096;
+  /** See {@link TypeList}. */
+  public record Tallies(Map<TypeName, Tally> byName, byte @Nullable [] unlistedFrom) {}
+
+  /** What a look-up costs, in rows of a pass. */
+  private static final int ROWS_PER_LOOKUP = 8;
 
   private final ShardStore store;
   private final LaneRows rows;
@@ -114,65 +119,83 @@ public final class LaneReads {
   /**
    * The cold types that {@link ShardStore#forEachTally} leaves out now: of one queue, or with an
    * empty name of all. Those past what stats can list come summed, as {@link TypeName#OTHERS}.
+   *
+   * @param listed types that the caller lists anyway, and so needs whole
    */
-  public void tallyUncached(String queue, Consumer<Map<TypeName, Tally>> done) {
+  public void tallyUncached(String queue, Stream<TypeName> listed, Consumer<Tallies> done) {
     if (store.cold().lanes().isWhole()) {
-      done.accept(Map.of());
-      return;
-    }
-    List<Rows.Lane> cached = store.cold().lanes().cached();
-    Tally total = store.cold().total();
-    store
-        .gate()
-        .run(
-            Pool.PROMPT_READ,
-            () -> queue.isEmpty() ? tallyAllBut(cached, total) : tallyQueueBut(queue, cached),
-            done);
-  }
-
-  private Map<TypeName, Tally> tallyAllBut(List<Rows.Lane> cached, Tally total) throws IOException {
-    IntHashSet known = numbersOf(cached);
-    Map<TypeName, Tally> found = new LinkedHashMap<>();
-    long[] bytes = {cached.stream().mapToLong(lane -> LogType.bytesOf(lane.name())).sum()};
-    rows.visitWhile(lane -> {
-      if (!known.contains(lane.number())) {
-        found.put(lane.name(), lane.tally());
-        bytes[0] += LogType.bytesOf(lane.name());
-      }
-      return bytes[0] <= LogType.LIST_BYTES_MAX;
-    });
-    if (bytes[0] > LogType.LIST_BYTES_MAX) {
-      Stream<Tally> listed =
-          Stream.concat(cached.stream().map(Rows.Lane::tally), found.values().stream());
-      found.put(TypeName.OTHERS, listed.reduce(total, Tally::minus));
-    }
-    return found;
-  }
-
-  private Map<TypeName, Tally> tallyQueueBut(String queue, List<Rows.Lane> cached)
-      throws IOException {
-    IntHashSet known = numbersOf(cached);
-    Map<TypeName, Tally> found = new LinkedHashMap<>();
-    long[] bytes = {0};
-    Consumer<Rows.Lane> add =
-        lane -> {
-          if (lane.name().queue().equals(queue) && !known.contains(lane.number())) {
-            bytes[0] += LogType.bytesOf(lane.name());
-            found.merge(
-                bytes[0] <= LogType.LIST_BYTES_MAX ? lane.name() : TypeName.OTHERS,
-                lane.tally(),
-                Tally::plus);
-          }
-        };
-    LaneRows.Page page = rows.listAfter(new TypeName(queue, ""), LOOKUPS_MAX);
-    if (page.last() != null) {
-      rows.forEach(add);
+      done.accept(new Tallies(Map.of(), null));
     } else {
-      for (int number : page.numbers()) {
-        Optional.ofNullable(rows.read(number)).ifPresent(add);
+      store.gate().run(Pool.PROMPT_READ, new Tallying(queue, listed)::read, done);
+    }
+  }
+
+  private final class Tallying {
+    private final List<Rows.Lane> cached = store.cold().lanes().cached();
+    private final long laneCount = store.cold().lanes().count();
+    private final @Nullable Cut cut = store.handedOverAt();
+    private final Tally total =
+        cut == null ? store.cold().total() : store.cold().lanes().totalBelowCut();
+    private final IntHashSet wanted = new IntHashSet();
+    private final Map<TypeName, Tally> found = new LinkedHashMap<>();
+    private final String queue;
+    private final Stream<TypeName> listed;
+    private long listBytes;
+    private byte @Nullable [] unlistedFrom;
+
+    Tallying(String queue, Stream<TypeName> listed) {
+      this.queue = queue;
+      this.listed = listed;
+    }
+
+    Tallies read() throws IOException {
+      rows.visitKeysWhile(queue, this::wantIfItFits);
+      for (TypeName name :
+          unlistedFrom == null ? List.<TypeName>of() : listed.distinct().toList()) {
+        Optional.ofNullable(rows.numberOf(name)).ifPresent(wanted::add);
+      }
+      cached.forEach(lane -> wanted.remove(lane.number()));
+      boolean lacksTotal = unlistedFrom != null && !queue.isEmpty();
+      if (lacksTotal || wanted.size() > laneCount / ROWS_PER_LOOKUP) {
+        readInOnePass();
+      } else {
+        lookUp();
+      }
+      return new Tallies(found, unlistedFrom);
+    }
+
+    private boolean wantIfItFits(byte[] key, int number) {
+      listBytes += LogType.ROW_BYTES + key.length - 1;
+      if (listBytes > LogType.LIST_BYTES_MAX) {
+        unlistedFrom = key;
+        return false;
+      }
+      wanted.add(number);
+      return true;
+    }
+
+    private void readInOnePass() throws IOException {
+      IntHashSet known = numbersOf(cached);
+      rows.forEach(lane -> {
+        if ((queue.isEmpty() || lane.name().queue().equals(queue))
+            && !known.contains(lane.number())) {
+          TypeName name = wanted.contains(lane.number()) ? lane.name() : TypeName.OTHERS;
+          found.merge(name, lane.below(cut), Tally::plus);
+        }
+      });
+    }
+
+    private void lookUp() throws IOException {
+      for (int number : wanted) {
+        Optional.ofNullable(rows.read(number))
+            .ifPresent(lane -> found.put(lane.name(), lane.below(cut)));
+      }
+      if (unlistedFrom != null) {
+        Stream<Tally> named =
+            Stream.concat(cached.stream().map(lane -> lane.below(cut)), found.values().stream());
+        found.put(TypeName.OTHERS, named.reduce(total, Tally::minus));
       }
     }
-    return found;
   }
 
   private static IntHashSet numbersOf(List<Rows.Lane> lanes) {

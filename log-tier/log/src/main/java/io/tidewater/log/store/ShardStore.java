@@ -7,6 +7,7 @@ import io.tidewater.log.store.cold.ColdJobs;
 import io.tidewater.log.store.cold.ColdLanes;
 import io.tidewater.log.store.cold.DueCounts;
 import io.tidewater.log.store.cold.ReadAhead;
+import io.tidewater.log.store.cold.Strays;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.FenceTable;
@@ -22,6 +23,7 @@ import io.tidewater.log.store.hot.HotJobs;
 import io.tidewater.log.store.ids.ColdIds;
 import io.tidewater.log.store.ids.IdFilters;
 import io.tidewater.log.store.ids.IdRows;
+import io.tidewater.log.store.index.Cut;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
@@ -32,6 +34,7 @@ import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
@@ -40,6 +43,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -73,6 +77,7 @@ public final class ShardStore {
   private final ColdIds ids;
   private final SharedScan sharedScan;
   private final DueCounts due;
+  private final Strays strays;
 
   /** As of the last checkpoint. */
   private Rows.Shard durable =
@@ -107,6 +112,7 @@ public final class ShardStore {
   private long nextSequence = 1;
   private long lastPlaceholder;
   private long mends;
+  private boolean leavesStraysOut;
 
   public ShardStore(Storage storage, int shard) {
     this.storage = storage;
@@ -126,6 +132,7 @@ public final class ShardStore {
         new SqsCalls(platform.index(), shard, gate, platform.clock(), storage.names()::shareBytes);
     fences = new FenceTable(platform.clock());
     due = new DueCounts(index, cold, platform.clock());
+    strays = new Strays(shard, index, cold, platform.random());
     sharedScan =
         new SharedScan(index.slots(), cold, gate, reader, platform.clock(), storage.fileBytesMax());
   }
@@ -176,6 +183,10 @@ public final class ShardStore {
 
   public DueCounts due() {
     return due;
+  }
+
+  public Strays strays() {
+    return strays;
   }
 
   public Rows.Shard durable() {
@@ -284,8 +295,25 @@ public final class ShardStore {
       holders.compute(queue.queue(), (_, _) -> queue.holders().isEmpty() ? null : queue);
     }
     fences.apply(changes.fences());
-    range = changes.range() != null ? changes.range() : range;
+    if (changes.range() != null) {
+      range = changes.range();
+      leaveStraysOut();
+    }
     nextSequence = Math.max(nextSequence, changes.nextSequence());
+  }
+
+  public void follow(ClusterMap map) {
+    strays.follow(map, range);
+    leavesStraysOut = map.hasFormat(5);
+    leaveStraysOut();
+  }
+
+  /** An older node counts a split's child only once the map lists it, and so needs the strays. */
+  private void leaveStraysOut() {
+    if (leavesStraysOut && range != null) {
+      hot.ownThrough(range.lastHash());
+      due.ownThrough(range.lastHash());
+    }
   }
 
   private void setStatus(JobRef changed, long logIndex) {
@@ -358,13 +386,19 @@ public final class ShardStore {
     return storage.names().shareBytes();
   }
 
-  /** Of the queue's cold jobs. The first call for a queue looks at every type. */
-  public long coldBytesOf(String queue) {
-    return cold.lanes().bytesOf(queue);
+  /** What counts against the queue's quota, unless a checkpoint has yet to find that out. */
+  public OptionalLong bytesOf(String queue) {
+    Cut cut = handedOverAt();
+    OptionalLong spilled = cold.lanes().bytesOf(queue, cut != null);
+    return spilled.isEmpty() || (range != null && range.strays() && strays.wantsStep())
+        ? OptionalLong.empty()
+        : OptionalLong.of(spilled.getAsLong() + hot.lanes().bytesOf(queue));
   }
 
-  public void forEachHotType(BiConsumer<TypeName, Tally> visitor) {
-    hot.lanes().forEach(visitor);
+  /** The cut above which the cold jobs are another shard's by now, if there is one. */
+  @Nullable Cut handedOverAt() {
+    Cut cut = cold.lanes().cut();
+    return cut != null && range != null && range.lastHash() <= cut.lastHash() ? cut : null;
   }
 
   /**
@@ -373,8 +407,11 @@ public final class ShardStore {
    * memory lacks.
    */
   public void forEachTally(BiConsumer<TypeName, Tally> visitor) {
-    forEachColdType(visitor);
-    forEachHotType(visitor);
+    Cut cut = handedOverAt();
+    for (Rows.Lane lane : cold.lanes().cached()) {
+      visitor.accept(lane.name(), lane.below(cut));
+    }
+    hot.lanes().forEach(visitor);
   }
 
   /** How many timed jobs have fallen due, in parts likewise. Only a leader counts the cold ones. */
@@ -387,15 +424,24 @@ public final class ShardStore {
   }
 
   public long unfinishedCount() {
-    return hot.lanes().total().unfinished() + cold.unfinishedCount();
+    return hot.lanes().owned().unfinished()
+        + (hasStrays() ? cold.lanes().totalBelowCut().unfinished() : cold.unfinishedCount());
   }
 
   public long salvagedCount() {
-    return hot.salvagedCount() + cold.salvagedCount();
+    Cut cut = hasStrays() ? handedOverAt() : null;
+    return hot.salvagedCount()
+        + (cut != null && cut.isComplete() ? cut.salvagedKept() : cold.salvagedCount());
   }
 
   public long deadCount() {
-    return hot.lanes().total().dead() + cold.deadCount();
+    return hot.lanes().owned().dead()
+        + (hasStrays() ? cold.lanes().totalBelowCut().dead() : cold.deadCount());
+  }
+
+  /** Only a checkpoint can tell a cold job that has finished from a stray that has been removed. */
+  private boolean hasStrays() {
+    return range != null && range.strays() && handedOverAt() != null;
   }
 
   public boolean hasRemembered() {

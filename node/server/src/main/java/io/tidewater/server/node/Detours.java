@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -80,6 +81,7 @@ final class Detours implements Network {
     return message instanceof LimitMessage
         || message instanceof DispatchMessage
         || message instanceof LogMessage
+        || message instanceof QuotaMessage
         || message instanceof ControlMessage.Beat
         || message instanceof ControlMessage.Via
         || message instanceof ControlMessage.Forward

@@ -8,6 +8,7 @@ import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.relay.RelayTier;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,7 @@ record LocalTiers(
   }
 
   @Override
-  public void readOtherTypes(String queue, Consumer<List<NodeStats.LogType>> done) {
-    log.readOtherTypeStats(queue, done);
+  public void readTypes(String queue, Consumer<List<TypeList>> done) {
+    log.readTypes(queue, done);
   }
 }

@@ -11,6 +11,7 @@ import io.tidewater.control.TimeMessage;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Network;
@@ -51,6 +52,7 @@ public final class Node implements Side {
                   RelayMessage.class,
                   DispatchMessage.class,
                   LimitMessage.class,
+                  QuotaMessage.class,
                   ConsensusMessage.class,
                   LogMessage.class))
           .toList();
@@ -103,7 +105,8 @@ public final class Node implements Side {
             settings.zone(),
             settings.log(),
             settings.dispatch());
-    var tiers = new LocalTiers(log, relays, dispatcher, detours, this::stats);
+    var tiers =
+        new LocalTiers(log, relays, dispatcher, detours, withTypes -> stats(withTypes, List.of()));
     control =
         new Control(
             platform, consensus, book, member, settings.pacing(), settings.holdsFormat(), tiers);
@@ -234,6 +237,10 @@ public final class Node implements Side {
   }
 
   public NodeStats stats(boolean withTypes) {
+    return stats(withTypes, withTypes ? log.typeStats() : List.of());
+  }
+
+  private NodeStats stats(boolean withTypes, List<NodeStats.LogType> logTypes) {
     return new NodeStats(
         self,
         ready(),
@@ -246,7 +253,7 @@ public final class Node implements Side {
         clock.machineErrorMillis(),
         withTypes ? new NodeStats.Times(log.enqueueTimes(), dispatcher.leaseTimes()) : null,
         Stream.concat(control.replicaStats().stream(), log.replicas().stream()).toList(),
-        withTypes ? log.typeStats() : List.of(),
+        logTypes,
         withTypes ? dispatcher.typeStats() : List.of());
   }
 
@@ -306,6 +313,7 @@ public final class Node implements Side {
         case RelayMessage.ToRelay each -> relays.receive(from, each);
         case LimitMessage.ToLeader each -> log.receive(from, each);
         case LogMessage each -> log.receive(from, each);
+        case QuotaMessage each -> log.receive(from, each);
         case ControlMessage each -> control.receive(from, each);
         case RouteMessage.Ask each -> routedCalls.receive(from, each);
         case RouteMessage.Check each -> routedCalls.receive(from, each);

@@ -83,6 +83,27 @@ class ManyNamesTest {
   }
 
   @Test
+  void ofTooManyTypesThoseThatAreListedHaveAllTheirJobs() {
+    int jobs = 3 * NAMES * 2;
+    client.execute(each ->
+        IntStream.range(0, jobs)
+            .forEach(i -> each.enqueue(i, new TypeName(LONG, LONG + i % (jobs / 3)))));
+    cluster.world.await("all are saved", () -> saved == jobs, 30_000);
+    cluster.world.runFor(3_000);
+
+    for (String queue : List.of("", LONG)) {
+      var reply =
+          (ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true, queue));
+      List<NodeStats.LogType> rows = reply.stats().logTypes();
+      assertThat(rows.getFirst().name()).isEqualTo(TypeName.OTHERS);
+      assertThat(rows.size()).isGreaterThan(5_000);
+      assertThat(rows.stream().skip(1).map(NodeStats.LogType::unfinished).distinct())
+          .containsExactly(3L);
+      assertThat(rows.stream().mapToLong(NodeStats.LogType::unfinished).sum()).isEqualTo(jobs);
+    }
+  }
+
+  @Test
   void aTypeForEachJobIsCountedExactlyAndDrainsThroughTheLossOfANode() {
     enqueue(i -> new TypeName("default", "type" + i));
     cluster.world.runFor(3_000);

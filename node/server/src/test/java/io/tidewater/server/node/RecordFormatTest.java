@@ -44,6 +44,7 @@ class RecordFormatTest {
           "log.lead.Sweeps$Cursor",
           "log.store.entry.Changes",
           "log.store.ids.IdTable",
+          "log.store.index.Cut",
           "log.store.index.LaneRows$Stamp",
           "log.store.index.Rows$File",
           "log.store.index.Rows$Lane",

@@ -2,6 +2,7 @@ package io.tidewater.log.store.checkpoint;
 
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.cold.ColdLanes;
+import io.tidewater.log.store.cold.Strays;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.files.RecordReader.Extent;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class CheckpointWriter {
 
   private final List<Index.Change> changes = new ArrayList<>();
   private final ColdLanes.Step lanes;
+  private final Strays.Step strays;
   private final CheckpointPlan plan;
   private final List<SpillFile> dropped = new ArrayList<>();
   private final List<Long> damaged = new ArrayList<>();
@@ -56,7 +59,8 @@ final class CheckpointWriter {
     index = store.index();
     shardRow = plan.shard();
     nextFile = shardRow.nextFile();
-    lanes = store.cold().lanes().nextStep(shardRow.nextLane());
+    strays = store.strays().nextStep();
+    lanes = store.cold().lanes().nextStep(shardRow.nextLane(), strays.cut());
   }
 
   List<Index.Change> changes() {
@@ -95,6 +99,7 @@ final class CheckpointWriter {
     if (plan.links() != null && !plan.links().make()) {
       throw new CannotLinkException();
     }
+    strays.count(lanes);
     for (JobRef job : plan.statuses()) {
       flushStatus(job);
     }
@@ -136,7 +141,12 @@ final class CheckpointWriter {
             job.length(),
             job.enqueuedAtMillis(),
             false);
-    uncount(slot.lane(), slot.length(), index.readStatus(job.sequence()));
+    uncount(
+        slot.sequence(),
+        slot.lane(),
+        slot.length(),
+        index.readStatus(job.sequence()),
+        strays.isAboveCut(slot));
     count(slot, job.status());
   }
 
@@ -167,6 +177,7 @@ final class CheckpointWriter {
         files.stream()
             .flatMapToLong(file -> LongStream.of(file.sequencesOf(file.unswept())))
             .toArray();
+    LongHashSet above = strays.among(finished);
     LongArrayList withStatus = new LongArrayList();
     int[] next = {0};
     index
@@ -183,7 +194,7 @@ final class CheckpointWriter {
               if (file.withStatus().contains(file.bit(sequence))) {
                 withStatus.addLong(sequence);
               } else {
-                uncount(row.laneAt(at), row.lengthAt(at), null);
+                uncount(sequence, row.laneAt(at), row.lengthAt(at), null, above.contains(sequence));
               }
             });
     // A job that finished before its first status was flushed has no status row.
@@ -191,7 +202,7 @@ final class CheckpointWriter {
     for (long sequence : withStatus.toLongArray()) {
       Rows.Stored row = index.readStatus(sequence);
       if (row != null) {
-        uncount(row.slot().lane(), row.slot().length(), row);
+        uncount(sequence, row.slot().lane(), row.slot().length(), row, above.contains(sequence));
       } else {
         unflushed.addLong(sequence);
       }
@@ -199,7 +210,14 @@ final class CheckpointWriter {
     index
         .slots()
         .visitBrief(
-            unflushed.toLongArray(), (row, at) -> uncount(row.laneAt(at), row.lengthAt(at), null));
+            unflushed.toLongArray(),
+            (row, at) ->
+                uncount(
+                    row.sequenceAt(at),
+                    row.laneAt(at),
+                    row.lengthAt(at),
+                    null,
+                    above.contains(row.sequenceAt(at))));
   }
 
   private void rewrite(List<Rows.Stored> survivors) throws IOException {
@@ -275,15 +293,19 @@ final class CheckpointWriter {
 
   private void count(Rows.Slot slot, @Nullable Status status) {
     lanes.count(slot.lane(), slot.length(), status, 1);
+    lanes.countBySide(
+        slot.sequence(), strays.isAboveCut(slot), slot.lane(), slot.length(), status, 1);
     if (status != null) {
       index.putStatus(slot, status, changes);
       plan.due().note(slot, status, 1);
     }
   }
 
-  private void uncount(int lane, int length, Rows.@Nullable Stored statusRow) {
+  private void uncount(
+      long sequence, int lane, int length, Rows.@Nullable Stored statusRow, boolean isAboveCut) {
     Status status = statusRow == null ? null : statusRow.status();
     lanes.count(lane, length, status, -1);
+    lanes.countBySide(sequence, isAboveCut, lane, length, status, -1);
     if (statusRow != null && status != null) {
       index.deleteStatus(statusRow.slot(), status, changes);
       plan.due().note(statusRow.slot(), status, -1);

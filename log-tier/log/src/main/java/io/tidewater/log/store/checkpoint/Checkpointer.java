@@ -171,6 +171,7 @@ public final class Checkpointer {
             || statusesWanted
             || store.fillsAWrite()
             || store.sqsCalls().wantsWrite()
+            || store.strays().wantsStep()
             || toInstall != null
             || (store.lead() == null && store.durable().lead() != null)
             || chooser.throughIndex() > releasedIndex;

@@ -3,6 +3,7 @@ package io.tidewater.log.store.cold;
 import io.tidewater.log.store.entry.RunningTally;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.index.Cut;
 import io.tidewater.log.store.index.LaneRows;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.index.Rows;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -45,6 +47,11 @@ public final class ColdLanes {
   /** {@code cached} is set if the lane stays in the cache. */
   private record Change(Rows.Lane before, Rows.Lane after, @Nullable Cached cached) {}
 
+  /** What some lanes hold against their queue's quota. */
+  private record Bytes(long all, long aboveCut) {
+    static final Bytes ZERO = new Bytes(0, 0);
+  }
+
   /**
    * One checkpoint's changes. Its background task has the only use of it until {@link #publish}.
    */
@@ -52,16 +59,19 @@ public final class ColdLanes {
     private final Map<Integer, Rows.Lane> before = new TreeMap<>();
     private final Map<TypeName, Integer> numbers = new HashMap<>();
     private final Map<Integer, RunningTally> changes = new HashMap<>();
+    private final Map<Integer, RunningTally> changesAboveCut = new HashMap<>();
     private final List<Change> changed = new ArrayList<>();
     private final List<String> queuesToSum = List.copyOf(unsummed);
-    private final Map<String, Long> sums = new HashMap<>();
+    private final Map<String, Bytes> sums = new HashMap<>();
     private final List<Rows.Lane> reloaded = new ArrayList<>();
     private final boolean reloads = fitsAgain();
     private final int firstNew;
+    private @Nullable Cut nextCut;
     private int nextNumber;
     private Tally totalAfter = total;
 
-    private Step(int nextNumber) {
+    private Step(int nextNumber, @Nullable Cut nextCut) {
+      this.nextCut = nextCut;
       firstNew = nextNumber;
       this.nextNumber = nextNumber;
     }
@@ -84,6 +94,33 @@ public final class ColdLanes {
       changes.computeIfAbsent(lane, _ -> new RunningTally()).add(status, length, sign);
     }
 
+    /** For a job that {@link #count} has counted, or counts too. */
+    public void countBySide(
+        long sequence,
+        boolean isAboveCut,
+        int lane,
+        int length,
+        @Nullable Status status,
+        int sign) {
+      if (nextCut == null || sequence >= nextCut.countedBelow()) {
+        return;
+      }
+      if (isAboveCut) {
+        changes.computeIfAbsent(lane, _ -> new RunningTally());
+        changesAboveCut.computeIfAbsent(lane, _ -> new RunningTally()).add(status, length, sign);
+      } else if (status != null && status.isSalvaged()) {
+        nextCut = nextCut.plusSalvaged(sign);
+      }
+    }
+
+    private Cut.@Nullable Part partAfter(Rows.Lane old) {
+      if (nextCut == null) {
+        return null;
+      }
+      Tally change = changesAboveCut.getOrDefault(old.number(), new RunningTally()).tally();
+      return new Cut.Part(nextCut.id(), old.above(nextCut).plus(change));
+    }
+
     public int nextNumber() {
       return nextNumber;
     }
@@ -98,25 +135,30 @@ public final class ColdLanes {
       }
       for (Rows.Lane old : before.values()) {
         Tally change = changes.getOrDefault(old.number(), new RunningTally()).tally();
-        Rows.Lane lane = new Rows.Lane(old.number(), old.name(), old.tally().plus(change));
+        Rows.Lane lane =
+            new Rows.Lane(old.number(), old.name(), old.tally().plus(change), partAfter(old));
         boolean stays = !reloads && !lane.tally().isEmpty();
         changed.add(new Change(old, lane, stays ? byNumber.get(lane.number()) : null));
         rows.put(lane, old.number() >= firstNew, into);
         totalAfter = totalAfter.plus(change);
       }
       into.add(rows.put(LaneRows.Stamp.of(shard, totalAfter)));
+      if (!Objects.equals(cut, nextCut)) {
+        into.add(rows.putCut(nextCut));
+      }
       if (reloads) {
         rows.forEach(reloaded::add);
       }
       if (!queuesToSum.isEmpty()) {
-        queuesToSum.forEach(queue -> sums.put(queue, 0L));
-        rows.forEach(lane -> addBytes(sums, lane, 1));
+        queuesToSum.forEach(queue -> sums.put(queue, Bytes.ZERO));
+        rows.forEach(lane -> addBytes(sums, lane, nextCut, 1));
       }
     }
 
     /** Follows the index's write. The cache may then be too large until {@link #trim}. */
     public void publish() {
       bytesMax = budget.shareBytes();
+      moveCut(nextCut);
       reloaded.forEach(ColdLanes.this::cache);
       bytesByQueue.putAll(sums);
       queuesToSum.forEach(unsummed::remove);
@@ -135,13 +177,15 @@ public final class ColdLanes {
   private final Map<TypeName, Cached> byName = new HashMap<>();
 
   /** Only for the queues that {@link #bytesOf} has been asked about. */
-  private final Map<String, Long> bytesByQueue = new HashMap<>();
+  private final Map<String, Bytes> bytesByQueue = new HashMap<>();
 
   /** Those of them whose lanes on disk have yet to be added up. */
   private final Set<String> unsummed = new LinkedHashSet<>();
 
   private @Nullable List<Rows.Lane> listed;
   private Tally total = Tally.ZERO;
+  private @Nullable Cut cut;
+  private Tally totalAboveCut = Tally.ZERO;
   private long count;
   private long nameBytes;
   private long cachedBytes;
@@ -157,7 +201,9 @@ public final class ColdLanes {
   /** Blocks. */
   public void recover(Rows.Shard shard) throws IOException {
     bytesMax = budget.shareBytes();
+    cut = rows.readCut();
     rows.forEach(lane -> {
+      totalAboveCut = totalAboveCut.plus(lane.above(cut));
       countIn(lane, 1);
       total = total.plus(lane.tally());
       cache(lane);
@@ -166,8 +212,24 @@ public final class ColdLanes {
     rows.rebuildUnless(LaneRows.Stamp.of(shard, total));
   }
 
-  public Step nextStep(int nextNumber) {
-    return new Step(nextNumber);
+  public Step nextStep(int nextNumber, @Nullable Cut nextCut) {
+    return new Step(nextNumber, nextCut);
+  }
+
+  public @Nullable Cut cut() {
+    return cut;
+  }
+
+  public Tally totalBelowCut() {
+    return total.minus(totalAboveCut);
+  }
+
+  private void moveCut(@Nullable Cut next) {
+    if (cut != null && (next == null || next.id() != cut.id())) {
+      totalAboveCut = Tally.ZERO;
+      bytesByQueue.replaceAll((_, bytes) -> new Bytes(bytes.all(), 0));
+    }
+    cut = next;
   }
 
   /** Whether a checkpoint has work here, though no lane has changed. */
@@ -233,17 +295,23 @@ public final class ColdLanes {
     return LaneRows.bytesFor(count, nameBytes);
   }
 
-  /** Of a queue's jobs. Lanes that memory lacks count from the next checkpoint on. */
-  public long bytesOf(String queue) {
-    if (bytesByQueue.putIfAbsent(queue, 0L) == null) {
-      Map<String, Long> one = new HashMap<>(Map.of(queue, 0L));
-      byNumber.values().forEach(cached -> addBytes(one, cached.lane, 1));
+  /**
+   * Of a queue's jobs, or of those below the cut. Where memory lacks some lanes, it is unknown from
+   * the first call until the next checkpoint.
+   */
+  public OptionalLong bytesOf(String queue, boolean onlyBelowCut) {
+    if (!bytesByQueue.containsKey(queue)) {
+      Map<String, Bytes> one = new HashMap<>(Map.of(queue, Bytes.ZERO));
+      byNumber.values().forEach(cached -> addBytes(one, cached.lane, cut, 1));
       bytesByQueue.putAll(one);
       if (!isWhole()) {
         unsummed.add(queue);
       }
     }
-    return Objects.requireNonNull(bytesByQueue.get(queue));
+    Bytes bytes = Objects.requireNonNull(bytesByQueue.get(queue));
+    return unsummed.contains(queue)
+        ? OptionalLong.empty()
+        : OptionalLong.of(bytes.all() - (onlyBelowCut ? bytes.aboveCut() : 0));
   }
 
   /** For one read that is about to begin. */
@@ -286,6 +354,10 @@ public final class ColdLanes {
 
   /** Thousands change in each checkpoint of a backlog, and nearly all only in their counts. */
   private void apply(Change change) {
+    if (cut != null) {
+      totalAboveCut =
+          totalAboveCut.plus(change.after().above(cut)).minus(change.before().above(cut));
+    }
     Cached cached = change.cached();
     if (cached == null) {
       countIn(change.before(), -1);
@@ -298,8 +370,8 @@ public final class ColdLanes {
       byNumber.putLast(cached.lane.number(), cached);
     }
     if (!bytesByQueue.isEmpty()) {
-      addBytes(bytesByQueue, change.before(), -1);
-      addBytes(bytesByQueue, change.after(), 1);
+      addBytes(bytesByQueue, change.before(), cut, -1);
+      addBytes(bytesByQueue, change.after(), cut, 1);
     }
   }
 
@@ -307,13 +379,18 @@ public final class ColdLanes {
     if (!lane.tally().isEmpty()) {
       count += sign;
       nameBytes += (long) sign * lane.name().sizeBytes();
-      addBytes(bytesByQueue, lane, sign);
+      addBytes(bytesByQueue, lane, cut, sign);
     }
   }
 
-  private static void addBytes(Map<String, Long> byQueue, Rows.Lane lane, int sign) {
+  private static void addBytes(
+      Map<String, Bytes> byQueue, Rows.Lane lane, @Nullable Cut cut, int sign) {
     byQueue.computeIfPresent(
-        lane.name().queue(), (_, bytes) -> bytes + sign * lane.tally().jobBytes());
+        lane.name().queue(),
+        (_, bytes) ->
+            new Bytes(
+                bytes.all() + sign * lane.tally().jobBytes(),
+                bytes.aboveCut() + sign * lane.above(cut).jobBytes()));
   }
 
   private void cache(Rows.Lane lane) {

@@ -39,6 +39,7 @@ public final class DueCounts {
     private final @Nullable Int2ObjectHashMap<Mark> before = marks;
     private final Int2ObjectHashMap<Mark> after = new Int2ObjectHashMap<>();
     private final List<Integer> ripe = new ArrayList<>();
+    private final long lastHash = lastOwnHash;
     private final long nowMillis = clock.wallMillis();
 
     Step() {
@@ -56,6 +57,10 @@ public final class DueCounts {
       return ripe.isEmpty();
     }
 
+    private boolean counts(Rows.Slot slot, Status status) {
+      return status.kind() == Status.Kind.WAITING && slot.hash() <= lastHash;
+    }
+
     private Mark markOf(int lane) {
       return after.getOrDefault(
           lane, Objects.requireNonNull(before).getOrDefault(lane, Mark.START));
@@ -65,7 +70,7 @@ public final class DueCounts {
      * Notes that the checkpoint adds a job's status to the index, or with -1 that it removes it.
      */
     public void note(Rows.Slot slot, Status status, int sign) {
-      if (before != null && status.kind() == Status.Kind.WAITING) {
+      if (before != null && counts(slot, status)) {
         Mark mark = markOf(slot.lane());
         after.put(
             slot.lane(),
@@ -91,7 +96,7 @@ public final class DueCounts {
             nextMillis = status.atMillis();
           } else {
             upTo = new Position(status.atMillis(), row.slot().sequence() + 1);
-            count += status.kind() == Status.Kind.WAITING ? 1 : 0;
+            count += counts(row.slot(), status) ? 1 : 0;
           }
         }
         after.put(ripe.get(i), new Mark(upTo, count, nextMillis));
@@ -117,6 +122,7 @@ public final class DueCounts {
   private final ColdJobs cold;
   private final Clock clock;
   private @Nullable Int2ObjectHashMap<Mark> marks;
+  private long lastOwnHash = Long.MAX_VALUE;
 
   public DueCounts(ShardIndex index, ColdJobs cold, Clock clock) {
     this.index = index;
@@ -126,6 +132,14 @@ public final class DueCounts {
 
   public void want(boolean leading) {
     marks = leading ? new Int2ObjectHashMap<>() : null;
+  }
+
+  /** A split makes it count again, without the strays. */
+  public void ownThrough(long hash) {
+    if (hash != lastOwnHash) {
+      lastOwnHash = hash;
+      want(marks != null);
+    }
   }
 
   public Step nextStep() {

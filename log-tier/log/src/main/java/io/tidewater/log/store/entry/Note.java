@@ -3,10 +3,16 @@ package io.tidewater.log.store.entry;
 import io.tidewater.protocol.wire.Tag;
 
 /**
- * What a shard keeps for a short while about requests other than a sender's enqueues. Each is a
- * blind write. They are stored from cluster format 5, and before that in the shape of marks.
+ * What a shard keeps beside its jobs, mostly about requests other than a sender's enqueues. Each is
+ * a blind write. They are stored from cluster format 5, and before that in the shape of marks.
  */
-public sealed interface Note {
+public sealed interface Note
+    permits Allowance,
+        Note.BulkCall,
+        Note.TimePassed,
+        Note.Cancelled,
+        Note.CancelsDropped,
+        Note.SqsSend {
   /**
    * How far the tries under one name of a bulk call have got.
    *

@@ -6,18 +6,22 @@ import org.jspecify.annotations.Nullable;
 public class RunningTally {
   private long plain;
   private long plainBytes;
-  private Tally withStatus = Tally.ZERO;
+  private Tally others = Tally.ZERO;
 
   public final void add(@Nullable Status status, int length, int sign) {
     if (status == null) {
       plain += sign;
       plainBytes += (long) sign * length;
     } else {
-      withStatus = withStatus.plus(status, length, sign);
+      others = others.plus(status, length, sign);
     }
   }
 
+  public final void add(Tally more) {
+    others = others.plus(more);
+  }
+
   public final Tally tally() {
-    return withStatus.plus(new Tally(plain, 0, 0, 0, 0, plainBytes));
+    return others.plus(new Tally(plain, 0, 0, 0, 0, plainBytes));
   }
 }

@@ -67,6 +67,7 @@ public final class HotJobs {
   private final List<HotPage> pages = new ArrayList<>();
   private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
   private @Nullable HashChains byHash;
+  private long lastOwnHash = Long.MAX_VALUE;
   private long errorBytes;
   private long salvagedCount;
   private long extraIdBytes;
@@ -96,7 +97,7 @@ public final class HotJobs {
     page.set(row, ENQUEUED_AT, head.enqueuedAtMillis());
     page.set(row, LANE, lane);
     page.set(row, LENGTH, length);
-    lanes.count(lane, null, length, 1);
+    count(page, row, null, 1);
     Status delayed = Status.ifDelayed(head.enqueuedAtMillis(), head.dueAtMillis());
     if (delayed != null) {
       setStatus(sequence, delayed, 0);
@@ -189,8 +190,29 @@ public final class HotJobs {
   private void count(HotPage page, int row, @Nullable Changed changed, int sign) {
     Status status = changed == null ? null : changed.status();
     lanes.count((int) page.get(row, LANE), status, (int) page.get(row, LENGTH), sign);
+    countIfStray(page, row, status, sign);
     errorBytes += (long) sign * Status.errorBytesOf(status);
     salvagedCount += status != null && status.isSalvaged() ? sign : 0;
+  }
+
+  private void countIfStray(HotPage page, int row, @Nullable Status status, int sign) {
+    if (page.get(row, HASH) > lastOwnHash) {
+      salvagedCount -= status != null && status.isSalvaged() ? sign : 0;
+      lanes.countStray((int) page.get(row, LANE), status, (int) page.get(row, LENGTH), sign);
+    }
+  }
+
+  /** Jobs with higher hashes are strays. */
+  public void ownThrough(long hash) {
+    if (hash != lastOwnHash) {
+      countStrays(-1);
+      lastOwnHash = hash;
+      countStrays(1);
+    }
+  }
+
+  private void countStrays(int sign) {
+    forEachRow((page, row) -> countIfStray(page, row, statusOf(page.get(row, SEQUENCE)), sign));
   }
 
   public boolean contains(long sequence) {
@@ -359,7 +381,10 @@ public final class HotJobs {
       if (changed.status().kind() == Status.Kind.WAITING
           && changed.status().atMillis() <= nowMillis) {
         HotPage page = pages.get(pageOf(sequence));
-        visitor.accept(nameAt(page, page.rowOf(sequence)));
+        int row = page.rowOf(sequence);
+        if (page.get(row, HASH) <= lastOwnHash) {
+          visitor.accept(nameAt(page, row));
+        }
       }
     });
   }

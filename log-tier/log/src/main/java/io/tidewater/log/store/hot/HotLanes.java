@@ -7,7 +7,9 @@ import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.log.store.index.LaneRows;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.agrona.collections.IntArrayList;
@@ -29,10 +31,20 @@ public final class HotLanes {
     final int nameBytes;
     int jobs;
 
+    /** The part of the tally that a split has given away. */
+    @Nullable RunningTally strays;
+
+    /** Of its whole queue but for strays, once {@link #bytesOf} has been asked about that. */
+    @Nullable RunningTally ofQueue;
+
     Lane(TypeName name, int number) {
       super(name);
       this.number = number;
       nameBytes = name.sizeBytes();
+    }
+
+    Tally owned() {
+      return strays == null ? tally.tally() : tally.tally().minus(strays.tally());
     }
   }
 
@@ -44,6 +56,8 @@ public final class HotLanes {
 
   private final IntArrayList freeNumbers = new IntArrayList();
   private final RunningTally total = new RunningTally();
+  private final RunningTally strays = new RunningTally();
+  private final Map<String, RunningTally> byQueue = new HashMap<>();
   private int inUse;
   private long inUseNameBytes;
   private int forgetAtSize = IDLE_LANES_MIN;
@@ -64,6 +78,7 @@ public final class HotLanes {
       names.add(null);
     }
     Lane lane = new Lane(name, freeNumbers.removeAt(freeNumbers.size() - 1));
+    lane.ofQueue = byQueue.get(name.queue());
     byNumber.set(lane.number, lane);
     names.set(lane.number, name);
     return lane;
@@ -95,6 +110,36 @@ public final class HotLanes {
       inUseNameBytes += (long) sign * lane.nameBytes;
     }
     total.add(status, length, sign);
+    if (lane.ofQueue != null) {
+      lane.ofQueue.add(status, length, sign);
+    }
+  }
+
+  /** For a job that {@link #count} has counted, or counts too. */
+  void countStray(int number, @Nullable Status status, int length, int sign) {
+    Lane lane = Objects.requireNonNull(byNumber.get(number));
+    lane.strays = Objects.requireNonNullElseGet(lane.strays, RunningTally::new);
+    lane.strays.add(status, length, sign);
+    strays.add(status, length, sign);
+    if (lane.ofQueue != null) {
+      lane.ofQueue.add(status, length, -sign);
+    }
+  }
+
+  /** Against the queue's quota. The first call for a queue looks at every type. */
+  public long bytesOf(String queue) {
+    return byQueue.computeIfAbsent(queue, this::beginCounting).tally().jobBytes();
+  }
+
+  private RunningTally beginCounting(String queue) {
+    RunningTally sum = new RunningTally();
+    byName.forEach(lane -> {
+      if (lane.name().queue().equals(queue)) {
+        lane.ofQueue = sum;
+        sum.add(lane.owned());
+      }
+    });
+    return sum;
   }
 
   public long memoryBytes() {
@@ -111,9 +156,15 @@ public final class HotLanes {
     return total.tally();
   }
 
+  /** Without strays. */
+  public Tally owned() {
+    return total().minus(strays.tally());
+  }
+
+  /** Without strays. */
   public void forEach(BiConsumer<TypeName, Tally> visitor) {
     byName.forEach(lane -> {
-      Tally tally = lane.tally.tally();
+      Tally tally = lane.owned();
       if (!tally.isEmpty()) {
         visitor.accept(lane.name(), tally);
       }

@@ -20,6 +20,7 @@ public record Keys(int shard) {
   static final byte LANE_NAME = 30;
   static final byte ALARM = 31;
   static final byte LANE_STAMP = 32;
+  static final byte CUT = 33;
   public static final byte SQS_CALLS = 47;
 
   public byte[] of(byte kind, long... parts) {

@@ -13,9 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LaneRows {
   private static final Codec<Rows.Lane> LANE = Codec.of(Rows.Lane.class);
   private static final Codec<Stamp> STAMP = Codec.of(Stamp.class);
+  private static final Codec<Cut> CUT = Codec.of(Cut.class);
   private static final byte[] NOTHING = {};
   private static final int ROWS_PER_WRITE = 10_000;
 
@@ -67,20 +68,37 @@ public final class LaneRows {
   }
 
   public Rows.@Nullable Lane read(TypeName name) throws IOException {
+    Integer number = numberOf(name);
+    return number == null ? null : read(number);
+  }
+
+  public @Nullable Integer numberOf(TypeName name) throws IOException {
     byte[] number = index.get(keyOf(name));
-    return number == null ? null : read(ByteBuffer.wrap(number).getInt());
+    return number == null ? null : ByteBuffer.wrap(number).getInt();
   }
 
   public void forEach(Consumer<Rows.Lane> visitor) throws IOException {
-    visitWhile(lane -> {
-      visitor.accept(lane);
-      return true;
-    });
+    index.scan(
+        keys.of(Keys.LANE),
+        keys.after(Keys.LANE),
+        row -> {
+          visitor.accept(LANE.decode(row.value()));
+          return true;
+        });
   }
 
-  public void visitWhile(Predicate<Rows.Lane> visitor) throws IOException {
+  /** Visits each lane's {@link TypeName#key} and number, in order: of a queue, or else of all. */
+  public void visitKeysWhile(String queue, BiPredicate<byte[], Integer> visitor)
+      throws IOException {
+    byte[] kind = keys.of(Keys.LANE_NAME);
+    byte[] prefix = queue.isEmpty() ? kind : keyOf(new TypeName(queue, ""));
     index.scan(
-        keys.of(Keys.LANE), keys.after(Keys.LANE), row -> visitor.test(LANE.decode(row.value())));
+        prefix,
+        append(prefix, END),
+        row ->
+            visitor.test(
+                Arrays.copyOfRange(row.key(), kind.length, row.key().length),
+                ByteBuffer.wrap(row.value()).getInt()));
   }
 
   /** A queue's next lanes in order of type, and the last type read if more may follow. */
@@ -143,6 +161,16 @@ public final class LaneRows {
     }
   }
 
+  public @Nullable Cut readCut() throws IOException {
+    byte[] value = index.get(keys.of(Keys.CUT));
+    return value == null ? null : CUT.decode(value);
+  }
+
+  public Index.Change putCut(@Nullable Cut cut) {
+    byte[] key = keys.of(Keys.CUT);
+    return cut == null ? new Index.Delete(key) : new Index.Put(key, CUT.encode(cut));
+  }
+
   Index.Change putAlarm(Alarm alarm) {
     return new Index.Put(keyOf(alarm), NOTHING);
   }
@@ -203,14 +231,8 @@ public final class LaneRows {
 
   private byte[] keyOf(TypeName name) {
     byte[] kind = keys.of(Keys.LANE_NAME);
-    byte[] queue = name.queue().getBytes(UTF_8);
-    byte[] type = name.type().getBytes(UTF_8);
-    return ByteBuffer.allocate(kind.length + queue.length + 1 + type.length)
-        .put(kind)
-        .put(queue)
-        .put(END)
-        .put(type)
-        .array();
+    byte[] key = name.key();
+    return ByteBuffer.allocate(kind.length + key.length).put(kind).put(key).array();
   }
 
   private static byte[] append(byte[] key, byte last) {

@@ -81,7 +81,20 @@ public final class Rows {
   public record Lead(long epoch, long index) {}
 
   /** A type that has cold jobs. Its number stands for it in keys, and is never used again. */
-  public record Lane(int number, TypeName name, Tally tally) {}
+  public record Lane(
+      int number, TypeName name, Tally tally, @Extension(540) Cut.@Nullable Part part) {
+    public Lane(int number, TypeName name, Tally tally) {
+      this(number, name, tally, null);
+    }
+
+    public Tally above(@Nullable Cut cut) {
+      return cut != null && part != null && part.cut() == cut.id() ? part.tally() : Tally.ZERO;
+    }
+
+    public Tally below(@Nullable Cut cut) {
+      return cut == null ? tally : tally.minus(above(cut));
+    }
+  }
 
   /** A spill file, with bitmaps that count from {@code first}. See {@link SpillFile}. */
   public record File(

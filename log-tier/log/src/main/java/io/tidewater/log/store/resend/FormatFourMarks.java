@@ -2,6 +2,7 @@ package io.tidewater.log.store.resend;
 
 import static io.tidewater.log.store.entry.Note.Cancelled.HASH_BITS;
 
+import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes.Mark;
 import io.tidewater.log.store.entry.Note;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class FormatFourMarks {
           new Mark(CANCELLED, 0, 0, new long[] {(round << HASH_BITS) | bits});
       case Note.CancelsDropped(long round) -> new Mark(CANCELLED, round << HASH_BITS, 0, NONE);
       case Note.SqsSend send -> inRing(send);
+      case Allowance _ -> throw new IllegalArgumentException("format 4 has no allowances");
     };
   }
 

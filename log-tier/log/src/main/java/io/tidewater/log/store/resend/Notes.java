@@ -1,10 +1,13 @@
 package io.tidewater.log.store.resend;
 
+import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Note;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What memory holds of a shard's marks and {@link Note}s. {@link SqsCalls} has the SQS sends. */
@@ -16,6 +19,7 @@ public final class Notes {
   private final FormatFourMarks formatFour = new FormatFourMarks(marks);
   private final RecentBulkCalls bulkCalls = new RecentBulkCalls();
   private final Set<Note.Cancelled> cancelled = new LinkedHashSet<>();
+  private final Map<String, Allowance> allowances = new LinkedHashMap<>();
   private long droppedBelowRound;
   private long passedMillis;
 
@@ -57,6 +61,8 @@ public final class Notes {
         cancelled.removeIf(job -> job.round() < round);
       }
       case Note.SqsSend _ -> {}
+      case Allowance next ->
+          allowances.compute(next.queue(), (_, _) -> next.isNone() ? null : next);
     }
   }
 
@@ -92,9 +98,19 @@ public final class Notes {
     return passedMillis;
   }
 
+  public Allowance allowanceOf(String queue) {
+    Allowance allowance = allowances.get(queue);
+    return allowance != null ? allowance : Allowance.none(queue);
+  }
+
+  public List<String> queuesWithAllowance() {
+    return List.copyOf(allowances.keySet());
+  }
+
   public Stored stored() {
     List<Note> notes = new ArrayList<>(bulkCalls.all());
     notes.addAll(cancelled);
+    notes.addAll(allowances.values());
     if (droppedBelowRound > 0) {
       notes.add(new Note.CancelsDropped(droppedBelowRound));
     }

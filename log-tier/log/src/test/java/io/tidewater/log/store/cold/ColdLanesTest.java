@@ -61,13 +61,13 @@ class ColdLanesTest {
       if (round % 50 == 49) {
         restart();
       }
-      lanes.bytesOf("q1");
+      lanes.bytesOf("q1", false);
       checkpoint(change);
 
       assertThat(lanes.cached()).hasSizeLessThan(11);
       assertThat(lanes.count()).isEqualTo(jobs.size());
       assertThat(lanes.total().plain()).isEqualTo(jobsIn(""));
-      assertThat(lanes.bytesOf("q1")).isEqualTo(JOB_BYTES * jobsIn("q1"));
+      assertThat(lanes.bytesOf("q1", false)).hasValue(JOB_BYTES * jobsIn("q1"));
     }
     for (var type : jobs.entrySet()) {
       assertThat(Objects.requireNonNull(rows.read(type.getKey())).tally().plain())
@@ -151,7 +151,7 @@ class ColdLanesTest {
   }
 
   private void checkpoint(Map<TypeName, Integer> change) throws IOException {
-    ColdLanes.Step step = lanes.nextStep(shard.nextLane());
+    ColdLanes.Step step = lanes.nextStep(shard.nextLane(), null);
     for (var type : change.entrySet()) {
       for (int i = 0; i < Math.abs(type.getValue()); i++) {
         step.count(step.numberOf(type.getKey()), JOB_BYTES, null, Integer.signum(type.getValue()));

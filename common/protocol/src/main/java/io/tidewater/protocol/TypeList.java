@@ -1,0 +1,12 @@
+package io.tidewater.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's types. A type may have several rows, which together count all its jobs there.
+ *
+ * @param unlistedFrom from this {@linkplain TypeName#key key} on, a type that has no row may have
+ *     jobs, which {@link TypeName#OTHERS} counts. Null if every type is listed
+ */
+public record TypeList(List<NodeStats.LogType> rows, byte @Nullable [] unlistedFrom) {}

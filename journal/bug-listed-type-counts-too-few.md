@@ -1,0 +1,17 @@
+# Past 50,000 types, a listed type could count too few jobs
+
+Fixed. **Found by** reading.
+
+**Cause.** A list of types must fit a message. Each shard cut its list by the age of the types, and each node of the tree by their size. A type that one had left out and another had kept was listed with a part of its jobs.
+
+| Option | Against it |
+|---|---|
+| List a type only if every cut list has it | A type with one job is on one shard, so next to none would be listed |
+| Cut every list at a name | The type with the backlog may come last |
+| Ask the shards again about the chosen names | A second round, with megabytes of names |
+| **A list says up to which name it is complete, and may name further types** | Past that name, a type that some shard lacks is left out however large it is |
+
+A sum lists a type only if each part either has it or is complete that far. A shard adds the types that its memory has. A node that must cut gives half of the room to the busiest, and the rest to the first names.
+A dispatcher's row of a type that is left out goes too, since it would show the type with no jobs.
+
+**Tests.** `FiguresTest.everyTypeThatIsListedHasAllItsJobsThoughEachBranchLeftSomeOut` and `ManyNamesTest.ofTooManyTypesThoseThatAreListedHaveAllTheirJobs`.
