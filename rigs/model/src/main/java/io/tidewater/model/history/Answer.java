@@ -36,7 +36,7 @@ public sealed interface Answer {
       long leaseMillis,
       String token) {}
 
-  /** A job as a look-up or a listing shows it. */
+  /** A job as a look-up or a listing shows it, with when it is due, its lease ends or it died. */
   record View(
       Name name,
       String type,
@@ -44,6 +44,7 @@ public sealed interface Answer {
       String key,
       Shown state,
       int attempts,
+      long atMillis,
       String error) {}
 
   enum Shown {

@@ -134,6 +134,8 @@ public sealed interface Call {
     RESTORE,
     /** Any of the simulator's faults, such as partitions, pauses and lost disks. */
     STORM,
+    /** No fault, but the machine may be too busy to keep any deadline. */
+    BUSY,
     /** No fault, but other queues' jobs may fill the disks. */
     CROWDING;
 

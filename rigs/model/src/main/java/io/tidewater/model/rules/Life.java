@@ -159,6 +159,11 @@ final class Life {
     boolean ok = exchange.allows(new Answer.Ok());
     Job job = state.live();
     if (job != null && job.phase() instanceof Running run && run.lease().token().equals(token)) {
+      if (!ok && call.action() == Action.EXTEND) {
+        // A first try may have taken effect, and the lease have run out before the resend.
+        return settle(state, job, run, call, now)
+            .flatMap(extended -> pass(extended, now).filter(later -> !later.equals(extended)));
+      }
       return ok ? settle(state, job, run, call, now) : Stream.of();
     }
     if (call.action() == Action.COMPLETE) {

@@ -65,7 +65,7 @@ final class Slots {
 
   /** Whether jobs may have been leased to this poll that its caller never got. */
   boolean mayHaveLostJobs(Exchange poll) {
-    return poll.isUnknown() || timeline.has(_ -> true, timeline.of(poll));
+    return poll.isUnknown() || timeline.has(upset -> upset != Upset.BUSY, timeline.of(poll));
   }
 
   boolean isPolled(String queue, Exchange during) {
@@ -225,13 +225,14 @@ final class Slots {
       if (((Call.Report) each.call()).action() != Action.EXTEND) {
         mayEnd = Math.min(mayEnd, timeline.of(each).from());
         hasEnded = each.isUnknown() ? hasEnded : Math.min(hasEnded, timeline.of(each).to());
-      } else if (each.allows(new Answer.Ok())) {
+      } else if (each.allows(new Answer.Ok()) || timeline.isUpset(timeline.of(each))) {
         extensions.add(each);
       }
     }
     long runsOut = 0;
     for (Exchange grant : State.plus(extensions, poll)) {
-      if (extensions.stream().noneMatch(later -> !later.isUnknown() && grant.precedes(later))) {
+      if (extensions.stream()
+          .noneMatch(later -> later.answer() instanceof Answer.Ok && grant.precedes(later))) {
         Long asked = grant.call() instanceof Call.Report report ? report.millis() : null;
         Span ends = timeline.of(grant).plus(Objects.requireNonNullElse(asked, offer.leaseMillis()));
         mayEnd = Math.min(mayEnd, ends.from());

@@ -81,12 +81,14 @@ final class Views {
         && !view.error().equals(job.tries().error())) {
       return false;
     }
+    Span at = new Span(view.atMillis(), view.atMillis());
     return switch (job.phase()) {
-      case Dead _ -> view.state() == Shown.DEAD && view.attempts() == used;
+      case Dead dead ->
+          view.state() == Shown.DEAD && dead.since().overlaps(at) && view.attempts() == used;
       case Waiting waiting ->
           view.attempts() == used
               && switch (view.state()) {
-                case DELAYED -> Life.due(job, waiting).mayBeAfter(now);
+                case DELAYED -> Life.due(job, waiting).overlaps(at) && at.mayBeAfter(now);
                 case WAITING -> Life.due(job, waiting).mayBeBy(now);
                 // Its dispatcher has it until the change that takes it back is confirmed.
                 case DISPATCHED ->
@@ -98,7 +100,10 @@ final class Views {
             !run.renewed() && now.from() <= timeline.doneBy(run.lease().since().to());
 
         yield switch (view.state()) {
-          case LEASED -> outdated || view.attempts() == used + 1;
+          case LEASED ->
+              (outdated || view.attempts() == used + 1)
+                  && run.ends().mayBeBy(at)
+                  && at.to() <= timeline.doneBy(run.ends().to());
           case DISPATCHED -> mayBeYoung && (outdated || view.attempts() == used);
           case WAITING, DELAYED, DEAD -> false;
         };

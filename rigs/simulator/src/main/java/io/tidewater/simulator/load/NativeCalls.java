@@ -259,6 +259,7 @@ public final class NativeCalls {
                     view.key().toString(),
                     Answer.Shown.valueOf(view.state().name()),
                     view.attempts(),
+                    view.atMillis(),
                     view.lastError()))
             .toList());
   }

@@ -123,7 +123,7 @@ public final class WorldDoor implements Door {
       case SPLIT -> nodes.split();
       case MOVE -> nodes.move();
       case RESTORE -> restore();
-      case STORM, CROWDING -> throw new IllegalArgumentException("no step: " + upset);
+      case STORM, BUSY, CROWDING -> throw new IllegalArgumentException("no step: " + upset);
     };
   }
 
