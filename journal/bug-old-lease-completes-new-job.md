@@ -8,7 +8,7 @@
 
 **Rejected.** Starting each cluster at random numbers, as a shard does after an accepted loss. There are only 254 such starts, so a salvage would then meet its own shard's old numbers once in 254 losses.
 
-**What it does not cover.** A lease that was issued below format 4, or that a Java client of 0.2.0 returns, has no mark. It must be believed, as leases outlive an upgrade.
+**Fixed later.** A lease that was issued below format 4, or that a Java client of 0.2.0 returns, has no mark. It now counts [only if its dispatcher or the log knows its ID](self-raising-format.md#leases-with-no-mark). The test is `StaleTest.norDoesOneFromBeforeLeasesWereMarked`.
 
 **Cost.** About eight bytes wherever a lease is sent.
 

@@ -106,7 +106,7 @@ final class Moves {
     JobRef job = proposals.current(found.get(lease.key().sequence()));
     return job == null
             || !job.key().equals(lease.key())
-            || lease.isForeignTo(policies.get().topology().map())
+            || !lease.isMarkedBy(policies.get().topology().map())
         ? null
         : CurrentJob.of(proposals, job, found::get);
   }

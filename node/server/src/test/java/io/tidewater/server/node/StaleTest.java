@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tidewater.protocol.JobView;
 import static io.tidewater.protocol.Outcome.Action.EXTEND;
 import static io.tidewater.protocol.Outcome.Action.FAIL;
 import static io.tidewater.protocol.Outcome.Action.RELEASE;
@@ -60,10 +62,38 @@ class StaleTest {
     assertThat(cluster.lease(60_000)).extracting(LeaseToken::key).containsExactly(foreign.key());
   }
 
-  @Test
-  void aClientThatDropsTheClustersMarkKeepsItsLease() {
+  private static LeaseToken unmarked(LeaseToken lease) {
+return new LeaseToken(lease.key(), lease.attempt(), lease.dispatcher(), lease.leaseId()); }
+
+@ParameterizedTest(name = "the job is leased: {0}")
+@ValueSource(booleans = {false, true})
+void norDoesOneFromBeforeLeasesWereMarked(boolean leased) {
+SmallCluster lost = new SmallCluster(2);
+lost.enqueue("job");
+LeaseToken foreign = unmarked(lost.lease(60_000).getFirst());
+cluster.enqueue("job");
+if (leased) { cluster.lease(60_000); }
+
+assertThat(cluster.tellShard(Outcome.of(foreign, Outcome.Action.COMPLETE))).isEqualTo(STALE);
+assertThat(cluster.lookUp("job")).extracting(JobView::key).containsExactly(foreign.key());
+}
+
+@ParameterizedTest(name = "after {0} ms")
+@ValueSource(longs = {0, 3_000, 30_000})
+void anUnmarkedLeaseThatItsDispatcherOrTheLogKnowsCompletesItsJob(long millis) {
+LeaseToken lease = leaseOne(20_000);
+if (millis > 0) {
+cluster.world.runFor(millis);
+cluster.host(lease.dispatcher()).crash();
+}
+
+assertThat(cluster.tellShard(Outcome.of(unmarked(lease), Outcome.Action.COMPLETE))).isEqualTo(OK);
+assertThat(cluster.lookUp("job")).isEmpty();
+}
+
+@Test void aClientThatDropsTheClustersMarkKeepsItsLease() {
     LeaseToken lease = leaseOne(60_000);
-    var bare = new LeaseToken(lease.key(), lease.attempt(), lease.dispatcher(), lease.leaseId());
+    LeaseToken bare = unmarked(lease);
     assertThat(cluster.tellDispatcher(Outcome.of(bare, EXTEND))).isEqualTo(OK);
     assertThat(cluster.tellShard(Outcome.of(bare, RELEASE))).isEqualTo(OK);
   }
