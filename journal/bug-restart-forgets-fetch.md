@@ -9,6 +9,6 @@ It noticed only by applying the first such job. If it was down by then and later
 
 **Cost.** A node that was killed in a catch-up is set aside and salvaged after an `accept-risk`, even if the loss took nothing.
 
-**Open below cluster format 4,** where nothing new may be stored. Setting aside every restarted replica after a loss would empty most survivors.
+**Below cluster format 4** nothing new could be stored, so it stayed open there. That is fixed, since [nothing serves below format 4](self-raising-format.md).
 
-**Tests.** `LossInMidCopyTest.aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob`. It now restarts that node with a larger quota, since the salvaged jobs filled it and a full node is not handed the lead. `soDoesOneBelowClusterFormatFour` runs the same steps, and is expected to fail.
+**Tests.** `LossInMidCopyTest.aRestartedReplicaThatWasAheadOfItsLogCatchesUpWithEveryLaterJob`. It now restarts that node with a larger quota, since the salvaged jobs filled it and a full node is not handed the lead. `FormatTest` checks that an older cluster opens no shard.

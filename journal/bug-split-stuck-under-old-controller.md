@@ -1,4 +1,4 @@
-# Open: under a control leader of 5226a23d, a split can leave its range unserved
+# Under a control leader of 5226a23d, a split can leave its range unserved
 
 **Found by** an independent, model-run attempt to break 5f3c7c83, which caused it.
 
@@ -6,4 +6,4 @@
 
 **Cause.** After any accepted loss, a child whose leader changes asks for a fresh start, through a field that 5226a23d ignores.
 
-Nothing has been tried, and there is no test yet.
+**Fixed,** since [nothing serves below format 4](self-raising-format.md), which 5226a23d cannot read. The tests are `FormatTest.nothingServesOrRaisesAnOlderClusterWithoutSuchAMajority` and `aNodeThatIsTooOldIsToldWhy`.
