@@ -5,7 +5,7 @@ It was known from [the design](addresses.md), in two forms.
 **Fixed: the node is running.** A peer that was cut off from it, and not from the copy, believed the copy. Two processes could then vote under one ID. The peer now also asks through up to four third nodes that share a group with the owner, and turns the copy away if any of them reaches it.
 Nodes of the last release do not pass the question on. The test is `AddressTest.aNodeThatIsCutOffFromAPeerIsNotMisledByItsCopy`. The older test of a misled node now cuts the owner off from all.
 
-**Open: the node is down, or nobody reaches it.** The copy has the same files and sends the same messages as the node would after a move, which must be believed.
+**Fixed later: the node is down, or nobody reaches it.** The copy has the same files and sends the same messages as the node would after a move, which must be believed.
 
 | Idea | Why not |
 |---|---|
@@ -13,4 +13,4 @@ Nodes of the last release do not pass the question on. The test is `AddressTest.
 | Copies that are turned away warn their seeds | It fails if the down node's copy starts a second earlier, or alone |
 | An operator confirms each move | Nodes in containers or on DHCP would stay down after every restart |
 
-The copy rejoins as an old disk does, so it costs no saved job. But a drill's clients reach the live cluster through it. `AddressTest.aCopyOfANodeThatIsDownDoesNotTakeItsPlace` is expected to fail.
+A drill's clients reached the live cluster through such a copy. [Its seeds tell it from a move](drills.md). The tests are `AddressTest.aCopyOfANodeThatIsDownDoesNotTakeItsPlace` and those of drills.

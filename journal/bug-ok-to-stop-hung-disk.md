@@ -8,6 +8,6 @@
 
 **Cost.** A node whose writes take over 2 s is not ready meanwhile.
 
-**What it leaves.** A disk that hangs in an idle cluster shows only 2 s after the next write.
+**In an idle cluster** a hung disk showed only 2 s after the next write. That is fixed too: for `ok-to-stop` each node syncs a byte first, and is not counted on if that takes 1.5 s. An empty entry in every group would test the log itself, but costs a write for each shard. Nodes of 18101d19 skip the trial.
 
 **Test.** `OkToStopTest`.

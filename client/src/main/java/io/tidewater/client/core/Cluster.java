@@ -204,7 +204,10 @@ final class Cluster {
     unansweredSeeks = 0;
     Topology next = update.applyTo(topology);
     if (!next.equals(topology)) {
-      topology = next.finishedSplits().isEmpty() ? Topologies.shared(next.map()).with(next.formatWait()) : next;
+      topology =
+          next.finishedSplits().isEmpty()
+              ? Topologies.shared(next.map()).with(next.formatWait())
+              : next;
       rankings.clear();
       queuePeers.clear();
       proxies.mapChanged();

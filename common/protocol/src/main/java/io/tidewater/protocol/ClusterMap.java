@@ -55,6 +55,10 @@ public record ClusterMap(
     return Records.with(ClusterMap.class, this, "definitions", others);
   }
 
+  public ClusterMap withMembers(List<Member> others) {
+    return Records.with(ClusterMap.class, this, "members", others);
+  }
+
   public ClusterMap withVersion(long other) {
     return Records.with(ClusterMap.class, this, "version", other);
   }
@@ -126,6 +130,11 @@ public record ClusterMap(
 
     public Member with(Duty newDuty, boolean isDown) {
       return new Member(id, address, http, zone, log, dispatch, newDuty, isDown, slow);
+    }
+
+    /** Its HTTP address is unknown until it reports. */
+    public Member movedTo(String other) {
+      return new Member(id, other, "", zone, log, dispatch, duty, down, slow);
     }
 
     public Member withSlow(boolean isSlow) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch set if the job is under a concurrency or a slow rate. It must then not start until
  *     its lease has been extended once, which puts the lease on record
  * @param version that of the {@link Job} as it was delivered
- * @param cluster tells the issuing cluster from others, whose keys name other jobs. Older releases and their clients leave it out
+ * @param cluster tells the issuing cluster from others, whose keys name other jobs. Older releases
+ *     and their clients leave it out
  */
 public record LeaseToken(
     JobKey key,
@@ -59,9 +60,11 @@ public record LeaseToken(
     return cluster != null && cluster != clusterOf(map);
   }
 
-  public boolean isMarkedBy(ClusterMap map) { return cluster != null && !isForeignTo(map); }
+  public boolean isMarkedBy(ClusterMap map) {
+    return cluster != null && !isForeignTo(map);
+  }
 
-/** Four bytes on the wire. */
+  /** Four bytes on the wire. */
   public static int clusterOf(ClusterMap map) {
     return Long.hashCode(map.clusterId()) >>> 5;
   }

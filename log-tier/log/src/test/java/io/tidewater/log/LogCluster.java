@@ -287,7 +287,9 @@ final class LogCluster {
 
   void complete(String id) {
     JobKey key = lookUp(id).getFirst().key();
-    var done = new Outcome(new LeaseToken(key, 1, 1, 1, 0, null, null, mark()), Outcome.Action.COMPLETE, "", 0);
+    var done =
+        new Outcome(
+            new LeaseToken(key, 1, 1, 1, 0, null, null, mark()), Outcome.Action.COMPLETE, "", 0);
     ask(id, shard -> new ShardRequest.Settle(1, shard, false, List.of(done)));
   }
 
@@ -307,9 +309,11 @@ final class LogCluster {
                 1, shard, Operation.REDRIVE, letter, false, 1, new byte[0], last));
   }
 
-  int mark() { return LeaseToken.clusterOf(topology.map()); }
+  int mark() {
+    return LeaseToken.clusterOf(topology.map());
+  }
 
-void setFormat(int version) {
+  void setFormat(int version) {
     format = version;
     publish(topology.map().shards(), List.of());
   }

@@ -65,7 +65,14 @@ final class ShardUser {
   LeaseToken lease(String id) {
     JobView view = show(id);
     return new LeaseToken(
-        view.key(), view.attempts() + 1, 1, ++serials, 0, null, view.job().version(), cluster.mark());
+        view.key(),
+        view.attempts() + 1,
+        1,
+        ++serials,
+        0,
+        null,
+        view.job().version(),
+        cluster.mark());
   }
 
   /** As the dispatcher that holds the job. */

@@ -8,12 +8,14 @@ import io.tidewater.control.ControlMessage.StillHere;
 import io.tidewater.control.ControlMessage.Unwelcome;
 import io.tidewater.control.ControlMessage.WhoIsThere;
 import io.tidewater.platform.Disk;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.message.Message;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -23,12 +25,22 @@ import org.jspecify.annotations.Nullable;
  * Who this node is and where the others are. The state-machine thread writes it; any thread may
  * read. A negative number stands for an address, whoever answers there: the seeds are -1, -2 and so
  * on.
+ *
+ * <p>A node that is not where its map says may be a copy that was started for a drill, with the
+ * live cluster's map. So until the map is {@linkplain #confirmMap confirmed}, it dials only its
+ * seeds and the nodes that it has found through them.
  */
 public final class AddressBook {
+  /** Listed for a member that has not been found since the cluster moved. Nothing listens there. */
+  static final String NOWHERE = "0.0.0.0:0";
+
   private final int self;
   private final int seedCount;
   private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, Integer> aliases = new HashMap<>();
+  private final Set<String> found = ConcurrentHashMap.newKeySet();
+  private volatile boolean mapConfirmed;
+  private boolean hasMetPeer;
   private int lastAlias;
   private volatile long clusterId;
 
@@ -37,6 +49,8 @@ public final class AddressBook {
     clusterId = identity.clusterId();
     seedCount = seeds.size();
     addresses.put(self, address);
+    found.add(address);
+    found.addAll(seeds);
     for (String seed : seeds) {
       addresses.put(--lastAlias, seed);
       aliases.put(seed, lastAlias);
@@ -63,8 +77,43 @@ public final class AddressBook {
     return clusterId;
   }
 
+  /** Where to dial, or null. */
   public @Nullable String addressOf(int node) {
-    return addresses.get(node);
+    String address = addresses.get(node);
+    boolean mayDial =
+        address != null
+            && !address.equals(NOWHERE)
+            && (mapConfirmed || node < 0 || found.contains(address));
+    return mayDial ? address : null;
+  }
+
+  /**
+   * This node, or one that it hears from, is where the map says. So the map is of this very
+   * cluster.
+   */
+  void confirmMap() {
+    mapConfirmed = true;
+  }
+
+  boolean isMapConfirmed() {
+    return mapConfirmed;
+  }
+
+  boolean hasMetPeer() {
+    return hasMetPeer;
+  }
+
+  /** The member with no address that an unconfirmed map alone vouches for. */
+  ClusterMap.Member asFound(ClusterMap.Member listed) {
+    String address = Objects.requireNonNullElse(addressOf(listed.id()), NOWHERE);
+    return address.equals(listed.address()) ? listed : listed.movedTo(address);
+  }
+
+  /** That node has said where it is, or a peer has found it there. */
+  void meet(int node, String address) {
+    found.add(address);
+    hasMetPeer |= node != self;
+    learn(node, address);
   }
 
   /**
@@ -113,6 +162,7 @@ public final class AddressBook {
 
   /** A number that reaches this address, without disturbing what is known of that node. */
   int routeTo(int node, String address) {
+    found.add(address);
     String known = addresses.putIfAbsent(node, address);
     return known == null || known.equals(address) ? node : aliasOf(address);
   }

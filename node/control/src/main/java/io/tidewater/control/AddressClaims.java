@@ -135,6 +135,10 @@ final class AddressClaims {
       return true;
     }
     claim.askAtMillis = now() + ASK_MILLIS;
+    // That confirms its map, so that it can make its claim to all the others meanwhile.
+    if (claim.boot != 0) {
+      send(book.aliasOf(claim.address), new Introduction(book.ownAddress(), 0));
+    }
     send(node, new WhoIsThere(claim.nonce, book.ownAddress(), null));
     var throughPeer =
         new WhoIsThere(claim.nonce, book.ownAddress(), new Errand(platform.self(), node));
@@ -161,7 +165,9 @@ final class AddressClaims {
     if (listed == null || listed.address().equals(book.addressOf(node))) {
       return true;
     }
-    if (now() - sinceMillis >= LISTED_WITHIN_MILLIS && platform.network().isBroken(node)) {
+    if (book.isMapConfirmed()
+        && now() - sinceMillis >= LISTED_WITHIN_MILLIS
+        && platform.network().isBroken(node)) {
       book.learn(node, listed.address());
     }
     return false;
@@ -169,8 +175,8 @@ final class AddressClaims {
 
   private void learn(int node, String address) {
     if (!Objects.equals(address, book.addressOf(node))) {
-      LOG.info("Node {} has moved from {} to {}", node, book.addressOf(node), address);
-      book.learn(node, address);
+      LOG.info("Node {} has moved to {}", node, address);
+      book.meet(node, address);
       learnedAtMillis.put(node, now());
     }
   }

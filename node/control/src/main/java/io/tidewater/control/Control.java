@@ -145,7 +145,10 @@ public final class Control implements Component {
           throw new CannotServeException(unwelcome.reason());
         }
       }
-      case ControlMessage.Introduction introduction -> addressClaims.receive(from, introduction);
+      case ControlMessage.Introduction introduction -> {
+        cache.heard(from, introduction.address());
+        addressClaims.receive(from, introduction);
+      }
       case ControlMessage.WhoIsThere question -> addressClaims.receive(question);
       case ControlMessage.StillHere answer -> addressClaims.receive(from, answer);
       case ControlMessage.Probe probe -> founding.receive(probe);
@@ -181,6 +184,7 @@ public final class Control implements Component {
     deputies.heard(origin, lastHop);
     switch (beat) {
       case Heartbeat heartbeat -> {
+        cache.heard(origin, heartbeat.member().address());
         witnesses.receive(heartbeat);
         upgradeQuorum.receive(heartbeat);
         mapRecovery.heard(origin, heartbeat.mapVersion());

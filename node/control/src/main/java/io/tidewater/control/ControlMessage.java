@@ -184,9 +184,17 @@ public sealed interface ControlMessage extends Message {
 
   /**
    * Asks for the receiver's figures, summed with those of {@code others}, within the time given.
+   *
+   * @param checksDisks present if a node is to be left out unless its disk takes a write first
    */
   @Tag(84)
-  record Gather(long id, List<Integer> others, boolean withTypes, String queue, long budgetMillis)
+  record Gather(
+      long id,
+      List<Integer> others,
+      boolean withTypes,
+      String queue,
+      long budgetMillis,
+      @Extension(value = 403, advisory = true) @Nullable Boolean checksDisks)
       implements ControlMessage {}
 
   /** The receiver of a {@link Gather} is alive, so nobody need take over its part. */

@@ -117,6 +117,9 @@ final class Controller {
     if (canPropose() && nowMillis - plannedAtMillis >= pauseMillis) {
       plannedAtMillis = nowMillis;
       Draft draft = new Draft(cache.map());
+      if (!book.isMapConfirmed()) {
+        forgetInheritedAddresses(draft);
+      }
       Planner.plan(draft, roster.survey(cache.topology(), nowMillis));
       cache.note(FormatPlan.plan(draft, roster, nowMillis));
       propose(draft);
@@ -181,6 +184,15 @@ final class Controller {
     return request instanceof ControlRequest.ChangePolicy
         || request instanceof ControlRequest.PutLimit
         || request instanceof ControlRequest.PutSchedule;
+  }
+
+  /** This map is about to list nodes where they are, which confirms all of its addresses. */
+  private void forgetInheritedAddresses(Draft draft) {
+    for (ClusterMap.Member listed : cache.map().members()) {
+      draft.put(
+          book.asFound(listed),
+          "node " + listed.id() + " is no longer sought at " + listed.address());
+    }
   }
 
   private static Reply stale(ControlRequest.Edit edit) {

@@ -75,9 +75,14 @@ final class Draft {
   }
 
   void put(Member member, String reason) {
-    if (!member.equals(members.put(member.id(), member))) {
+    Member before = members.put(member.id(), member);
+    if (!member.equals(before)) {
       changedMembers.add(member.id());
       reasons.add(reason);
+    }
+    if (before != null && !before.address().equals(member.address())) {
+      // Until now, that node may have kept the others' addresses from its clients.
+      changedMembers.addAll(members.keySet());
     }
   }
 

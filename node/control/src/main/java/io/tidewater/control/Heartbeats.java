@@ -116,6 +116,7 @@ final class Heartbeats {
     int route = book.routeTo(from, update.address());
     long versionBefore = cache.version();
     cache.offer(update.whole(), update.deltas());
+    cache.heard(from, update.address());
     if (update.finishedSplits() != null) {
       cache.noteFinished(update.version(), update.finishedSplits());
     }

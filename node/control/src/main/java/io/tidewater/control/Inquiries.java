@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 final class Inquiries {
   private static final int WAITING_MAX = 1_024;
 
-  private record Scope(boolean wholeCluster, boolean withTypes, String queue) {}
+  private record Scope(
+      boolean wholeCluster, boolean withTypes, String queue, boolean checksDisks) {}
 
   private record Question(Consumer<Figures> answer) {}
 
@@ -41,7 +42,7 @@ final class Inquiries {
   }
 
   void ask(Link client, ControlRequest.GetStats request) {
-    Scope all = new Scope(request.wholeCluster(), request.withTypes(), "");
+    Scope all = new Scope(request.wholeCluster(), request.withTypes(), "", false);
     Consumer<Figures> reply =
         figures ->
             client.send(figures.toReply(request.requestId(), cache.topology(), nodesIn(all)));
@@ -54,7 +55,11 @@ final class Inquiries {
           if (request.queue().isEmpty() || figures.listsEveryType()) {
             reply.accept(figures.within(request.queue()));
           } else {
-            ask(new Scope(all.wholeCluster(), true, request.queue()), request, client, reply);
+            ask(
+                new Scope(all.wholeCluster(), true, request.queue(), false),
+                request,
+                client,
+                reply);
           }
         });
   }
@@ -68,7 +73,7 @@ final class Inquiries {
     }
     Set<Integer> stopping = new HashSet<>(request.nodes());
     ask(
-        new Scope(true, false, ""),
+        new Scope(true, false, "", /* checksDisks= */ true),
         request,
         client,
         figures ->
@@ -99,6 +104,7 @@ final class Inquiries {
         List.copyOf(asked),
         scope.withTypes(),
         scope.queue(),
+        scope.checksDisks(),
         figures -> {
           questions.forEach(question -> question.answer().accept(figures));
           List<Question> next = waiting.remove(scope);

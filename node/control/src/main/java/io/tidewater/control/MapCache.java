@@ -12,11 +12,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's copy of the map: the latest that it has heard of, and the latest on its disk. */
 final class MapCache {
   static final StoredFile<Saved> FILE = new StoredFile<>("map", Saved.class);
 
+  private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
   private static final int HISTORY_MAX = 256;
   private static final long RETRY_MILLIS = 1_000;
 
@@ -50,6 +53,11 @@ final class MapCache {
     durable = saved == null ? ClusterMap.NONE : saved.map();
     if (saved != null) {
       adopt(durable);
+      if (!book.isMapConfirmed()) {
+        LOG.info(
+            "This node's map does not list it at {}, so it looks for its cluster only through --join",
+            book.ownAddress());
+      }
     }
   }
 
@@ -128,6 +136,14 @@ final class MapCache {
     return version() > 0 && !map().hasFormat(ClusterMap.FORMAT_MIN);
   }
 
+  /** That node speaks from this address. */
+  void heard(int node, String address) {
+    ClusterMap.Member listed = topology.member(node);
+    if (listed != null && listed.address().equals(address)) {
+      book.confirmMap();
+    }
+  }
+
   void note(FormatWait wait) {
     topology = topology.with(wait);
   }
@@ -145,6 +161,20 @@ final class MapCache {
   /** The latest version that may have moved a queue to another dispatcher. */
   long queuesMovedVersion() {
     return queuesMovedVersion;
+  }
+
+  /** Whether a client could learn of any other node from this one. */
+  boolean hasMapForClients() {
+    return book.isMapConfirmed() || book.hasMetPeer();
+  }
+
+  /** A drill's clients must not learn the live cluster's addresses either. */
+  Changes forClientSince(long knownVersion) {
+    if (book.isMapConfirmed() || knownVersion >= version()) {
+      return since(knownVersion);
+    }
+    return new Changes(
+        map().withMembers(map().members().stream().map(book::asFound).toList()), List.of());
   }
 
   Changes since(long knownVersion) {
@@ -215,5 +245,6 @@ final class MapCache {
     }
     book.joined(next.clusterId());
     topology = topology.updated(next, List.of());
+    heard(platform.self(), book.ownAddress());
   }
 }

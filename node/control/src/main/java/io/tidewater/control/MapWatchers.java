@@ -35,6 +35,10 @@ final class MapWatchers {
   }
 
   void fetch(Link client, ControlRequest.FetchMap request) {
+    if (!cache.hasMapForClients()) {
+      client.send(new Refusal.Redirect(request.requestId(), 0, 0));
+      return;
+    }
     Watcher watcher = new Watcher(request, platform.clock().monotonicMillis());
     if (dueAtMillis(watcher) <= watcher.askedAtMillis()) {
       answer(client, request);
@@ -100,7 +104,7 @@ final class MapWatchers {
   }
 
   private void answer(Link client, ControlRequest.FetchMap request) {
-    MapCache.Changes changes = cache.since(request.knownVersion());
+    MapCache.Changes changes = cache.forClientSince(request.knownVersion());
     client.send(
         new ControlReply.MapUpdate(
             request.requestId(),

@@ -30,14 +30,21 @@ final class StatsTree {
   private static final class Sum {
     final boolean withTypes;
     final String queue;
+    final boolean checksDisks;
     final long deadlineMillis;
     final Consumer<Figures> done;
     final List<Figures> parts = new ArrayList<>();
     int branchesOpen;
 
-    Sum(boolean withTypes, String queue, long deadlineMillis, Consumer<Figures> done) {
+    Sum(
+        boolean withTypes,
+        String queue,
+        boolean checksDisks,
+        long deadlineMillis,
+        Consumer<Figures> done) {
       this.withTypes = withTypes;
       this.queue = queue;
+      this.checksDisks = checksDisks;
       this.deadlineMillis = deadlineMillis;
       this.done = done;
     }
@@ -60,6 +67,7 @@ final class StatsTree {
   private final Platform platform;
   private final Tiers tiers;
   private final MapCache cache;
+  private final DiskCheck diskCheck;
   private final Map<Long, Branch> branches = new LinkedHashMap<>();
   private final Set<Long> serving = new HashSet<>();
 
@@ -67,20 +75,26 @@ final class StatsTree {
     this.cache = cache;
     this.platform = platform;
     this.tiers = tiers;
+    diskCheck = new DiskCheck(platform);
   }
 
   /**
    * Later hands over the summed figures of those nodes that answer. This one must be among them.
    */
-  void gather(List<Integer> nodes, boolean withTypes, String queue, Consumer<Figures> done) {
+  void gather(
+      List<Integer> nodes,
+      boolean withTypes,
+      String queue,
+      boolean checksDisks,
+      Consumer<Figures> done) {
     if (withTypes && 2 * cache.map().shards().size() < nodes.size() && nodes.size() > FAN_OUT + 1) {
-      gather(nodes, false, queue, bare -> gatherTypes(bare, queue, done));
+      gather(nodes, false, queue, checksDisks, bare -> gatherTypes(bare, queue, done));
       return;
     }
     // A deep tree has the same shape whoever asks, so its connections are made only once.
     boolean deep = nodes.size() > FAN_OUT + 1;
     List<Integer> asked = nodes.stream().filter(node -> deep || node != platform.self()).toList();
-    start(List.of(asked), !deep, withTypes, queue, BUDGET_MILLIS, done);
+    start(List.of(asked), !deep, withTypes, queue, checksDisks, BUDGET_MILLIS, done);
   }
 
   /**
@@ -105,6 +119,7 @@ final class StatsTree {
         /* withOwn= */ false,
         /* withTypes= */ true,
         queue,
+        /* checksDisks= */ false,
         BUDGET_MILLIS,
         figures -> done.accept(figures.with(others)));
   }
@@ -117,6 +132,7 @@ final class StatsTree {
           /* withOwn= */ true,
           request.withTypes(),
           request.queue(),
+          request.checksDisks() != null,
           request.budgetMillis(),
           figures -> {
             serving.remove(request.id());
@@ -141,6 +157,7 @@ final class StatsTree {
   }
 
   void tick() {
+    diskCheck.tick();
     if (branches.isEmpty()) {
       return;
     }
@@ -178,12 +195,23 @@ final class StatsTree {
       boolean withOwn,
       boolean withTypes,
       String queue,
+      boolean checksDisks,
       long budgetMillis,
       Consumer<Figures> done) {
-    Sum sum = new Sum(withTypes, queue, platform.clock().monotonicMillis() + budgetMillis, done);
+    Sum sum =
+        new Sum(
+            withTypes, queue, checksDisks, platform.clock().monotonicMillis() + budgetMillis, done);
     sum.branchesOpen++;
     trees.forEach(nodes -> fanOut(sum, nodes));
-    if (withOwn) {
+    if (withOwn && checksDisks) {
+      sum.branchesOpen++;
+      diskCheck.ask(works -> {
+        if (works) {
+          sum.parts.add(Figures.of(tiers.stats(false)));
+        }
+        closeBranch(sum);
+      });
+    } else if (withOwn) {
       sum.parts.add(Figures.of(tiers.stats(withTypes)).within(queue));
     }
     if (withOwn && withTypes) {
@@ -226,7 +254,8 @@ final class StatsTree {
                 List.copyOf(branch.nodes.subList(1, branch.nodes.size())),
                 branch.sum.withTypes,
                 branch.sum.queue,
-                branch.sum.deadlineMillis - nowMillis - LEVEL_MILLIS));
+                branch.sum.deadlineMillis - nowMillis - LEVEL_MILLIS,
+                branch.sum.checksDisks ? true : null));
   }
 
   private void closeBranch(Sum sum) {

@@ -3,21 +3,24 @@ package io.tidewater.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AddressTest {
   /** As in a restore drill. The copies know the live nodes' addresses, and one another's. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
-  void copiesOfEveryDirectoryDisturbNothingAndStop(long seed) {
+  void copiesOfEveryDirectoryDisturbNothingAndFormAClusterOfTheirOwn(long seed) {
     TestCluster cluster = TestCluster.founded(seed, 3);
     ClusterMap before = cluster.map();
+    forbidContact(cluster);
     for (int node = 1; node <= 3; node++) {
       startCopy(cluster, node, 11, 12, 13);
     }
@@ -31,7 +34,7 @@ class AddressTest {
     }
     assertThat(cluster.node(1).map()).isEqualTo(before);
     for (int node = 1; node <= 3; node++) {
-      assertThat(cluster.node(node + 10).stoppedBecause).contains("is in use by the node at");
+      assertThat(cluster.node(node + 10).ready()).isTrue();
     }
   }
 
@@ -40,7 +43,7 @@ class AddressTest {
   void aNodeAtANewAddressIsReachedWithinTwoSeconds(int node) {
     TestCluster cluster = TestCluster.founded(node, 3);
     cluster.machine(node).powerLoss();
-    startCopy(cluster, node);
+    startCopy(cluster, node, node % 3 + 1);
     cluster.world.await("it is ready", () -> cluster.node(node + 10).ready(), 2_000);
   }
 
@@ -51,7 +54,7 @@ class AddressTest {
     int asker = cluster.node(1).leadsControl() ? 5 - cutOff : 1;
     cluster.world.network().cut(asker, cutOff);
     cluster.world.network().partition(List.of(cutOff + 10), List.of(cutOff, 6 - cutOff - asker));
-    startCopy(cluster, cutOff);
+    startCopy(cluster, cutOff, 1, 2, 3);
     for (int step = 0; step < 100; step++) {
       cluster.world.runFor(50);
       assertThat(cluster.node(asker).addressOf(cutOff)).isEqualTo("machine:" + cutOff);
@@ -66,7 +69,7 @@ class AddressTest {
     int misled = cluster.node(1).leadsControl() ? 5 - cutOff : 1;
     cluster.world.network().partition(List.of(cutOff), List.of(misled, 6 - cutOff - misled));
     cluster.world.network().partition(List.of(cutOff + 10), List.of(cutOff, 6 - cutOff - misled));
-    startCopy(cluster, cutOff);
+    startCopy(cluster, cutOff, 1, 2, 3);
     cluster.world.runFor(3_000);
     assertThat(cluster.node(misled).addressOf(cutOff)).isEqualTo("machine:" + (cutOff + 10));
     cluster.world.network().heal();
@@ -74,12 +77,11 @@ class AddressTest {
     assertThat(cluster.node(misled).addressOf(cutOff)).isEqualTo("machine:" + cutOff);
   }
 
-  /** The steps are those of a node that has moved, which must be believed. */
   @Test
-  @ExpectedToFail(value = "copy-takes-its-nodes-place", withExceptions = AssertionError.class)
   void aCopyOfANodeThatIsDownDoesNotTakeItsPlace() {
     TestCluster cluster = TestCluster.founded(1, 3);
     cluster.machine(3).powerLoss();
+    forbidContact(cluster);
     startCopy(cluster, 3, 11, 12, 13);
     cluster.world.runFor(5_000);
     assertThat(cluster.node(1).addressOf(3)).isEqualTo("machine:3");
@@ -95,6 +97,108 @@ class AddressTest {
     startCopy(cluster, 3, 1);
     cluster.await(
         "all are ready", () -> cluster.running().stream().allMatch(TestNode::ready), 10_000);
+  }
+
+  @Test
+  void norDoesOneWithNoSeedsWhichGivesItsClientsNoMap() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    cluster.machine(3).powerLoss();
+    forbidContact(cluster);
+    startCopy(cluster, 3);
+    cluster.world.runFor(30_000);
+    assertThat(cluster.ask(13, id -> new ControlRequest.FetchMap(id, 0, 0)))
+        .isInstanceOf(Refusal.Redirect.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aDrillsClusterForgetsTheLiveNodeOfWhichItHasNoCopy(long seed) {
+    TestCluster cluster = TestCluster.founded(seed, 3);
+    forbidContact(cluster);
+    startCopy(cluster, 1, 11, 12);
+    cluster.start(14, 11, 12);
+    cluster.world.runFor(3_000);
+    startCopy(cluster, 2, 11, 12);
+    cluster.world.runFor(5_000);
+    assertThat(addressesShownBy(cluster, 14))
+        .containsExactly("machine:11", "machine:12", AddressBook.NOWHERE);
+    cluster.ask(11, id -> new ControlRequest.AcceptRisk(id, ClusterMap.CONTROL_GROUP));
+    cluster.await("node 14 has joined", () -> cluster.node(11).map().members().size() == 4, 20_000);
+
+    for (int machine : List.of(11, 12, 14)) {
+      cluster.machine(machine).crash();
+      cluster.machine(machine).start();
+      cluster.world.runFor(15_000);
+      assertThat(addressesShownBy(cluster, machine))
+          .containsExactly("machine:11", "machine:12", AddressBook.NOWHERE, "machine:14");
+    }
+  }
+
+  @Test
+  void aDrillOfLostDisksGoesOnFromOneCopy() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    forbidContact(cluster);
+    startCopy(cluster, 3, 11, 12, 13);
+    for (int node : List.of(1, 2)) {
+      cluster.configuredIds.put(node + 10, node);
+      cluster.start(node + 10, 11, 12, 13);
+    }
+    cluster.world.runFor(10_000);
+    assertThat(addressesShownBy(cluster, 11))
+        .containsExactly("machine:11", "machine:12", "machine:13");
+
+    cluster
+        .node(13)
+        .map()
+        .groups()
+        .forEach(group -> cluster.ask(13, id -> new ControlRequest.AcceptRisk(id, group.id())));
+
+    cluster.await(
+        "all are ready", () -> cluster.running().stream().allMatch(TestNode::ready), 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aWholeClusterMovesWithOneSeedAndOneLateNode(long seed) {
+    TestCluster cluster = TestCluster.founded(seed, 6);
+    cluster.world.runFor(60_000);
+    List<Integer> control = cluster.map().controlNodes();
+    int late =
+        IntStream.rangeClosed(2, 6).filter(node -> !control.contains(node)).max().orElseThrow();
+    IntStream.rangeClosed(1, 6).forEach(node -> cluster.machine(node).powerLoss());
+    IntStream.rangeClosed(1, 6)
+        .filter(node -> node != late)
+        .forEach(node -> startCopy(cluster, node, 11));
+    cluster.await(
+        "one leads", () -> cluster.running().stream().anyMatch(TestNode::leadsControl), 10_000);
+    cluster.world.runFor(2_000);
+    startCopy(cluster, late, 11);
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.running()).hasSize(6).allMatch(TestNode::ready);
+    assertThat(addressesShownBy(cluster, 11)).allMatch(address -> address.matches("machine:1."));
+  }
+
+  /** Machines from 11 up are the drill's, and its maps go their own way. */
+  private static void forbidContact(TestCluster cluster) {
+    cluster.mapsMayDiverge = true;
+    cluster
+        .world
+        .network()
+        .tap((from, to, message) -> {
+          assertThat(from > 10 && to <= 10 && to > 0)
+              .as("%d sends %s to %d", from, message, to)
+              .isFalse();
+          return true;
+        });
+  }
+
+  private static List<String> addressesShownBy(TestCluster cluster, int machine) {
+    var update =
+        (ControlReply.MapUpdate) cluster.ask(machine, id -> new ControlRequest.FetchMap(id, 0, 0));
+    return update.applyTo(ClusterMap.NONE).members().stream()
+        .map(ClusterMap.Member::address)
+        .toList();
   }
 
   private static void startCopy(TestCluster cluster, int node, int... seeds) {

@@ -39,6 +39,7 @@ final class TestCluster {
   final Set<String> founded = new HashSet<>();
 
   boolean splitsFinish = true;
+  boolean mapsMayDiverge;
 
   /** What each machine is next started with. */
   final Map<Integer, Integer> configuredIds = new HashMap<>();
@@ -190,7 +191,9 @@ final class TestCluster {
   /** No two nodes may ever hold different maps of one version. */
   void sawMap(ClusterMap map) {
     ClusterMap first = versions.putIfAbsent(map.clusterId() + "/" + map.version(), map);
-    assertThat(first == null || first.equals(map)).as("%s equals %s", map, first).isTrue();
+    assertThat(mapsMayDiverge || first == null || first.equals(map))
+        .as("%s equals %s", map, first)
+        .isTrue();
   }
 
   Message asSentBy(int machine, Message message) {

@@ -187,8 +187,13 @@ public final class Settlement {
 
   private void judge(Pending next, JobRef job) {
     OfRun event = eventOf(next, job);
-    if (isForDispatcher(next, event, job.state()) && refer(next, job)) { return; }
-if (!event.run().isOfThisCluster(job.state())) { reply(next, false); return; }
+    if (isForDispatcher(next, event, job.state()) && refer(next, job)) {
+      return;
+    }
+    if (!event.run().isOfThisCluster(job.state())) {
+      reply(next, false);
+      return;
+    }
     Decision decision = transitions.decide(job, event);
     if (decision.leavesStandIn()) {
       reads.load(List.of(job), loaded -> completeAndRemember(next, loaded.get(job.sequence())));
@@ -228,7 +233,9 @@ if (!event.run().isOfThisCluster(job.state())) { reply(next, false); return; }
   private static boolean isForDispatcher(Pending next, OfRun event, JobState job) {
     return next.reporter().refers()
         && event.run().mayBeOpen(job)
-        && (event instanceof OfLease || event.run().isOutdated(job) || !event.run().isOfThisCluster(job));
+        && (event instanceof OfLease
+            || event.run().isOutdated(job)
+            || !event.run().isOfThisCluster(job));
   }
 
   /** False if the lease's dispatcher no longer holds the job. */

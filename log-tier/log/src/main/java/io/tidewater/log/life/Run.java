@@ -28,12 +28,18 @@ public record Run(
         : job instanceof Leased leased && is(leased.lease());
   }
 
-  /** A lease with no cluster's mark may be another's, unless its dispatcher or the log knows its ID. */
-public boolean isOfThisCluster(JobState job) {
-Lease recorded = job instanceof Leased leased ? leased.lease() : job instanceof JobState.Ending ending ? ending.lease() : null;
-return lease.cluster() != null || fromHolder || hasEnded || (recorded != null && is(recorded)); }
+  /**
+   * A lease with no cluster's mark may be another's, unless its dispatcher or the log knows its ID.
+   */
+  public boolean isOfThisCluster(JobState job) {
+    Lease recorded =
+        job instanceof Leased leased
+            ? leased.lease()
+            : job instanceof JobState.Ending ending ? ending.lease() : null;
+    return lease.cluster() != null || fromHolder || hasEnded || (recorded != null && is(recorded));
+  }
 
-/** Whether the job has got a newer payload than this run had. */
+  /** Whether the job has got a newer payload than this run had. */
   public boolean isOutdated(JobState job) {
     return job instanceof Whole whole
         && whole.payload().version() != null

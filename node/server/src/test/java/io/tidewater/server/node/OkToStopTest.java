@@ -8,6 +8,8 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.world.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OkToStopTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -43,6 +45,18 @@ class OkToStopTest {
     assertThat(cluster.node(3).ready()).isFalse();
     assertThat(objectionsTo(2)).anyMatch(text -> text.contains("1 of its 3 replicas in good"));
     assertThat(objectionsTo(3)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "that of node {0}")
+  @ValueSource(ints = {1, 3})
+  void norIsOneThatHangsWhileNothingIsWritten(int node) {
+    cluster.world.runFor(10_000);
+    assertThat(objectionsTo(2)).isEmpty();
+
+    cluster.host(node).drive().setLatencyMicros(3_600_000_000L);
+
+    assertThat(objectionsTo(2)).anyMatch(text -> text.contains("1 of its 3 replicas in good"));
+    assertThat(objectionsTo(node)).isEmpty();
   }
 
   @Test

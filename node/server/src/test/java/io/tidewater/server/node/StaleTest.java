@@ -1,7 +1,5 @@
 package io.tidewater.server.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tidewater.protocol.JobView;
 import static io.tidewater.protocol.Outcome.Action.EXTEND;
 import static io.tidewater.protocol.Outcome.Action.FAIL;
 import static io.tidewater.protocol.Outcome.Action.RELEASE;
@@ -9,6 +7,7 @@ import static io.tidewater.protocol.Outcome.Status.OK;
 import static io.tidewater.protocol.Outcome.Status.STALE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
@@ -63,35 +62,40 @@ class StaleTest {
   }
 
   private static LeaseToken unmarked(LeaseToken lease) {
-return new LeaseToken(lease.key(), lease.attempt(), lease.dispatcher(), lease.leaseId()); }
+    return new LeaseToken(lease.key(), lease.attempt(), lease.dispatcher(), lease.leaseId());
+  }
 
-@ParameterizedTest(name = "the job is leased: {0}")
-@ValueSource(booleans = {false, true})
-void norDoesOneFromBeforeLeasesWereMarked(boolean leased) {
-SmallCluster lost = new SmallCluster(2);
-lost.enqueue("job");
-LeaseToken foreign = unmarked(lost.lease(60_000).getFirst());
-cluster.enqueue("job");
-if (leased) { cluster.lease(60_000); }
+  @ParameterizedTest(name = "the job is leased: {0}")
+  @ValueSource(booleans = {false, true})
+  void norDoesOneFromBeforeLeasesWereMarked(boolean leased) {
+    SmallCluster lost = new SmallCluster(2);
+    lost.enqueue("job");
+    LeaseToken foreign = unmarked(lost.lease(60_000).getFirst());
+    cluster.enqueue("job");
+    if (leased) {
+      cluster.lease(60_000);
+    }
 
-assertThat(cluster.tellShard(Outcome.of(foreign, Outcome.Action.COMPLETE))).isEqualTo(STALE);
-assertThat(cluster.lookUp("job")).extracting(JobView::key).containsExactly(foreign.key());
-}
+    assertThat(cluster.tellShard(Outcome.of(foreign, Outcome.Action.COMPLETE))).isEqualTo(STALE);
+    assertThat(cluster.lookUp("job")).extracting(JobView::key).containsExactly(foreign.key());
+  }
 
-@ParameterizedTest(name = "after {0} ms")
-@ValueSource(longs = {0, 3_000, 30_000})
-void anUnmarkedLeaseThatItsDispatcherOrTheLogKnowsCompletesItsJob(long millis) {
-LeaseToken lease = leaseOne(20_000);
-if (millis > 0) {
-cluster.world.runFor(millis);
-cluster.host(lease.dispatcher()).crash();
-}
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(longs = {0, 3_000, 30_000})
+  void anUnmarkedLeaseThatItsDispatcherOrTheLogKnowsCompletesItsJob(long millis) {
+    LeaseToken lease = leaseOne(20_000);
+    if (millis > 0) {
+      cluster.world.runFor(millis);
+      cluster.host(lease.dispatcher()).crash();
+    }
 
-assertThat(cluster.tellShard(Outcome.of(unmarked(lease), Outcome.Action.COMPLETE))).isEqualTo(OK);
-assertThat(cluster.lookUp("job")).isEmpty();
-}
+    assertThat(cluster.tellShard(Outcome.of(unmarked(lease), Outcome.Action.COMPLETE)))
+        .isEqualTo(OK);
+    assertThat(cluster.lookUp("job")).isEmpty();
+  }
 
-@Test void aClientThatDropsTheClustersMarkKeepsItsLease() {
+  @Test
+  void aClientThatDropsTheClustersMarkKeepsItsLease() {
     LeaseToken lease = leaseOne(60_000);
     LeaseToken bare = unmarked(lease);
     assertThat(cluster.tellDispatcher(Outcome.of(bare, EXTEND))).isEqualTo(OK);
