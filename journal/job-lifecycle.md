@@ -48,7 +48,7 @@ A cancelled job's handler runs on, and must keep its slot. `KeptSlots` listed su
 | Replace the job by a small new record | A report names the old number, so finding the record takes a map in memory. Only the job's own ID keeps it in the right shard, and a purge does not read IDs |
 | **Leave the job's record in a state `Ending`** | Chosen. Splits, catch-up and checkpoints carry it as any status |
 
-A purge of 3,000 leased jobs of 3,000 types now takes 0.4 to 0.6 s, and another queue's job waits 0.05 to 0.15 s (three runs on real processes). That bug's entry has 6 to 18 s and 2 to 15 s.
+A purge of 3,000 leased jobs of 3,000 types now takes 0.4 to 0.6 s, and another queue's job waits 0.05 to 0.15 s (three runs on real processes). That bug's entry has 6 to 18 s and 2 to 15 s. With 30,000 jobs and types it took 3.5 s, and the other job waited 0.14 s (one run).
 
 The index needed no new bitmap. An ending job is filed as remembered and as having a deadline, which no other record is, so `Expiry` finds it after a failover.
 
@@ -63,4 +63,5 @@ The index needed no new bitmap. An ending job is filed as remembered and as havi
 - An ending job kept its payload, so a purge of jobs with long leases freed no disk. No test showed that, and it was found by reading. `EndingPayloads` now moves each lease to an empty record once they take a sixteenth of the free disk.
   It first did so only while enqueues were refused. That state comes and goes, and after a purge of 500 jobs the fifth enqueue was refused again.
   Dropping such jobs outright would have been simpler, but a later concurrency could then be passed. The price is that those slots come back when their leases end, and not when their workers report.
+- A purge under `remember_ms` counted each job twice, as `Sweeps` kept its old count beside that of the decision. A reader found it (`BulkCountsTest`).
 - The first draft read "salvaged" from the error's text at format 4. A restored job whose worker had written that word would have passed for one, so it has a mark of its own.

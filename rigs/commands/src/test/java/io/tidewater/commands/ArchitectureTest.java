@@ -97,6 +97,53 @@ class ArchitectureTest {
   }
 
   @Test
+  void aLeadersPartsAreHandedWhatTheyUse() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidewater.log.lead")
+        .and()
+        .haveNameNotMatching(".*\\.ShardLeader(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("io.tidewater.log.lead.ShardLeader")
+        .check(CLASSES);
+  }
+
+  @Test
+  void aJobsLifeIsDefinedWithoutTheRestOfTheShard() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidewater.log.life")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.tidewater\\.(?!log\\.life|protocol|platform\\.Invariant).*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTransitionsChangeOrEndAJob() {
+    assertOnlyUsedBy("(Proposals|Transitions)", "lead.Proposals.(setState|finish\\w*|addPayload)");
+  }
+
+  @Test
+  void onlyStatusKnowsWhatItsComponentsMean() {
+    assertOnlyUsedBy(
+        "Status", "entry.Status.(attempts|leaseId|error|fellDueAtMillis|heldUntilMillis|cause)");
+  }
+
+  private static void assertOnlyUsedBy(String classes, String methods) {
+    DescribedPredicate<JavaAccess<?>> uses =
+        DescribedPredicate.describe(
+            methods, access -> access.getTarget().getFullName().matches(".*" + methods + "\\(.*"));
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\." + classes)
+        .should()
+        .accessTargetWhere(uses)
+        .check(CLASSES);
+  }
+
+  @Test
   void theDispatchersPartsDependOneWayAndKeepTheirStatePrivate() {
     slices().matching("io.tidewater.dispatch.(*)").should().beFreeOfCycles().check(CLASSES);
     assertFieldsArePrivate("io.tidewater.dispatch..");

@@ -1,12 +1,15 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Hashes;
@@ -15,6 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +34,15 @@ public final class HashRange {
   private static final long ASKER_SILENCE_MILLIS = 2_000;
   private static final Logger LOG = LoggerFactory.getLogger(HashRange.class);
 
-  private final ShardLeader leader;
+  private final Group group;
+  private final ShardStore store;
   private final Proposals proposals;
-  private final long firstOfTerm;
+  private final Transitions transitions;
+  private final Supplier<Policies> policies;
+  private final BooleanSupplier hasRelay;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final Clock clock;
+  private final Function<LongPredicate, Leftovers> leftoversOf;
   private @Nullable Janitor strays;
   private @Nullable Leftovers leftovers;
   private long servedThrough = Long.MAX_VALUE;
@@ -37,10 +50,25 @@ public final class HashRange {
   private long withdrawnAtMillis;
   private long askedAtMillis;
 
-  HashRange(ShardLeader leader) {
-    this.leader = leader;
-    proposals = leader.proposals;
-    firstOfTerm = proposals.nextSequence();
+  HashRange(
+      Group group,
+      ShardStore store,
+      Proposals proposals,
+      Transitions transitions,
+      Supplier<Policies> policies,
+      BooleanSupplier hasRelay,
+      Supplier<ShardLeader.Listener> relay,
+      Clock clock,
+      Function<LongPredicate, Leftovers> leftoversOf) {
+    this.group = group;
+    this.store = store;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.policies = policies;
+    this.hasRelay = hasRelay;
+    this.relay = relay;
+    this.clock = clock;
+    this.leftoversOf = leftoversOf;
     followMap();
   }
 
@@ -48,36 +76,36 @@ public final class HashRange {
    * Stops relaying the hashes from here up and, once their leases are out of the way, serving them.
    */
   public void giveAway(long firstHash) {
-    askedAtMillis = leader.clock.monotonicMillis();
+    askedAtMillis = clock.monotonicMillis();
     if (withdrawnFrom < 0
         && serves(firstHash)
         && mayGiveAway(firstHash)
         && knowsWhatGoes(firstHash)) {
       withdrawnFrom = firstHash;
       withdrawnAtMillis = askedAtMillis;
-      leader.relay().recallBuffered();
+      relay.get().recallBuffered();
     }
   }
 
   /** The count needs the last split's strays gone, which cannot be while their heir is awaited. */
   private boolean knowsWhatGoes(long firstHash) {
-    return !leader.topology().map().hasFormat(5)
+    return !policies.get().topology().map().hasFormat(5)
         || awaitsHeir()
-        || leader.store.strays().areCountedAbove(firstHash - 1);
+        || store.strays().areCountedAbove(firstHash - 1);
   }
 
   /** After a loss the range may reach past the split's, and those jobs would have no heir. */
   private boolean mayGiveAway(long firstHash) {
     long lastHash = Objects.requireNonNull(proposals.range()).lastHash();
-    return !leader.group.acceptedLossSince(0)
-        || leader.topology().map().splits().stream()
+    return !group.acceptedLossSince(0)
+        || policies.get().topology().map().splits().stream()
             .anyMatch(split -> split.firstHash() == firstHash && split.lastHash() == lastHash);
   }
 
   /** An accepted loss can undo a handover, though its child goes on serving. */
   private void followMap() {
     Range range = proposals.range();
-    ClusterMap.Shard listed = leader.topology().shard(leader.shard());
+    ClusterMap.Shard listed = policies.get().topology().shard(store.shard());
     long last =
         range != null && listed != null && listed.lastHash() < range.lastHash()
             ? listed.lastHash()
@@ -86,11 +114,11 @@ public final class HashRange {
       servedThrough = last;
       leftovers = null;
       withdrawnFrom = -1;
-      if (leader.isOpen()) {
+      if (hasRelay.getAsBoolean()) {
         if (last < Long.MAX_VALUE) {
-          leader.relay().revokeFrom(last + 1);
+          relay.get().revokeFrom(last + 1);
         }
-        leader.relay().rescan();
+        relay.get().rescan();
       }
     }
   }
@@ -98,9 +126,8 @@ public final class HashRange {
   /** The logged range stays wide until the end, which tells the next leader what is left to do. */
   private void passOnLeftovers(Range range) {
     if (leftovers == null) {
-      LOG.warn("shard {} passes on the part of its range that another now has", leader.shard());
-      leftovers =
-          new Leftovers(leader, hash -> range.contains(hash) && hash > servedThrough, firstOfTerm);
+      LOG.warn("shard {} passes on the part of its range that another now has", store.shard());
+      leftovers = leftoversOf.apply(hash -> range.contains(hash) && hash > servedThrough);
     }
     if (leftovers.tick()) {
       proposals.setRange(range.endingAt(servedThrough, true));
@@ -131,13 +158,13 @@ public final class HashRange {
 
   void tick() {
     Range range = proposals.range();
-    Topology topology = leader.policies().topology();
+    Topology topology = policies.get().topology();
     if (range == null) {
       openIfListed(topology);
       return;
     }
     if (hasUnnotedDamage(range)) {
-      range = range.withDamageIn(leader.group.epoch());
+      range = range.withDamageIn(group.epoch());
       proposals.setRange(range);
     }
     followMap();
@@ -151,25 +178,27 @@ public final class HashRange {
     } else if (range.strays() && !awaitsHeir()) {
       removeStrays(range);
     } else if (range.seal() == null) {
-      proposals.setRange(range.withSeal(Seals.draw(leader.random, /* fromTheStart= */ false)));
+      proposals.setRange(
+          range.withSeal(
+              Seals.draw(store.storage().platform().random(), /* fromTheStart= */ false)));
     }
   }
 
   /** A lost disk that turns up may have the only whole copy, and must not simply follow. */
   private boolean hasUnnotedDamage(Range range) {
-    return leader.store.hasDamage()
-        && Objects.requireNonNullElse(range.damagedInEpoch(), 0L) < leader.group.epoch();
+    return store.hasDamage()
+        && Objects.requireNonNullElse(range.damagedInEpoch(), 0L) < group.epoch();
   }
 
   /** A split that has taken nothing from here yet, and whose child has lost its majority. */
   private ClusterMap.@Nullable Split stuckSplit(Range range, Topology topology) {
     for (ClusterMap.Split split : topology.map().splits()) {
-      if (split.parent() == leader.shard()
+      if (split.parent() == store.shard()
           && range.isInFormatFour()
           && range.contains(split.firstHash())
           && !hasCalledOff(split.child())
           // An accepted loss may have undone the handover to a child that has saved jobs since.
-          && !leader.group.acceptedLossSince(0)
+          && !group.acceptedLossSince(0)
           // The copies in a child from before an accepted loss of the map would be salvaged.
           && Eras.ofShard(split.child()) == Eras.ofVersion(topology.map().version())
           && isMostlyDown(topology.shard(split.child()), topology)) {
@@ -188,11 +217,11 @@ public final class HashRange {
 
   private void callOff(Range range, int child) {
     LOG.warn(
-        "shard {} calls off its split, as most nodes of shard {} are down", leader.shard(), child);
+        "shard {} calls off its split, as most nodes of shard {} are down", store.shard(), child);
     proposals.setRange(range.callingOff(child));
     if (withdrawnFrom >= 0) {
       withdrawnFrom = -1;
-      leader.relay().rescan();
+      relay.get().rescan();
     }
   }
 
@@ -207,7 +236,7 @@ public final class HashRange {
 
   /** Whether that is committed, so that the child may be dropped. */
   public boolean isRidOf(ClusterMap.Split split) {
-    Range range = leader.store.range();
+    Range range = store.range();
     return range != null && range.contains(split.firstHash()) && callsOff(range, split.child());
   }
 
@@ -217,16 +246,20 @@ public final class HashRange {
     if (range == null || !range.strays()) {
       return false;
     }
-    ClusterMap.Shard heir = leader.topology().shardOf(range.lastHash() + 1);
-    return heir == null || heir.id() == leader.shard();
+    ClusterMap.Shard heir = policies.get().topology().shardOf(range.lastHash() + 1);
+    return heir == null || heir.id() == store.shard();
+  }
+
+  boolean hasAllCopies() {
+    return group.voters().size() >= policies.get().topology().map().copies();
   }
 
   private void openIfListed(Topology topology) {
-    ClusterMap.Shard listed = topology.shard(leader.shard());
+    ClusterMap.Shard listed = topology.shard(store.shard());
     if (listed != null
         && listed.equals(topology.shardOf(listed.firstHash()))
-        && !leader.group.hasDiverged()
-        && leader.hasAllCopies()) {
+        && !group.hasDiverged()
+        && hasAllCopies()) {
       open(listed, topology.map());
     }
   }
@@ -234,17 +267,17 @@ public final class HashRange {
   private void open(ClusterMap.Shard listed, ClusterMap map) {
     // A child that has lost the end of its split still has copies.
     boolean empty = proposals.nextSequence() <= 1;
-    long seal = Seals.draw(leader.random, empty);
+    long seal = Seals.draw(store.storage().platform().random(), empty);
     Range range =
         new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null);
-    if (!leader.group.acceptedLossSince(0)) {
+    if (!group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;
     }
-    PastTicks past = leader.store.storage().refill().pastTicksOf(leader.shard());
+    PastTicks past = store.storage().refill().pastTicksOf(store.shard());
     if (past != null) {
       Ticked notes = notesOf(past, map);
-      long first = Sequences.firstOfNewLife(leader.random);
+      long first = Sequences.firstOfNewLife(store.storage().platform().random());
       var opening =
           new Changes(
               List.of(),
@@ -261,21 +294,21 @@ public final class HashRange {
   private @Nullable Ticked notesOf(PastTicks past, ClusterMap map) {
     Map<String, Long> last = new TreeMap<>();
     for (String name : map.defined().schedules().keySet()) {
-      last.put(name, Math.min(past.lastOf(name), leader.clock.wallMillis()));
+      last.put(name, Math.min(past.lastOf(name), clock.wallMillis()));
     }
     return last.isEmpty() ? null : new Ticked(map.version(), last);
   }
 
   private void sealIfQuiet(Range range) {
-    long now = leader.clock.monotonicMillis();
+    long now = clock.monotonicMillis();
     if (now - askedAtMillis > ASKER_SILENCE_MILLIS) {
       withdrawnFrom = -1;
-      leader.relay().rescan();
-    } else if (!leader.relay().hasShortLeasesFrom(withdrawnFrom)
+      relay.get().rescan();
+    } else if (!relay.get().hasShortLeasesFrom(withdrawnFrom)
         || now - withdrawnAtMillis > QUIESCE_MILLIS_MAX) {
-      LOG.info("shard {} gives up the upper part of its range", leader.shard());
+      LOG.info("shard {} gives up the upper part of its range", store.shard());
       proposals.setRange(range.endingAt(withdrawnFrom - 1, true));
-      leader.relay().revokeFrom(withdrawnFrom);
+      relay.get().revokeFrom(withdrawnFrom);
       withdrawnFrom = -1;
       strays = null;
     }
@@ -286,11 +319,11 @@ public final class HashRange {
     if (strays == null) {
       strays =
           new Janitor(
-              leader.store,
+              store,
               proposals,
               Sequences.Kind.ALL,
               job -> !range.contains(job.hash()),
-              leader.transitions::discard,
+              transitions::discard,
               false);
     }
     strays.tick(() -> {

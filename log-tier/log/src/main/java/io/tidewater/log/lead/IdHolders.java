@@ -4,6 +4,7 @@ import io.tidewater.log.life.Decision;
 import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Delete;
+import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
@@ -12,6 +13,7 @@ import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Unfinished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Job;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +69,12 @@ final class IdHolders {
     };
   }
 
+  boolean isRemembered(JobRef dead) {
+    return rememberedUntilMillis(dead) > clock.wallMillis();
+  }
+
   /** Until when a dead letter holds its ID, unless a cancellation has freed it. Else 0. */
-  long rememberedUntilMillis(JobRef job) {
+  private long rememberedUntilMillis(JobRef job) {
     return job.state() instanceof Dead dead
         ? dead.holdsIdUntilMillis(policies.get().rememberMillis(job.name()))
         : 0;
@@ -118,6 +124,11 @@ final class IdHolders {
   /** For a dead letter that holds no ID. */
   void delete(JobRef dead) {
     transitions.apply(dead, new Delete(0));
+  }
+
+  void redrive(JobRef dead, Job payload, List<JobRef> sameId) {
+    transitions.apply(dead, new Redrive(payload));
+    forgetStandIns(sameId);
   }
 
   private Decision propose(JobRef job, JobEvent event, String id, List<JobRef> sameId) {

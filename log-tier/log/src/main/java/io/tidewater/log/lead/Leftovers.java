@@ -3,8 +3,11 @@ package io.tidewater.log.lead;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.salvage.Delivery;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import java.util.ArrayList;
@@ -12,7 +15,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -23,7 +28,13 @@ final class Leftovers {
   private static final int JOBS_PER_STEP = 1_024;
   private static final long STEP_BYTES = 256 << 10;
 
-  private final ShardLeader leader;
+  private final ShardStore store;
+  private final StoreReads reads;
+  private final Proposals proposals;
+  private final Transitions transitions;
+  private final Supplier<Policies> policies;
+  private final BooleanSupplier isOnlyCopy;
+  private final Clock clock;
   private final LongPredicate hashes;
   private final long firstOfTerm;
   private final Delivery delivery;
@@ -37,29 +48,43 @@ final class Leftovers {
    * @param firstOfTerm this leader saved the jobs from this number on, so no other shard has had
    *     them
    */
-  Leftovers(ShardLeader leader, LongPredicate hashes, long firstOfTerm) {
+  Leftovers(
+      ShardStore store,
+      Proposals proposals,
+      Transitions transitions,
+      Supplier<Policies> policies,
+      BooleanSupplier isOnlyCopy,
+      Clock clock,
+      LongPredicate hashes,
+      long firstOfTerm) {
     this.firstOfTerm = firstOfTerm;
-    this.leader = leader;
+    this.store = store;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.policies = policies;
+    this.isOnlyCopy = isOnlyCopy;
+    this.clock = clock;
+    reads = new StoreReads(store);
     this.hashes = hashes;
-    delivery = new Delivery(leader.store.storage().platform());
-    leader.afterCommit(() -> busy = false);
+    delivery = new Delivery(store.storage().platform());
+    proposals.afterCommit(() -> busy = false);
   }
 
   /** Takes the next step, and returns whether none is left. */
   boolean tick() {
-    delivery.sendIfDue(leader.topology());
+    delivery.sendIfDue(policies.get().topology());
     if (busy || !delivery.isDone()) {
       return false;
     }
-    sent.forEach(leader.transitions::discard);
+    sent.forEach(transitions::discard);
     sent.clear();
     if (from == Long.MAX_VALUE) {
       return true;
     }
     busy = true;
     long[] listed =
-        new Sequences(leader.store).list(Sequences.Kind.ALL, from, Long.MAX_VALUE, JOBS_PER_STEP);
-    leader.reads.find(listed, found -> choose(listed, found));
+        new Sequences(store).list(Sequences.Kind.ALL, from, Long.MAX_VALUE, JOBS_PER_STEP);
+    reads.find(listed, found -> choose(listed, found));
     return false;
   }
 
@@ -80,7 +105,7 @@ final class Leftovers {
             .distinct()
             .toArray();
     long next = listed.length < JOBS_PER_STEP ? Long.MAX_VALUE : listed[listed.length - 1] + 1;
-    leader.reads.find(withPayloads, records -> load(chosen, records, next));
+    reads.find(withPayloads, records -> load(chosen, records, next));
   }
 
   private static long newestOf(JobRef job) {
@@ -97,11 +122,11 @@ final class Leftovers {
         from = listed.sequence();
         break;
       } else if (job != null) {
-        jobs.add(CurrentJob.of(leader.proposals, job, records::get));
+        jobs.add(CurrentJob.of(proposals, job, records::get));
         bytes += jobs.getLast().length() + job.encodedBytes();
       }
     }
-    CurrentJob.load(leader.proposals, leader.reads, jobs, loaded -> send(jobs, loaded));
+    CurrentJob.load(proposals, reads, jobs, loaded -> send(jobs, loaded));
   }
 
   private void send(List<CurrentJob> jobs, Map<Long, Job> loaded) {
@@ -113,11 +138,9 @@ final class Leftovers {
         JobView view = JobViews.exported(job.key(), record, job.statusOrInitial());
         delivery.add(
             List.of(
-                job.sequence() >= firstOfTerm
-                    ? view
-                    : JobViews.inDoubt(view, leader.clock.wallMillis())));
+                job.sequence() >= firstOfTerm ? view : JobViews.inDoubt(view, clock.wallMillis())));
         sent.add(job);
-      } else if (current.newest() != null && !leader.isOnlyCopy()) {
+      } else if (current.newest() != null && !isOnlyCopy.getAsBoolean()) {
         // A peer will mend it.
         from = job.sequence();
         return;

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.platform.Network;
@@ -11,37 +12,41 @@ import java.util.List;
 
 /** A shard's part in slow rates: it logs their starts for the issuer of its present epoch. */
 final class LoggedStarts {
-  private final ShardLeader leader;
+  private final ShardStore store;
+  private final Proposals proposals;
+  private final Fences fences;
   private final Network network;
 
-  LoggedStarts(ShardLeader leader, Network network) {
-    this.leader = leader;
+  LoggedStarts(ShardStore store, Proposals proposals, Fences fences, Network network) {
+    this.store = store;
+    this.proposals = proposals;
+    this.fences = fences;
     this.network = network;
   }
 
   void receive(int issuer, LogStarts request) {
-    Fence fence = leader.fences.of(request.queue());
+    Fence fence = fences.of(request.queue());
     if (fence == null || !fence.epoch().equals(request.epoch())) {
       return;
     }
-    FenceTable table = leader.store.fences();
+    FenceTable table = store.fences();
     List<SlowStart> later =
         request.starts().stream().filter(start -> table.isLater(request.queue(), start)).toList();
     if (!later.isEmpty()) {
-      leader.proposals.setFence(fence.adding(later));
+      proposals.setFence(fence.adding(later));
     }
-    leader.afterCommit(() -> answer(issuer, request));
+    proposals.afterCommit(() -> answer(issuer, request));
   }
 
   private void answer(int issuer, LogStarts request) {
-    FenceTable table = leader.store.fences();
-    var range = leader.store.range();
+    FenceTable table = store.fences();
+    var range = store.range();
     if (range != null) {
       String queue = request.queue();
       network.send(
           issuer,
           new StartsLogged(
-              leader.shard(),
+              store.shard(),
               queue,
               request.epoch(),
               request.number(),

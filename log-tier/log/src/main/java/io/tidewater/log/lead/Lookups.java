@@ -2,9 +2,12 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -16,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +32,37 @@ final class Lookups {
 
   private static final int QUEUES_NAMED_MAX = 100;
 
-  private final ShardLeader leader;
+  private final ShardStore store;
+  private final StoreReads reads;
+  private final Proposals proposals;
+  private final HashRange hashRange;
+  private final IdHolders idHolders;
+  private final Removals removals;
+  private final Supplier<Policies> policies;
+  private final Supplier<ShardLeader.Listener> relay;
+  private final BooleanSupplier isOnlyCopy;
+  private final Clock clock;
 
-  Lookups(ShardLeader leader) {
-    this.leader = leader;
+  Lookups(
+      ShardStore store,
+      Proposals proposals,
+      HashRange hashRange,
+      IdHolders idHolders,
+      Removals removals,
+      Supplier<Policies> policies,
+      Supplier<ShardLeader.Listener> relay,
+      BooleanSupplier isOnlyCopy,
+      Clock clock) {
+    this.store = store;
+    this.proposals = proposals;
+    this.hashRange = hashRange;
+    this.idHolders = idHolders;
+    this.removals = removals;
+    this.policies = policies;
+    this.relay = relay;
+    this.isOnlyCopy = isOnlyCopy;
+    this.clock = clock;
+    reads = new StoreReads(store);
   }
 
   void lookUp(Call call, ShardRequest.Lookup request) {
@@ -46,13 +78,13 @@ final class Lookups {
                   .toList();
           if (shown.stream().noneMatch(JobRef::isUnfinished)) {
             // This is all the answer that a repeated cancellation gets.
-            call.answeredThrough(leader.relay()::afterDrops);
+            call.answeredThrough(relay.get()::afterDrops);
           }
-          leader.removals.guard(call, JobKey.hashOf(request.id()));
+          removals.guard(call, JobKey.hashOf(request.id()));
           List<String> queues = shown.stream().map(job -> job.name().queue()).distinct().toList();
           if (queues.size() > 1) {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
-            leader.proposals.afterCommit(() -> call.reply(ambiguous));
+            proposals.afterCommit(() -> call.reply(ambiguous));
           } else {
             replyWithJobs(call, holderAmong(shown, jobs), request.id(), false, new byte[0]);
           }
@@ -66,8 +98,8 @@ final class Lookups {
             Collectors.groupingBy(job -> job.name().queue(), TreeMap::new, Collectors.toList()))
         .entrySet()
         .stream()
-        .flatMap(queue ->
-            leader.proposals.withId(ScopedId.of(queue.getKey(), id), queue.getValue()).stream())
+        .flatMap(
+            queue -> proposals.withId(ScopedId.of(queue.getKey(), id), queue.getValue()).stream())
         .toList();
   }
 
@@ -86,7 +118,7 @@ final class Lookups {
                       .toList(),
                   jobs);
           for (CurrentJob cancelled : found) {
-            leader.idHolders.cancel(cancelled.job(), request.id(), jobs);
+            idHolders.cancel(cancelled.job(), request.id(), jobs);
           }
           replyWithJobs(call, found, request.id(), false, new byte[0]);
         });
@@ -110,7 +142,7 @@ final class Lookups {
             jobs.addAll(matches.of(scoped));
             damaged.addAll(matches.damagedWith(scoped));
           }
-          if (!leader.owns(hash) || !(damaged.isEmpty() || leader.isOnlyCopy())) {
+          if (!hashRange.serves(hash) || !(damaged.isEmpty() || isOnlyCopy.getAsBoolean())) {
             call.redirect();
           } else {
             jobs.addAll(damaged);
@@ -118,15 +150,15 @@ final class Lookups {
           }
         };
     if (ids.isEmpty()) {
-      leader.reads.findIdInEveryQueue(id, decide);
+      reads.findIdInEveryQueue(id, decide);
     } else {
-      leader.reads.findIds(ids, decide);
+      reads.findIds(ids, decide);
     }
   }
 
   private List<CurrentJob> holderAmong(List<JobRef> jobs, List<JobRef> sameId) {
     return jobs.stream().max(JobRef.UNFINISHED_THEN_LATEST).stream()
-        .map(job -> CurrentJob.among(leader.proposals, job, sameId))
+        .map(job -> CurrentJob.among(proposals, job, sameId))
         .toList();
   }
 
@@ -153,7 +185,7 @@ final class Lookups {
         loaded -> {
           if (found.stream()
               .filter(job -> !loaded.containsKey(job.sequence()))
-              .anyMatch(job -> !leader.isOnlyCopy() || hasLostItsVersion(job))) {
+              .anyMatch(job -> !isOnlyCopy.getAsBoolean() || hasLostItsVersion(job))) {
             call.redirect();
             return;
           }
@@ -167,21 +199,20 @@ final class Lookups {
                           exports,
                           dispatched.contains(job.sequence())))
                   .toList();
-          leader.proposals.afterCommit(
+          proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
         };
     if (exports) {
-      CurrentJob.loadWithLineage(
-          leader.proposals, leader.reads, leader.topology().map(), jobs, reply);
+      CurrentJob.loadWithLineage(proposals, reads, policies.get().topology().map(), jobs, reply);
     } else {
-      CurrentJob.load(leader.proposals, leader.reads, jobs, reply);
+      CurrentJob.load(proposals, reads, jobs, reply);
     }
   }
 
   /** Its payload was replaced or removed during the read, which is no damage. */
   private boolean hasLostItsVersion(JobRef job) {
     Long version = job.version();
-    return version != null && !leader.store.contains(version);
+    return version != null && !store.contains(version);
   }
 
   private JobView view(
@@ -202,7 +233,7 @@ final class Lookups {
             ? JobViews.exported(job.key(), shown, job.statusOrInitial())
             : JobViews.shown(job, shown);
     if (view.state() == JobView.State.WAITING) {
-      boolean isDue = job.status() == null || view.atMillis() <= leader.clock.wallMillis();
+      boolean isDue = job.status() == null || view.atMillis() <= clock.wallMillis();
       JobView.State inLog = isDue ? JobView.State.WAITING : JobView.State.DELAYED;
       view = view.withState(dispatched ? JobView.State.DISPATCHED : inLog);
     }
@@ -211,8 +242,8 @@ final class Lookups {
 
   /** A job whose new payload has a delay is not due, though its old one may be running. */
   private boolean mayBeRunning(JobRef job) {
-    return job.isDue(leader.clock.wallMillis())
-        ? leader.relay().mayBeDispatched(job.sequence())
-        : leader.relay().isDispatched(job.sequence());
+    return job.isDue(clock.wallMillis())
+        ? relay.get().mayBeDispatched(job.sequence())
+        : relay.get().isDispatched(job.sequence());
   }
 }

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +42,7 @@ final class Moves {
   private final Supplier<Policies> policies;
   private final Supplier<ShardLeader.Listener> relay;
   private final Clock clock;
-  private final RandomGenerator random;
+  private final LocalIds ids;
   private final Admission admission;
   private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
   private boolean reading;
@@ -56,7 +55,7 @@ final class Moves {
       Supplier<Policies> policies,
       Supplier<ShardLeader.Listener> relay,
       Clock clock,
-      RandomGenerator random,
+      LocalIds ids,
       Admission admission) {
     this.reads = reads;
     this.proposals = proposals;
@@ -65,7 +64,7 @@ final class Moves {
     this.policies = policies;
     this.relay = relay;
     this.clock = clock;
-    this.random = random;
+    this.ids = ids;
     this.admission = admission;
   }
 
@@ -131,7 +130,7 @@ final class Moves {
   private void move(Call call, ShardRequest.Move request, CurrentJob current, Job job) {
     NewJob copy =
         new NewJob(
-            new LocalIds(hashRange, random).newIn(request.queue()),
+            ids.newIn(request.queue()),
             request.queue(),
             job.type(),
             0,

@@ -1,11 +1,14 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.cron.Ticks;
 import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.NewJob;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,26 +49,41 @@ final class Schedules {
     }
   }
 
-  private final ShardLeader leader;
+  private final Group group;
+  private final StoreReads reads;
   private final Proposals proposals;
+  private final HashRange hashRange;
+  private final Supplier<Policies> policies;
+  private final Clock clock;
   private final Admission admission;
   private final PriorityQueue<Next> upcoming =
       new PriorityQueue<>(Comparator.comparingLong(Next::atMillis).thenComparing(Next::name));
   private ClusterMap map = ClusterMap.NONE;
   private boolean reading;
 
-  Schedules(ShardLeader leader, Admission admission) {
-    this.leader = leader;
+  Schedules(
+      Group group,
+      StoreReads reads,
+      Proposals proposals,
+      HashRange hashRange,
+      Supplier<Policies> policies,
+      Clock clock,
+      Admission admission) {
+    this.group = group;
+    this.reads = reads;
+    this.proposals = proposals;
+    this.hashRange = hashRange;
+    this.policies = policies;
+    this.clock = clock;
     this.admission = admission;
-    proposals = leader.proposals;
   }
 
   void tick() {
     if (reading) {
       return;
     }
-    follow(leader.topology().map());
-    long now = leader.clock.wallMillis();
+    follow(policies.get().topology().map());
+    long now = clock.wallMillis();
     if (upcoming.isEmpty() || upcoming.element().atMillis() > now || !mayMakeJobs()) {
       return;
     }
@@ -75,39 +94,39 @@ final class Schedules {
         left--) {
       Next due = upcoming.remove();
       upcoming.add(due.following());
-      if (leader.owns(due.jobId().hash())) {
+      if (hashRange.serves(due.jobId().hash())) {
         own.add(due);
         bytes += due.scheduled().schedule().job().payload().length;
       }
     }
     if (!own.isEmpty()) {
       reading = true;
-      leader.reads.findIds(own.stream().map(Next::jobId).toList(), withId -> make(own, withId));
+      reads.findIds(own.stream().map(Next::jobId).toList(), withId -> make(own, withId));
     }
   }
 
   /** A split's child takes over the notes, which must not pass a tick that is now its own. */
   private boolean mayMakeJobs() {
-    return !leader.hashRange().awaitsHeir()
+    return !hashRange.awaitsHeir()
         && proposals.hasRoomForJobs()
-        && leader.group.majorityRoom() == Room.AVAILABLE;
+        && group.majorityRoom() == Room.AVAILABLE;
   }
 
   private void make(List<Next> ticks, IdMatches withId) {
     reading = false;
-    if (leader.hashRange().awaitsHeir()) {
+    if (hashRange.awaitsHeir()) {
       upcoming.clear();
       map = ClusterMap.NONE;
       return;
     }
     // A schedule's deletion may have been confirmed during the read.
-    follow(leader.topology().map());
+    follow(policies.get().topology().map());
     // One copy serves the step, since an entry is encoded before the next one gets a tick.
     Map<String, Long> last = new TreeMap<>(lastTicks());
     last.keySet().retainAll(map.defined().schedules().keySet());
     for (Next tick : ticks) {
       ScopedId id = tick.jobId();
-      if (leader.owns(id.hash())
+      if (hashRange.serves(id.hash())
           && tick.scheduled().equals(map.defined().schedules().get(tick.name()))) {
         NewJob job = tick.scheduled().schedule().job().withId(id.id());
         long sequence = proposals.nextSequence();

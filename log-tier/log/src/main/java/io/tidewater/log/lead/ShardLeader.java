@@ -34,10 +34,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,23 +98,18 @@ public final class ShardLeader implements Issuer.Host {
     void stopped();
   }
 
-  final Group group;
-  final ShardStore store;
-  final StoreReads reads;
-  final Proposals proposals;
-  final ShardClock clock;
-  final RandomGenerator random;
-  final Counters counters = new Counters();
-  final Transitions transitions;
-  final Removals removals;
-  final LeaseCounts leaseCounts;
-  final Fences fences;
+  private final Group group;
+  private final ShardStore store;
+  private final StoreReads reads;
+  private final Proposals proposals;
+  private final ShardClock clock;
+  private final Counters counters = new Counters();
+  private final Transitions transitions;
+  private final LeaseCounts leaseCounts;
+  private final Fences fences;
   private final LoggedStarts loggedStarts;
-  final IdHolders idHolders;
-  final Notebook notebook;
-  final Resends resends;
-  final SqsRetries sqsRetries;
-  final BulkCalls bulkCalls;
+  private final IdHolders idHolders;
+  private final BulkCalls bulkCalls;
 
   private final int shard;
   private final long term;
@@ -164,26 +159,46 @@ public final class ShardLeader implements Issuer.Host {
     this.policies = policies;
     term = group.term();
     clock = new ShardClock(platform.clock());
-    random = platform.random();
     reads = new StoreReads(store);
     Deadlines deadlines = new Deadlines(policies);
     proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines);
     fences = new Fences(store, proposals, policies, clock, platform.network());
     var formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     transitions = new Transitions(proposals, policies, clock, counters, formatFourSlots);
-    notebook = new Notebook(proposals, policies);
-    removals = new Removals(proposals, notebook, this::relay, clock);
+    var notebook = new Notebook(proposals, policies);
+    var removals = new Removals(proposals, notebook, this::relay, clock);
     idHolders = new IdHolders(proposals, transitions, removals, policies, this::relay, clock);
-    resends = new Resends(proposals, clock, senders);
-    sqsRetries = new SqsRetries(store.sqsCalls(), proposals, notebook);
+    var resends = new Resends(proposals, clock, senders);
+    var sqsRetries = new SqsRetries(store.sqsCalls(), proposals, notebook);
     bulkCalls = new BulkCalls(notebook);
     bounds = new Bounds(proposals, notebook, clock, platform.background());
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
-    lookups = new Lookups(this);
-    sweeps = new Sweeps(this, lookups, 2 * entryBytes);
-    hashRange = new HashRange(this);
+    long firstOfTerm = proposals.nextSequence();
+    Function<LongPredicate, Leftovers> leftoversOf =
+        hashes ->
+            new Leftovers(
+                store,
+                proposals,
+                transitions,
+                policies,
+                this::isOnlyCopy,
+                clock,
+                hashes,
+                firstOfTerm);
+    hashRange =
+        new HashRange(
+            group,
+            store,
+            proposals,
+            transitions,
+            policies,
+            this::isOpen,
+            this::relay,
+            clock,
+            leftoversOf);
+    var localIds = new LocalIds(hashRange, platform.random());
     queueQuotas = new QueueQuotas(group, store, proposals, hashRange, policies, platform);
     oldStandIns = new OldStandIns(group, store, proposals, hashRange, policies);
     admission =
@@ -222,7 +237,24 @@ public final class ShardLeader implements Issuer.Host {
             this::mayRelay,
             clock,
             deadlines);
-    withheld = new Withheld(this);
+    lookups =
+        new Lookups(
+            store,
+            proposals,
+            hashRange,
+            idHolders,
+            removals,
+            policies,
+            this::relay,
+            this::isOnlyCopy,
+            clock);
+    var unfinished =
+        new UnfinishedSweeps(reads, proposals, transitions, idHolders, this::isOnlyCopy);
+    var deadLetters =
+        new DeadLetterSweeps(
+            group, store, proposals, idHolders, removals, policies, this::isOnlyCopy);
+    sweeps = new Sweeps(store, proposals, lookups, unfinished, deadLetters, 2 * entryBytes);
+    withheld = new Withheld(store);
     issuer = new Issuer(this, platform);
     leaseCounts =
         new LeaseCounts(
@@ -240,20 +272,18 @@ public final class ShardLeader implements Issuer.Host {
             policies,
             this::relay,
             clock,
-            random,
+            localIds,
             admission);
-    loggedStarts = new LoggedStarts(this, platform.network());
+    loggedStarts = new LoggedStarts(store, proposals, fences, platform.network());
     mapInForce = new MapInForce(proposals, store, leaseCounts, policies);
-    schedules = new Schedules(this, admission);
+    schedules = new Schedules(group, reads, proposals, hashRange, policies, clock, admission);
     Predicate<JobRef> expired = job -> job.isStandIn() && job.atMillis() <= clock.wallMillis();
     Consumer<JobRef> forget = standIn -> transitions.apply(standIn, new TimeUp());
     forgetters =
         List.of(
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, true),
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, false));
-    endingPayloads =
-        new EndingPayloads(
-            store, proposals, transitions, policies, new LocalIds(hashRange, random));
+    endingPayloads = new EndingPayloads(store, proposals, transitions, policies, localIds);
   }
 
   /**
@@ -301,7 +331,8 @@ public final class ShardLeader implements Issuer.Host {
         if (sweep.operation() == Operation.PURGE) {
           call.answeredThrough(relay::afterDrops);
         }
-        bounds.whenPassed(sweep, () -> sweeps.step(call, sweep));
+        var step = new SweepStep(call, sweep, reads, proposals, bulkCalls, hashRange, clock);
+        bounds.whenPassed(sweep, () -> sweeps.take(step));
       }
     }
   }
@@ -334,7 +365,9 @@ public final class ShardLeader implements Issuer.Host {
     enqueues.tick();
     oldStandIns.tick();
     hashRange.tick();
-    withheld.tick();
+    if (withheld.tick() && relay != null) {
+      relay.rescan();
+    }
     issuer.tick();
     leaseCounts.tick();
     fences.tick();
@@ -467,11 +500,11 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public boolean hasAllCopies() {
-    return group.voters().size() >= policies().topology().map().copies();
+    return hashRange.hasAllCopies();
   }
 
   /** No peer can mend what is damaged here, so requests must not wait for that. */
-  boolean isOnlyCopy() {
+  private boolean isOnlyCopy() {
     return group.voters().size() == 1 || store.hasOnlyLastingDamage();
   }
 
@@ -495,11 +528,11 @@ public final class ShardLeader implements Issuer.Host {
     proposals.proposeImport(records, changes, committed);
   }
 
-  Policies policies() {
+  private Policies policies() {
     return policies.get();
   }
 
-  Listener relay() {
+  private Listener relay() {
     return Objects.requireNonNull(relay);
   }
 

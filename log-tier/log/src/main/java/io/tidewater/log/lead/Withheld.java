@@ -8,14 +8,12 @@ import io.tidewater.log.store.entry.JobRef;
  * lanes, and all while a salvage refills the shard.
  */
 final class Withheld {
-  private final ShardLeader leader;
   private final ShardStore store;
   private boolean all;
   private long mendsSeen;
 
-  Withheld(ShardLeader leader) {
-    this.leader = leader;
-    store = leader.store;
+  Withheld(ShardStore store) {
+    this.store = store;
     all = isRefilling();
     mendsSeen = store.mends();
   }
@@ -25,13 +23,12 @@ final class Withheld {
     return all || (store.isDamaged(job) && !job.fillsSlot());
   }
 
-  void tick() {
+  /** Returns whether any job is no longer withheld. */
+  boolean tick() {
     boolean released = (all && !isRefilling()) || mendsSeen != store.mends();
     all = isRefilling();
     mendsSeen = store.mends();
-    if (released && leader.isOpen()) {
-      leader.relay().rescan();
-    }
+    return released;
   }
 
   private boolean isRefilling() {

@@ -1,0 +1,180 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.Sweep;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a bulk operation: which jobs it selects, whether it may still act, and its count. */
+final class SweepStep {
+  private final Call call;
+  private final Sweep request;
+  private final StoreReads reads;
+  private final Proposals proposals;
+  private final BulkCalls bulkCalls;
+  private final HashRange hashRange;
+  private final ShardClock clock;
+  private byte[] nextCursor = new byte[0];
+  private int count;
+
+  SweepStep(
+      Call call,
+      Sweep request,
+      StoreReads reads,
+      Proposals proposals,
+      BulkCalls bulkCalls,
+      HashRange hashRange,
+      ShardClock clock) {
+    this.call = call;
+    this.request = request;
+    this.reads = reads;
+    this.proposals = proposals;
+    this.bulkCalls = bulkCalls;
+    this.hashRange = hashRange;
+    this.clock = clock;
+  }
+
+  Call call() {
+    return call;
+  }
+
+  Sweep request() {
+    return request;
+  }
+
+  boolean isDryRun() {
+    return request.dryRun();
+  }
+
+  /** False once a later try has come, or the shard has split. */
+  boolean mayAct() {
+    return hasSameRange() && (request.attempt() == null || bulkCalls.isLatest(request.attempt()));
+  }
+
+  boolean hasSameRange() {
+    Changes.Range range = proposals.range();
+    return range != null && range.lastHash() == request.lastHash();
+  }
+
+  boolean names(TypeName name) {
+    Selection selection = request.selection();
+    return (selection.type().isEmpty() || selection.type().equals(name.type()))
+        && (selection.queue().isEmpty() || selection.queue().equals(name.queue()));
+  }
+
+  /** By all but its key, which never changes. */
+  boolean selects(CurrentJob current) {
+    Selection selection = request.selection();
+    JobRef job = current.job();
+    long time = job.isUnfinished() ? current.enqueuedAtMillis() : job.atMillis();
+    return hashRange.serves(job.hash())
+        && appliesTo(job)
+        && names(job.name())
+        && (selection.salvagedFromMillis() == null || job.statusOrInitial().isSalvaged())
+        && time >= selection.earliestMillis()
+        && clock.believable(time) < selection.toMillis();
+  }
+
+  private boolean appliesTo(JobRef job) {
+    return switch (request.operation()) {
+      case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.isDead();
+      case PURGE -> job.isUnfinished();
+      case EXPORT -> JobViews.travels(job.state());
+      case LIST_WAITING -> job.state() instanceof Waiting;
+      case RETRY_NOW ->
+          job.state() instanceof Waiting waiting && waiting.backsOffAt(clock.wallMillis());
+    };
+  }
+
+  @Nullable CurrentJob ifSelected(Map<Long, JobRef> found, long sequence) {
+    JobRef job = proposals.current(found.get(sequence));
+    CurrentJob current = job == null ? null : CurrentJob.of(proposals, job, found::get);
+    return current != null && selects(current) ? current : null;
+  }
+
+  @Nullable JobRef ifSelectedAmong(List<JobRef> sameId, long sequence) {
+    return sameId.stream()
+        .filter(
+            job -> job.sequence() == sequence && selects(CurrentJob.among(proposals, job, sameId)))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Those of an ID's records that it selects. */
+  Stream<JobRef> selectedAmong(List<JobRef> sameId) {
+    return sameId.stream().filter(job -> selects(CurrentJob.among(proposals, job, sameId)));
+  }
+
+  /** After a read, gives those that are still selected as they are now, unless it redirects. */
+  void findAgain(Stream<JobRef> jobs, Consumer<List<CurrentJob>> done) {
+    long[] sequences = jobs.mapToLong(JobRef::sequence).toArray();
+    reads.findWithVersions(
+        sequences,
+        found -> {
+          if (!mayAct()) {
+            call.redirect();
+            return;
+          }
+          done.accept(
+              Arrays.stream(sequences)
+                  .mapToObj(sequence -> ifSelected(found, sequence))
+                  .filter(Objects::nonNull)
+                  .toList());
+        });
+  }
+
+  /** Gives the IDs of loaded jobs in order of their numbers, and all records that have those. */
+  void findIdsOf(Map<Long, Job> loaded, BiConsumer<Map<Long, ScopedId>, IdMatches> done) {
+    Map<Long, ScopedId> ids = new TreeMap<>();
+    loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
+    reads.findIds(ids.values().stream().distinct().toList(), found -> done.accept(ids, found));
+  }
+
+  /** It comes before their removal in the log, so that no merge takes these jobs to have run. */
+  void notePurgeOf(List<JobRef> jobs) {
+    if (!jobs.isEmpty()) {
+      Changes.Range range = Objects.requireNonNull(proposals.range());
+      proposals.setRange(range.purging(jobs, clock.wallMillis()));
+    }
+  }
+
+  /** Follows each job's change, so as to commit with it. */
+  void countOne() {
+    count++;
+    if (!isDryRun()) {
+      bulkCalls.count(request.attempt(), 1);
+    }
+  }
+
+  /** Of this try and the earlier ones, whose replies were lost. */
+  int count() {
+    return Math.max(count, bulkCalls.countOf(request.attempt()));
+  }
+
+  void leaveOffAt(byte[] cursor) {
+    nextCursor = cursor;
+  }
+
+  void reply() {
+    var page = new ShardReply.Page(call.id(), count(), List.of(), nextCursor);
+    proposals.afterCommit(() -> call.reply(page));
+  }
+}

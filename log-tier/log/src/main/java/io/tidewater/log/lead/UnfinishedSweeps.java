@@ -1,0 +1,137 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.life.JobEvent.RetryNow;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.protocol.Job;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The bulk operations on unfinished jobs: purging them, and ending their backoffs. */
+final class UnfinishedSweeps {
+  private final StoreReads reads;
+  private final Proposals proposals;
+  private final Transitions transitions;
+  private final IdHolders idHolders;
+  private final BooleanSupplier isOnlyCopy;
+
+  UnfinishedSweeps(
+      StoreReads reads,
+      Proposals proposals,
+      Transitions transitions,
+      IdHolders idHolders,
+      BooleanSupplier isOnlyCopy) {
+    this.reads = reads;
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.idHolders = idHolders;
+    this.isOnlyCopy = isOnlyCopy;
+  }
+
+  /** Only its record has its ID, which other records may hold. */
+  boolean purgeLoads(JobRef job) {
+    return idHolders.mayShareId(job);
+  }
+
+  void purge(SweepStep step, List<JobRef> jobs) {
+    step.notePurgeOf(jobs);
+    List<JobRef> toLoad = jobs.stream().filter(this::purgeLoads).toList();
+    if (toLoad.isEmpty()) {
+      cancel(step, jobs);
+      return;
+    }
+    // A job's own record stays even if its payload is replaced during the read.
+    reads.load(
+        toLoad, loaded -> step.findIdsOf(loaded, (ids, found) -> purge(step, jobs, ids, found)));
+  }
+
+  private void purge(SweepStep step, List<JobRef> jobs, Map<Long, ScopedId> ids, IdMatches found) {
+    if (!step.mayAct()) {
+      step.call().redirect();
+      return;
+    }
+    Set<Long> cancelled = new HashSet<>();
+    ids.forEach((sequence, id) -> {
+      List<JobRef> sameId = proposals.withId(id, found.of(id));
+      JobRef job = step.ifSelectedAmong(sameId, sequence);
+      if (job != null) {
+        idHolders.cancel(job, id.id(), sameId);
+        cancelled.add(sequence);
+        step.countOne();
+      }
+    });
+    step.findAgain(
+        jobs.stream().filter(job -> !cancelled.contains(job.sequence())),
+        rest -> cancel(step, rest.stream().map(CurrentJob::job).toList()));
+  }
+
+  private void cancel(SweepStep step, List<JobRef> jobs) {
+    for (JobRef job : jobs) {
+      idHolders.cancel(job);
+      step.countOne();
+    }
+    step.reply();
+  }
+
+  /** Only a payload's record has its due time. */
+  static boolean retryLoads(JobRef job) {
+    return job.state() instanceof Waiting waiting && waiting.mayHaveDelayedPayload();
+  }
+
+  void retryNow(SweepStep step, List<CurrentJob> jobs) {
+    List<CurrentJob> toLoad = new ArrayList<>();
+    for (CurrentJob current : jobs) {
+      if (retryLoads(current.job())) {
+        toLoad.add(current);
+      } else {
+        endBackoff(step, current.job(), 0);
+      }
+    }
+    if (toLoad.isEmpty()) {
+      step.reply();
+      return;
+    }
+    List<JobRef> asRead = toLoad.stream().map(CurrentJob::job).toList();
+    CurrentJob.load(
+        proposals,
+        reads,
+        toLoad,
+        loaded -> step.findAgain(asRead.stream(), now -> retryLoaded(step, asRead, now, loaded)));
+  }
+
+  /** A job whose payload was replaced during the read is read anew. */
+  private void retryLoaded(
+      SweepStep step, List<JobRef> asRead, List<CurrentJob> jobs, Map<Long, Job> loaded) {
+    Set<Long> read = asRead.stream().map(JobRef::newestSequence).collect(Collectors.toSet());
+    List<CurrentJob> replaced = new ArrayList<>();
+    for (CurrentJob current : jobs) {
+      Job payload = loaded.get(current.job().sequence());
+      if (!read.contains(current.job().newestSequence())) {
+        replaced.add(current);
+      } else if (payload != null) {
+        endBackoff(step, current.job(), payload.dueAtMillis());
+      } else if (!isOnlyCopy.getAsBoolean()) {
+        step.call().redirect();
+        return;
+      }
+    }
+    retryNow(step, replaced);
+  }
+
+  private void endBackoff(SweepStep step, JobRef job, long payloadDueAtMillis) {
+    var event = new RetryNow(payloadDueAtMillis);
+    if (step.isDryRun()
+        ? transitions.decide(job, event).accepted()
+        : transitions.apply(job, event)) {
+      step.countOne();
+    }
+  }
+}
