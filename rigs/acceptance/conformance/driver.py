@@ -35,6 +35,9 @@ def handle(job: Job) -> None:
         say("child", child.exitcode)
         child.kill()
     elif verb == b"signal":
+        # A job can start before the main thread has reached run_until_signalled.
+        while signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+            time.sleep(0.01)
         signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
     elif verb == b"crash":
         os._exit(1)
