@@ -30,16 +30,21 @@ final class TypeStats {
   }
 
   private static Cause causeOf(JobType type, long now) {
+    Cause hold = holdOn(type, now);
+    return hold == Cause.NONE && type.breaker().onlyFails() ? Cause.FAILING : hold;
+  }
+
+  private static Cause holdOn(JobType type, long now) {
     if (type.policy().paused()) {
       return Cause.PAUSED;
     }
     if (type.breaker().isOpen()) {
-      return Cause.FAILING;
+      return hasWorkers(type, now) ? Cause.FAILING : Cause.NO_WORKERS;
     }
     if (type.buffered() == 0 && type.backlog().isEmpty()) {
       return Cause.NONE;
     }
-    if (!type.hasTakers()) {
+    if (!hasWorkers(type, now)) {
       return Cause.NO_WORKERS;
     }
     Cause limit = type.throttle().cause(now);
@@ -51,6 +56,10 @@ final class TypeStats {
         .findFirst()
         .map(claim -> causeOf(claim.pool().controller().reasonOf(claim.flow(), now)))
         .orElse(Cause.NONE);
+  }
+
+  private static boolean hasWorkers(JobType type, long now) {
+    return type.hasTakers() || type.claims().stream().anyMatch(claim -> claim.pool().isPolled(now));
   }
 
   private static Cause causeOf(Reason reason) {

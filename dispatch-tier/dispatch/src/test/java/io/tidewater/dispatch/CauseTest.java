@@ -87,6 +87,42 @@ class CauseTest {
   }
 
   @Test
+  void soIsOneWhoseJobsAllFailForGood() {
+    run(16, "db", "push");
+    handlers.put("db", done -> done.accept(Action.FAIL_PERMANENTLY));
+    rig.runMillis(3_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.FAILING);
+
+    handlers.put("db", taking(5));
+    rig.runMillis(2_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.NONE);
+  }
+
+  @Test
+  void aFailingTypeWhoseLastWorkerHasGoneLacksWorkers() {
+    var worker = new FakeWorker(rig, List.of(), 4, false, (_, done) -> done.accept(Action.FAIL));
+    for (int i = 0; i < 100; i++) {
+      rig.shards.getFirst().enqueue("db", 100, 0);
+    }
+    rig.runMillis(1_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.FAILING);
+
+    worker.disconnect();
+    rig.runMillis(1_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.NO_WORKERS);
+  }
+
+  @Test
+  void aPollerIsStillAWorkerBetweenItsPolls() {
+    rig.shards.getFirst().enqueue("db", 100, 300 * Nanos.MILLI);
+    new Probe(rig).link.request(new WorkerRequest.Poll(1, Rig.QUEUE, List.of(), 1, 0, 0));
+    rig.runMillis(700);
+    assertThat(causeOf("db")).isNotEqualTo(Cause.NO_WORKERS);
+    rig.runMillis(1_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.NO_WORKERS);
+  }
+
+  @Test
   void aFailingTypesJobStartsWithinASecondIfNoneWaitsAheadOfIt() {
     new FakeWorker(rig, List.of(), 4, false, (_, done) -> done.accept(Action.FAIL));
     FakeShard shard = rig.shards.getFirst();

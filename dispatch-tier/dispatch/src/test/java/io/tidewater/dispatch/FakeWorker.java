@@ -83,6 +83,10 @@ final class FakeWorker {
     }
   }
 
+  void disconnect() {
+    linkTo(home).close();
+  }
+
   private void ask(int node) {
     home = node;
     lastAsk = ++lastId;

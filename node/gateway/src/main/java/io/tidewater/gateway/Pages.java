@@ -15,6 +15,7 @@ final class Pages {
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
   private static final List<String> SCRIPTS =
       List.of(
+          "aim",
           "api",
           "chart",
           "cluster",
@@ -22,6 +23,7 @@ final class Pages {
           "dom",
           "format",
           "job",
+          "level",
           "limits",
           "listings",
           "main",

@@ -25,7 +25,13 @@ class JavaScriptTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"sqs.test.js", "tracing.test.js", "dashboard.test.js", "dashboard-truth.test.js"})
+      strings = {
+        "sqs.test.js",
+        "tracing.test.js",
+        "dashboard.test.js",
+        "dashboard-truth.test.js",
+        "dashboard-verdicts.test.js"
+      })
   void passes(String file, LocalCluster cluster) throws Exception {
     run(
         Map.of(

@@ -508,6 +508,9 @@ public final class Leases {
         agenda.offer(type);
       }
     } else {
+      if (action == Action.FAIL_PERMANENTLY) {
+        type.breaker().failedPermanently();
+      }
       lease.run().ignoreAsLoad();
     }
   }

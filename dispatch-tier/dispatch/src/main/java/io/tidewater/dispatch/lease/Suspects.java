@@ -24,9 +24,6 @@ public final class Suspects {
   /** While other jobs wait, suspects get one slot or poll in this many. */
   private static final int SHARE = 4;
 
-  /** A poller that has been away for longer than this is gone. */
-  private static final long BETWEEN_POLLS = Nanos.SECOND;
-
   /** A crash on a worker that runs nothing else harms nobody, and names the culprit. */
   private static final long WAIT_FOR_IDLE = 500 * Nanos.MILLI;
 
@@ -70,7 +67,7 @@ public final class Suspects {
     // A type whose suspects hold their slots for long must not keep out one whose are quick.
     for (JobType type : waiting.stream().sorted(BY_SLOTS_HELD).toList()) {
       // A crash takes less with it in a poll of its own than on a subscribed worker.
-      boolean polled = type.claims().stream().anyMatch(claim -> isPolled(claim, now));
+      boolean polled = type.claims().stream().anyMatch(claim -> claim.pool().isPolled(now));
       for (Claim claim : type.claims()) {
         if (claim.pool().key().polled() || !polled || together(type.firstSuspect(), now) > 1) {
           fill(claim, leftOver, now);
@@ -78,11 +75,6 @@ public final class Suspects {
       }
     }
     waiting.removeIf(type -> type.firstSuspect() == null);
-  }
-
-  private static boolean isPolled(Claim claim, long now) {
-    return claim.pool().key().polled()
-        && (!claim.pool().takers().isEmpty() || now - claim.pool().usedAt() <= BETWEEN_POLLS);
   }
 
   private void fill(Claim claim, boolean leftOver, long now) {

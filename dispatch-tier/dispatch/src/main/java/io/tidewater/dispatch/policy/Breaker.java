@@ -12,6 +12,7 @@ public final class Breaker {
   private static final int FAILURES_TO_OPEN = 20;
 
   private int failuresInRow;
+  private int deathsInRow;
   private long openedAt;
   private long probedAt = NEVER;
 
@@ -39,7 +40,17 @@ public final class Breaker {
     }
   }
 
+  /** Such failures say nothing of the downstream, so they never open it. */
+  public void failedPermanently() {
+    deathsInRow = Math.min(deathsInRow + 1, FAILURES_TO_OPEN);
+  }
+
+  public boolean onlyFails() {
+    return failuresInRow + deathsInRow >= FAILURES_TO_OPEN;
+  }
+
   public void completed() {
+    deathsInRow = 0;
     failuresInRow = 0;
   }
 }

@@ -174,6 +174,11 @@ public final class Pool {
     return freeSlots > 0 && !controller.hasWaiters();
   }
 
+  /** A poller that has been away for over a second is gone. */
+  public boolean isPolled(long now) {
+    return key.polled() && (!takers.isEmpty() || now - usedAt <= Nanos.SECOND);
+  }
+
   public boolean isUnused() {
     return takers.isEmpty() && running == 0;
   }

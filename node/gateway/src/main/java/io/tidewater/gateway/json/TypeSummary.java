@@ -91,7 +91,11 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
 
   /** A dispatcher knows nothing of a type that it has no job of. */
   public Cause cause() {
-    return paused ? Cause.PAUSED : dispatch.cause();
+    if (paused) {
+      return Cause.PAUSED;
+    }
+    boolean onlyDies = log.dead() > 0 && log.failed() > 0 && log.completed() == 0;
+    return onlyDies && dispatch.cause() == Cause.NONE ? Cause.FAILING : dispatch.cause();
   }
 
   public TypeName name() {

@@ -1,5 +1,6 @@
 import { $, el, pill } from './dom.js';
 import { bytes, duration, plural } from './format.js';
+import { isNearlyFull } from './trends.js';
 
 const NODES_SHOWN = 12;
 const SHARDS_SHOWN = 140;
@@ -43,7 +44,7 @@ function judgeNode(node) {
   if (!node.ready) return { ...node, tone: 'warn', state: 'not ready' };
   if (node.clock_error_ms) return { ...node, tone: 'warn', state: `clock off by ${duration(Math.abs(node.clock_error_ms))}` };
   if (node.disk_room_bytes === 0) return { ...node, tone: 'bad', state: 'no room for jobs' };
-  if (node.disk_room_bytes < 0.1 * node.disk_quota_bytes) return { ...node, tone: 'warn', state: 'disk nearly full' };
+  if (isNearlyFull(node)) return { ...node, tone: 'warn', state: 'disk nearly full' };
   return { ...node, tone: 'good', state: 'ready' };
 }
 

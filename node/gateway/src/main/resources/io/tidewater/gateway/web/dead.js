@@ -1,5 +1,5 @@
 import { call } from './api.js';
-import { $, el, link, redraw, row, typeName } from './dom.js';
+import { $, el, focusedKey, link, redraw, row, typeName } from './dom.js';
 import { count, plural } from './format.js';
 import { redriveOne, showJob } from './job.js';
 
@@ -12,7 +12,7 @@ const SETTLE_MS = 400;
 const view = { scope: {}, jobs: [], cursor: undefined, total: undefined, loads: 0, loadedAt: 0, aimedAt: -AIM_MS };
 const note = (text) => ($('#dead-note').textContent = text);
 
-/** Keys whose redrive was asked for, and which a list may still show. */
+/** Keys whose redrive awaits its answer. */
 const redriving = new Set();
 
 export const showDeadOf = ({ queue, type }) => show({ queue, type }, `${type} in ${queue}`);
@@ -45,7 +45,7 @@ async function load(more = false) {
     Object.assign(view, { cursor, jobs: more ? [...view.jobs, ...jobs] : jobs });
     $('#more-dead').hidden = !cursor;
     // Redrawing would only drop a selection of text.
-    if (!unchanged) draw(view.jobs.length ? `${plural(view.jobs.length, 'dead letter')} shown` : 'No dead letters');
+    if (!unchanged) drawJobs();
   } catch ({ message }) {
     if (ticket !== view.loads) return;
     Object.assign(view, { cursor: undefined, jobs: [], total: undefined });
@@ -56,25 +56,39 @@ async function load(more = false) {
 async function redrive(job) {
   if (redriving.has(job.key)) return;
   redriving.add(job.key);
-  note(await redriveOne(job).catch(({ message }) => message));
-  await load();
+  const [done, outcome] = await redriveOne(job).catch(({ message }) => [false, message]);
+  note(outcome);
   redriving.delete(job.key);
+  if (done) {
+    if (focusedKey($('#dead tbody')) === job.key) $('#dead-note').focus({ preventScroll: true });
+    view.jobs = view.jobs.filter(({ key }) => key !== job.key);
+    drawJobs();
+  }
+  await load();
+}
+
+/** The cluster lists dead letters by shard and type, so a page is only in order within itself. */
+function drawJobs() {
+  const shown = `${plural(view.jobs.length, 'dead letter')} shown${view.cursor ? '; there may be newer ones' : ''}`;
+  draw(view.jobs.length || view.cursor ? shown : 'No dead letters');
 }
 
 function draw(summary) {
   redraw(
     $('#dead tbody'),
-    view.jobs.map((job) =>
-      row(
-        job.key,
-        link(job.id, () => showJob(job)),
-        typeName(job),
-        el('span', { title: job.error ?? '' }, job.error ?? ''),
-        job.attempts,
-        new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
-        link('Redrive', () => redrive(job)),
+    view.jobs
+      .toSorted((a, b) => b.died_at_ms - a.died_at_ms)
+      .map((job) =>
+        row(
+          job.key,
+          link(job.id, () => showJob(job)),
+          typeName(job),
+          el('span', { title: job.error ?? '' }, job.error ?? ''),
+          job.attempts,
+          new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
+          link('Redrive', () => redrive(job)),
+        ),
       ),
-    ),
   );
   $('#dead-shown').textContent = summary;
   $('#more-dead').hidden = !view.cursor;
@@ -147,6 +161,6 @@ $('#dead-salvaged').onclick = () => show({ salvaged: true }, 'salvaged');
 $('#dead-refresh').onclick = () => load();
 $('#more-dead').onclick = () => load(true);
 $('#redrive-all').onclick = openRedrive;
-$('#dead tbody').onpointermove = () => (view.aimedAt = performance.now());
+for (const aim of ['pointermove', 'pointerdown']) $('#dead tbody').addEventListener(aim, () => (view.aimedAt = performance.now()));
 $('#job').onclose = () => load();
 draw('Loading…');

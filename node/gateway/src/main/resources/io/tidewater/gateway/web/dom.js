@@ -1,4 +1,5 @@
 // Everything on the page is built here, from text nodes, so no job's text is ever read as markup.
+import { isAimed } from './aim.js';
 
 export const $ = (selector) => document.querySelector(selector);
 
@@ -46,12 +47,6 @@ export const focusedKey = (parent) => [...parent.children].find((child) => child
 
 export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, text);
 
-const rowKeyOf = ({ target }) => target.closest('tr')?.key;
-let aimedKey;
-addEventListener('pointermove', (event) => (aimedKey = rowKeyOf(event)));
-
-/** A row may have slid under the pointer, as it does between the halves of a double click. */
-const isAimed = (event) => event.detail <= 1 && (event.pointerType !== 'mouse' || rowKeyOf(event) === aimedKey);
 export const link = (text, action) => el('button', { className: 'link', onclick: (event) => isAimed(event) && action() }, text);
 export const row = (key, ...cells) => el('tr', { key }, ...cells.map((cell) => el('td', {}, cell)));
 export const typeName = ({ queue, type }) => el('span', { title: `${type} in ${queue}` }, el('b', {}, type), el('small', {}, queue));

@@ -4,46 +4,59 @@ import { $, el } from './dom.js';
 const PAYLOAD_CHARS_SHOWN = 20_000;
 const dialog = $('#job');
 
-function show(title, fields = [], payload = '') {
+const pairsOf = (pairs) => pairs.flatMap(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]);
+
+function show(title, { note = '', fields = [], headers = [], payload = '' } = {}) {
   dialog.querySelector('h2').textContent = title;
-  dialog.querySelector('dl').replaceChildren(...fields.flatMap(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));
+  dialog.querySelector('p').textContent = note;
+  dialog.querySelector('dl').replaceChildren(...pairsOf(fields));
+  $('#job-headers dl').replaceChildren(...pairsOf(headers));
+  $('#job-headers').hidden = headers.length === 0;
   dialog.querySelector('pre').textContent = payload.length > PAYLOAD_CHARS_SHOWN ? `${payload.slice(0, PAYLOAD_CHARS_SHOWN)}…` : payload;
   $('#job-action').hidden = true;
   dialog.showModal();
+  dialog.querySelector('[autofocus]').focus();
 }
 
+/** A second click would find the first one's work done, and report that as a failure. */
 function offer(textContent, action) {
-  const onclick = () =>
-    action().then(
-      (outcome) => outcome && show(outcome),
-      ({ message }) => show(message),
-    );
-  Object.assign($('#job-action'), { hidden: false, textContent, onclick });
+  const button = $('#job-action');
+  const onclick = async () => {
+    button.onclick = null;
+    await action().catch(({ message }) => show(message));
+    button.onclick ??= onclick;
+  };
+  Object.assign(button, { hidden: false, textContent, onclick });
 }
 
-/** Resolves to a sentence that says what happened. */
+/** Resolves to whether it was done, and a sentence that says so. */
 export async function redriveOne({ id, key, queue }) {
   const { redriven } = await call('POST', 'dead/redrive', { queue, keys: [key] });
-  return redriven ? `Redrove ${id}` : `${id} was not redriven: it is gone, or a live job has its ID`;
+  return [redriven > 0, redriven ? `Redrove ${id}` : `${id} was not redriven: it is no longer a dead letter, or a live job has its ID`];
 }
 
 /** By key, since the ID may be another job's by now, and by time, since a later payload keeps the key. */
-async function cancel({ id, key, queue, enqueued_at_ms }) {
+async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
+  const note =
+    state === 'leased'
+      ? 'A worker is running it, and is not stopped. It will not be tried again.'
+      : 'No worker will be given it, but one that has just begun running it is not stopped.';
+  if (!confirm(`Cancel ${id}? ${note}`)) return;
   const { purged } = await call('POST', 'purge', { queue, keys: [key], from_ms: enqueued_at_ms, to_ms: enqueued_at_ms + 1 });
-  return purged ? `Cancelled ${id}` : `${id} was not cancelled: it has finished, or has a newer payload`;
+  if (!purged) return show(`${id} was not cancelled: it has finished, or has a newer payload`);
+  show(`Cancelled ${id}`, { note });
+  onCancelled?.();
 }
 
-export function showJob(job) {
+export function showJob(job, onCancelled) {
   const { id, payload, payload_base64, headers = {}, ...rest } = job;
   const fields = Object.entries(rest).map(([name, value]) =>
     name.endsWith('_at_ms') ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value],
   );
-  show(id, [...fields, ...Object.entries(headers), ...(payload_base64 ? [['payload', 'shown in Base64']] : [])], payload ?? payload_base64);
-  if (job.state === 'dead') {
-    offer('Redrive', () => redriveOne(job));
-  } else {
-    offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && cancel(job));
-  }
+  if (payload_base64) fields.push(['payload', 'shown in Base64']);
+  show(id, { fields, headers: Object.entries(headers), payload: payload ?? payload_base64 });
+  if (job.state === 'dead') offer('Redrive', () => redriveOne(job).then(([, outcome]) => show(outcome)));
+  else offer('Cancel job', () => cancel(job, onCancelled));
 }
 
 const pathOf = (id, queue) => `jobs/${segment(id)}?queue=${encodeURIComponent(queue)}`;

@@ -20,9 +20,17 @@ function open({ title, noun, path, field, query, headings, cellsOf }) {
     try {
       const page = await call('GET', `${path}?${new URLSearchParams({ ...query, limit: PAGE, ...(cursor && { cursor }) })}`);
       if (ticket !== opened) return;
-      body.append(...page[field].map((item) => row(undefined, ...cellsOf(item))));
       const silent = page.silent_nodes?.length ? `; ${plural(page.silent_nodes.length, 'node')} did not answer` : '';
-      say(`${plural(body.children.length, noun)} shown${silent}`);
+      const sayCount = () => say(`${plural(body.children.length, noun)} shown${silent}`);
+      for (const item of page[field]) {
+        const drop = () => {
+          line.remove();
+          sayCount();
+        };
+        const line = row(undefined, ...cellsOf(item, drop));
+        body.append(line);
+      }
+      sayCount();
       Object.assign(more, { hidden: !page.cursor, onclick: () => load(page.cursor) });
     } catch ({ message }) {
       if (ticket === opened) say(`The list could not be loaded: ${message}`);
@@ -45,8 +53,8 @@ export function showWaiting({ queue, type }) {
     field: 'jobs',
     query: { queue, type },
     headings: ['Job', 'State', 'Last error', 'Attempts', 'Due'],
-    cellsOf: (job) => [
-      link(job.id, () => showJob(job)),
+    cellsOf: (job, drop) => [
+      link(job.id, () => showJob(job, drop)),
       job.state,
       job.error ?? '',
       job.attempts,

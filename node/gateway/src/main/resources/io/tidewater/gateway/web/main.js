@@ -1,9 +1,10 @@
 import { call, isSigningIn } from './api.js';
 import { showCluster, showHealth } from './cluster.js';
 import { followDead } from './dead.js';
+import { duration } from './format.js';
 import { showSummary } from './summary.js';
 import { Trends } from './trends.js';
-import { showTypes } from './types.js';
+import { doubtTypes, showTypes } from './types.js';
 
 const SILENCE_MS = 3000;
 const trends = new Trends();
@@ -13,22 +14,26 @@ let pressed = false;
 addEventListener('pointerdown', () => (pressed = true));
 for (const end of ['pointerup', 'pointercancel', 'pointermove']) addEventListener(end, (event) => (pressed = event.buttons > 0));
 
+let shownAt;
+
 function showStale(reason) {
-  showHealth('Not updating', 'bad', [reason]);
+  showHealth('Not updating', 'bad', [reason, ...(shownAt ? [`What is shown is ${duration(Date.now() - shownAt)} old.`] : [])]);
+  if (!pressed) doubtTypes();
   document.body.className = 'stale';
 }
 
 async function refresh() {
   let tookMs = 0;
-  const silence = setInterval(() => isSigningIn() || showStale('This node is not answering. What is shown is out of date.'), SILENCE_MS);
+  const silence = setInterval(() => isSigningIn() || showStale('This node is not answering.'), SILENCE_MS);
   try {
     const stats = await call('GET', 'stats?types=true&partial=true');
     tookMs = performance.getEntriesByType('resource').findLast(({ name }) => name.includes('/stats?'))?.duration ?? 0;
     performance.clearResourceTimings();
+    shownAt = Date.now();
     trends.add(stats);
     showSummary(stats, trends.history);
     showCluster(stats);
-    if (!pressed) showTypes(stats.types);
+    if (!pressed) showTypes(stats.types, stats.missing_shards.length === 0);
     if (!pressed) followDead(stats);
     document.body.className = stats.missing_shards.length > 0 ? 'partial' : '';
   } catch ({ message }) {

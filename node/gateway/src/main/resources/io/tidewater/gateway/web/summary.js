@@ -1,7 +1,7 @@
 import { drawChart } from './chart.js';
 import { $ } from './dom.js';
 import { bytes, count, duration, plural } from './format.js';
-import { isBehind, storesJobs, sum } from './trends.js';
+import { isBehind, isNearlyFull, storesJobs, sum } from './trends.js';
 
 const FORECAST_MS_MAX = 7 * 86_400_000;
 
@@ -56,17 +56,18 @@ export function showSummary(stats, history) {
   drawChart($('#age-chart'), history, [['oldest', 'age', 'warn']], duration);
 }
 
-function showClearing({ clearsInMs, growthPerSecond, types }, behind) {
+function showClearing({ clearsInMs, growthPerSecond, types, atQuota }, behind) {
   const stuck = types.filter((type) => type.stuck).sort((a, b) => b.oldest_age_ms - a.oldest_age_ms);
   const pace = `${growthPerSecond < 0 ? 'shrinking' : 'growing'} by ${count(Math.abs(growthPerSecond))} jobs a second`;
   if (stuck.length > 0) figure('#clears', 'Not clearing', `${stuck[0].type} · ${plural(stuck.length, 'type')} stuck`, 'warn');
   else if (behind.length === 0) figure('#clears', 'Clear', 'there is no backlog', 'good');
+  else if (atQuota) figure('#clears', 'Not clearing', 'senders are waiting for room', 'warn');
   else if (clearsInMs === undefined) figure('#clears', '–', 'measuring');
   else if (clearsInMs < Infinity) figure('#clears', duration(clearsInMs), pace);
-  else figure('#clears', 'Not clearing', growthPerSecond ? pace : 'holding steady', 'warn');
+  else figure('#clears', 'Not clearing', growthPerSecond > 0 ? pace : 'holding steady', 'warn');
 }
 
-function showFilling({ nodes, refusing, queue_quotas_only }) {
+function showFilling({ nodes, refusing, queue_quotas_only, atQuota }) {
   const share = (node) => node.disk_room_bytes / node.disk_quota_bytes;
   const [node] = nodes.filter(storesJobs).toSorted((a, b) => (a.fillsInMs ?? Infinity) - (b.fillsInMs ?? Infinity) || share(a) - share(b));
   if (!node) return;
@@ -74,7 +75,9 @@ function showFilling({ nodes, refusing, queue_quotas_only }) {
   const note = `node ${node.id} has room for ${bytes(node.disk_room_bytes)} of jobs`;
   if (refusing && !queue_quotas_only) figure('#fills', 'Full', 'enqueues are refused', 'bad');
   else if (full) figure('#fills', 'Full', `node ${full.id} has no room`, 'bad');
-  else if (node.fillsInMs === undefined) figure('#fills', '–', note);
+  else if (atQuota) figure('#fills', 'Full', 'enqueues were refused in the last minute', 'bad');
   else if (node.fillsInMs < FORECAST_MS_MAX) figure('#fills', duration(node.fillsInMs), note, node.fillsInMs < 3_600_000 ? 'bad' : '');
-  else figure('#fills', 'Not filling', note, share(node) < 0.1 ? 'warn' : 'good');
+  else if (isNearlyFull(node)) figure('#fills', 'Nearly full', note, 'warn');
+  else if (node.fillsInMs === undefined) figure('#fills', '–', note);
+  else figure('#fills', 'Not filling', note, 'good');
 }

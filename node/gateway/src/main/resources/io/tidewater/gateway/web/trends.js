@@ -1,7 +1,14 @@
 // Rates and forecasts, worked out from the samples that this page has seen.
+import { HISTORY_MS, Level, TREND_MS } from './level.js';
 
-const HISTORY_MS = 10 * 60_000;
-const TREND_MS = 20_000;
+/** For a first job to end, or a next burst to come. */
+const PATIENCE_MS = 150_000;
+
+/** At the quota, each job that finishes makes room for a moment, so refusals come and go. */
+const REFUSAL_MS = 60_000;
+
+/** With more types behind, each goes by its queue. */
+const FORECASTS_MAX = 5000;
 
 /** Such a type gains nothing when the others have drained. */
 const HELD = new Set(['no_workers', 'paused', 'rate_limit', 'concurrency_limit', 'failing', 'hung', 'slots_hung']);
@@ -12,56 +19,32 @@ export const keyOf = ({ queue, type }) => JSON.stringify([queue, type]);
 export const storesJobs = (node) => node.disk_room_bytes !== undefined;
 export const sum = (items, field) => items.reduce((total, item) => total + (item[field] ?? 0), 0);
 
+const leadersOf = ({ nodes }) =>
+  `${nodes.flatMap(({ replicas }) => replicas.filter(({ leading }) => leading).map(({ shard, term }) => [shard, term])).sort()}`;
+
 export class Trends {
   history = [];
-  #recent = [];
+  #last;
+  #levels = new Map();
+  #refusedAt = -Infinity;
 
-  /** Adds `inRate`, `outRate`, `clearsInMs` and `stuck` to each type, and `fillsInMs` to each node. */
+  /** Adds rates, `clearsInMs` and `stuck` to each type, `fillsInMs` to each node, and their sums to the whole. */
   add(stats) {
-    const types = new Map(stats.types.map((type) => [keyOf(type), type]));
-    const room = new Map(stats.nodes.filter(storesJobs).map((node) => [node.id, node.disk_room_bytes]));
-    const queues = new Map([...Map.groupBy(stats.types, ({ queue }) => queue)].map(([queue, own]) => [queue, sum(own, 'waiting')]));
-    const now = { time: stats.time_ms, types, queues, room, waiting: sum(stats.types, 'waiting') };
+    const time = stats.time_ms;
     // Sums that lack a shard would look like a sudden drain.
-    if (stats.missing_shards.length > 0) {
-      this.#recent = [];
-      return;
-    }
-    const last = this.#recent.at(-1);
-    while (this.#recent.length > 1 && now.time - this.#recent[1].time >= TREND_MS) this.#recent.shift();
-    const first = this.#recent[0];
-    this.#recent.push(now);
-    if (!last || now.time <= last.time) return;
+    if (stats.missing_shards.length > 0 || time <= this.#last?.time) return;
+    const last = this.#last;
+    this.#last = { time, leaders: leadersOf(stats), types: new Map(stats.types.map((type) => [keyOf(type), type])) };
+    // Counters start again when a shard changes its leader.
+    const counts = last?.leaders === this.#last.leaders;
+    for (const [key, type] of this.#last.types) followCounters(type, last?.types.get(key), time, counts && time - last.time);
+    this.#forecast(stats);
+    if (!counts) return;
 
-    const spanMs = now.time - first.time;
-    for (const [key, type] of types) {
-      // Counters start again when a shard changes its leader.
-      const rate = (field) => (1000 * Math.max(0, type[field] - (last.types.get(key)?.[field] ?? 0))) / (now.time - last.time);
-      Object.assign(type, { inRate: rate('enqueued'), outRate: rate('completed'), failRate: rate('failed') });
-      const earlier = first.types.get(key);
-      const completesNothing = type.completed === (earlier?.completed ?? 0);
-      // Jobs that fail stop waiting, and are no nearer their end.
-      const onlyFails = completesNothing && (type.cause === 'failing' || type.failed > (earlier?.failed ?? 0));
-      type.clearsInMs = onlyFails ? Infinity : this.#trend((sample) => sample.types.get(key)?.waiting ?? 0).clearsInMs;
-      type.stuck = onlyFails
-        ? type.waiting + type.delayed > 0
-        : isBehind(type) && type.clearsInMs === Infinity && (HELD.has(type.cause) || completesNothing);
-    }
-    for (const node of stats.nodes.filter(({ id }) => first.room.has(id) && now.room.has(id))) {
-      node.fillsInMs = timeToZero(first.room.get(node.id), node.disk_room_bytes, spanMs);
-    }
-    // Types need not share workers, so the slowest decides. One that only awaits its turn goes by its queue.
-    const clearsInMs = (type) =>
-      type.clearsInMs < Infinity || HELD.has(type.cause)
-        ? type.clearsInMs
-        : this.#trend(({ queues }) => queues.get(type.queue) ?? 0).clearsInMs;
-    stats.clearsInMs = stats.types.filter(isBehind).reduce((longest, type) => Math.max(longest, clearsInMs(type)), 0);
-    stats.growthPerSecond = this.#trend(({ waiting }) => waiting).growthPerSecond;
-
-    this.history = this.history.filter(({ time }) => now.time - time < HISTORY_MS);
+    this.history = this.history.filter((sample) => time - sample.time < HISTORY_MS);
     this.history.push({
-      time: now.time,
-      waiting: now.waiting,
+      time,
+      waiting: sum(stats.types, 'waiting'),
       delayed: sum(stats.types, 'delayed'),
       enqueued: sum(stats.types, 'inRate'),
       completed: sum(stats.types, 'outRate'),
@@ -70,16 +53,66 @@ export class Trends {
     });
   }
 
-  /** Over the recent samples, or since a burst among them that has been draining ever since. */
-  #trend(waitingIn) {
-    const samples = this.#recent;
-    let peak = samples.length - 1;
-    while (peak > 0 && waitingIn(samples[peak - 1]) > waitingIn(samples[peak])) peak--;
-    const afterBurst = peak < samples.length - 2 && waitingIn(samples[peak]) > waitingIn(samples[0]);
-    const [from, to] = [samples[afterBurst ? peak : 0], samples.at(-1)];
-    const [before, after, spanMs] = [waitingIn(from), waitingIn(to), to.time - from.time];
-    return { clearsInMs: timeToZero(before, after, spanMs), growthPerSecond: (1000 * (after - before)) / spanMs };
+  #forecast(stats) {
+    // A backlog that has cleared is forgotten, as it says nothing of the next.
+    const earlier = this.#levels;
+    this.#levels = new Map();
+    const outlookOf = (key, value, options) => {
+      const level = earlier.get(key) ?? new Level();
+      this.#levels.set(key, level);
+      level.add(stats.time_ms, value);
+      return level.outlook(options);
+    };
+
+    const jobBytes = sum(stats.types, 'bytes');
+    for (const node of stats.nodes.filter(storesJobs)) {
+      const room = node.disk_room_bytes;
+      // Jobs that have piled up may have come in bursts, of which the next is yet to come.
+      const patienceMs = jobBytes > room / 100 ? PATIENCE_MS : 0;
+      node.fillsInMs = outlookOf(node.id, room, { patienceMs, doubtMax: room / 10 }).endsInMs;
+    }
+    if (stats.refusing && !stats.queue_quotas_only) this.#refusedAt = stats.time_ms;
+    stats.atQuota = stats.time_ms - this.#refusedAt < REFUSAL_MS && stats.nodes.some(isNearlyFull);
+
+    const behind = stats.types.filter(isBehind);
+    const busy = new Set(stats.types.filter((type) => type.running > 0 || type.completes).map(({ queue }) => queue));
+    Object.assign(stats, { clearsInMs: 0, growthPerSecond: 0 });
+    for (const [queue, types] of Map.groupBy(behind, (type) => type.queue)) {
+      const patienceMs = types.reduce((most, type) => Math.max(most, patienceWith(type)), 0);
+      const whole = outlookOf(keyOf({ queue }), sum(types, 'waiting'), { patienceMs });
+      stats.growthPerSecond += whole.perSecond ?? 0;
+      for (const type of types) {
+        const { endsInMs } =
+          behind.length > FORECASTS_MAX ? whole : outlookOf(keyOf(type), type.waiting, { patienceMs: patienceWith(type) });
+        // Jobs that fail stop waiting, and are no nearer their end.
+        type.clearsInMs = type.onlyFails ? Infinity : endsInMs;
+        type.stuck ||= type.clearsInMs === Infinity && (HELD.has(type.cause) || !busy.has(queue));
+        // Types need not share workers, so the slowest decides. One that only awaits its turn goes by its queue.
+        const share = type.clearsInMs < Infinity || HELD.has(type.cause) ? type.clearsInMs : whole.endsInMs;
+        stats.clearsInMs = [share, stats.clearsInMs].includes(Infinity) ? Infinity : Math.max(share, stats.clearsInMs);
+      }
+    }
+    if (Number.isNaN(stats.clearsInMs)) stats.clearsInMs = undefined;
   }
 }
 
-const timeToZero = (before, after, spanMs) => (after < before ? (after * spanMs) / (before - after) : Infinity);
+export const isNearlyFull = (node) => node.disk_room_bytes < 0.1 * node.disk_quota_bytes;
+
+/** A backlog of long jobs stands still between their ends. */
+const patienceWith = ({ running, mean_run_us, completed }) => (running > 0 ? (completed > 0 ? mean_run_us / 500 : PATIENCE_MS) : 0);
+
+/** With no `spanMs` the counters cannot be compared, and the earlier rates stand. */
+function followCounters(type, before, time, spanMs) {
+  const gain = (field) => (spanMs ? Math.max(0, type[field] - (before?.[field] ?? 0)) : 0);
+  for (const [rate, field] of Object.entries({ inRate: 'enqueued', outRate: 'completed', failRate: 'failed' })) {
+    type[rate] = spanMs ? (1000 * gain(field)) / spanMs : before?.[rate];
+  }
+  type.completedAt = gain('completed') ? time : before?.completedAt;
+  type.failedAt = gain('failed') ? time : before?.failedAt;
+  type.completes = time - type.completedAt < TREND_MS;
+  type.onlyFails = !type.completes && (type.cause === 'failing' || time - type.failedAt < TREND_MS);
+  type.stuck = type.onlyFails && type.waiting + type.delayed > 0;
+  // The cluster says so too, but only after many failures.
+  type.dies = type.dead > 0 && !type.completes && (before?.dies || (gain('failed') > 0 && gain('dead') > 0));
+  if (type.dies && type.cause === 'none') type.cause = 'failing';
+}

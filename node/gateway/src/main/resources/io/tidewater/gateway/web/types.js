@@ -6,6 +6,7 @@ import { showWaiting, showWorkers } from './listings.js';
 import { isBehind, keyOf } from './trends.js';
 
 const PAGE = 12;
+const TOUCH_HOLD_MS = 10_000;
 const CAUSES = {
   slow_handlers: ['Slow handlers', 'warn'],
   workers_busy: ['Workers busy', 'warn'],
@@ -21,9 +22,19 @@ const CAUSES = {
   none: ['Catching up', 'accent'],
 };
 
-const view = { types: [], sort: 'oldest_age_ms', cause: undefined, rows: PAGE, listed: [], pointedAt: false };
+const view = {
+  types: [],
+  sort: 'oldest_age_ms',
+  cause: undefined,
+  rows: PAGE,
+  listed: [],
+  pointedAt: false,
+  touchedAt: -Infinity,
+  isSure: true,
+};
 const ALWAYS_SHOWN = new Set(['paused', 'failing', 'hung']);
-const causeOf = (type) => (isBehind(type) || ALWAYS_SHOWN.has(type.cause) ? type.cause : undefined);
+const isUnattended = (type) => type.cause === 'no_workers' && type.delayed > 0;
+const causeOf = (type) => (isBehind(type) || isUnattended(type) || ALWAYS_SHOWN.has(type.cause) ? type.cause : undefined);
 const control = (text, action) => link(text, () => action().catch(({ message }) => alert(message)));
 
 function change(part) {
@@ -31,15 +42,21 @@ function change(part) {
   draw(false);
 }
 
-/** The rows keep their places while the pointer is among them. */
-export function showTypes(types) {
-  view.types = types;
-  draw(view.pointedAt);
+/** The rows keep their places while the pointer is among them, and for a while after a touch. */
+export function showTypes(types, isSure) {
+  Object.assign(view, { types, isSure });
+  draw(view.pointedAt || performance.now() - view.touchedAt < TOUCH_HOLD_MS);
 }
 
-function refreshed(listed) {
+export const doubtTypes = () => showTypes(view.types, false);
+
+/** Those that are listed, brought up to date, and below them any others that are wanted. */
+function held(wanted) {
   const now = new Map(view.types.map((type) => [keyOf(type), type]));
-  return listed.map(({ queue, type }) => now.get(keyOf({ queue, type })) ?? { queue, type });
+  const kept = view.listed.map(({ queue, type }) => now.get(keyOf({ queue, type })) ?? { queue, type });
+  const keys = new Set(kept.map(keyOf));
+  const more = wanted.filter((type) => !keys.has(keyOf(type))).filter((type, i) => causeOf(type) || kept.length + i < view.rows);
+  return [...kept, ...more].slice(0, view.rows + PAGE);
 }
 
 function draw(holdsStill) {
@@ -65,10 +82,18 @@ function draw(holdsStill) {
     button.parentElement.ariaSort = button.dataset.sort === view.sort ? 'other' : null;
   }
   const focused = focusedKey($('#types tbody'));
-  view.listed = holdsStill ? refreshed(view.listed) : shown.filter((type, place) => place < view.rows || keyOf(type) === focused);
+  const wanted = shown.filter((type, place) => place < view.rows || keyOf(type) === focused);
+  view.listed = holdsStill ? held(wanted) : wanted;
   redraw($('#types tbody'), view.listed.map(rowOf));
-  $('#types-shown').textContent = `${Math.min(view.rows, shown.length)} of ${plural(shown.length, 'type')}`;
+  const note = holdsStill ? ' · the order is held while you use the table' : '';
+  $('#types-shown').textContent = `${view.listed.length} of ${plural(Math.max(view.listed.length, shown.length), 'type')}${note}`;
   $('#more-types').hidden = shown.length <= view.rows;
+}
+
+/** Figures that are old, or lack a shard, cannot show that a type is doing well. */
+function verdictOf(cause) {
+  if (!view.isSure && (!cause || cause === 'none')) return pill('Unknown', 'warn');
+  return cause ? pill(...CAUSES[cause]) : pill('Keeping up', 'good');
 }
 
 function rowOf(type) {
@@ -78,7 +103,7 @@ function rowOf(type) {
   return row(
     keyOf(type),
     typeName(type),
-    cause ? pill(...CAUSES[cause]) : pill('Keeping up', 'good'),
+    verdictOf(cause),
     behind ? el('b', {}, duration(type.oldest_age_ms)) : known(0),
     known(type.waiting + type.delayed, () => link(count(type.waiting), () => showWaiting(type))),
     known(type.running, (running) => link(count(running), () => showWorkers(type))),
@@ -98,6 +123,7 @@ function rowOf(type) {
 
 $('#types tbody').onpointerenter = ({ pointerType }) => (view.pointedAt = pointerType === 'mouse');
 $('#types tbody').onpointerleave = () => (view.pointedAt = false);
+$('#types tbody').onpointerdown = ({ pointerType }) => (view.touchedAt = pointerType === 'mouse' ? -Infinity : performance.now());
 $('#search').oninput = () => change({});
 $('#more-types').onclick = () => change({ rows: view.rows + 50 });
 for (const button of document.querySelectorAll('[data-sort]')) {

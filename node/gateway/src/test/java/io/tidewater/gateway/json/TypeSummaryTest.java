@@ -30,6 +30,16 @@ class TypeSummaryTest {
     assertThat(causeIn(waitingFor(60_000, List.of(2)))).isEqualTo(Cause.NO_WORKERS);
   }
 
+  @Test
+  void aTypeWhoseJobsHaveOnlyDiedIsFailing() {
+    var name = new TypeName("q", "t");
+    var idle = new NodeStats.DispatchType(name, 0, 0, 0, 0, Cause.NONE);
+    var died = new LogType(name, 0, 0, 3, 0, 0, 3, 0, 3, 0);
+    var mixed = new LogType(name, 0, 0, 3, 0, 0, 4, 1, 3, 0);
+    assertThat(new TypeSummary(died, idle, false).cause()).isEqualTo(Cause.FAILING);
+    assertThat(new TypeSummary(mixed, idle, false).cause()).isEqualTo(Cause.NONE);
+  }
+
   private static Cause causeIn(ClusterStats stats) {
     return TypeSummary.of(stats, NO_POLICIES).getFirst().cause();
   }
