@@ -6,6 +6,6 @@ It was known from [the design](lost-majority.md). The usual case is a node that 
 
 **What stays** is the report, and a catch-up of the node's other replicas, since they share an index. Both cost only time. Recording in the membership how far the old log was kept would spare them. It was not built, as it would be a second stored proof that allows deletion.
 
-**Test.** `ReturningDiskTest.aNodeThatWasMerelyBehindBringsBackNoFinishedJob`.
+**Test.** `ReturningDiskTest.aNodeThatWasMerelyBehindRunsNoFinishedJob`.
 
 **Since then** the record of what survived has given way to [salvaged dead letters](salvaged-dead-letters.md).

@@ -13,6 +13,6 @@ The number is that of the last entry applied before the loss, not of the log's e
 **What is left.** A job runs again if every record of its finish is damaged or lost. That includes a finish which only the lost copies had, since the survivor hands the job out before any salvage could say so.
 It may also run again if it is among the last few jobs before the loss, or if a salvage that is out of room is interrupted.
 
-**Tests.** `SalvageTest.aDiskThatTurnsUpBringsBackNoJobThatHasFinishedSinceTheLoss`; `DamagedIndexTest.aSalvageThatIsInterruptedRunsNoCompletedJobAgain` and `aCompletionIsNotConfirmedForAJobThatWasSalvagedUnderAnotherKey`.
+**Tests.** `SalvageTest.aDiskThatTurnsUpRunsNoJobThatHasFinishedSinceTheLoss`; `DamagedIndexTest.aSalvageThatIsInterruptedRunsNoCompletedJobAgain` and `aCompletionIsNotConfirmedForAJobThatWasSalvagedUnderAnotherKey`.
 
 **Since then** the record of what survived has given way to [salvaged dead letters](salvaged-dead-letters.md).

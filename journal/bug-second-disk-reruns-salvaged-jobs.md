@@ -20,7 +20,7 @@
 
 **Cost.** Jobs that only the second disk has wait for the first salvage, and a second more. A salvage ends only once every owner of its hashes has a leader.
 
-**Tests.** In `LostDisksTest`: `theSecondDiskBringsBackOnlyWhatTheFirstLacked`, `salvagesThatStartTogetherRunNoJobTwice` and `aDeposedLeadersNumbersHideNoJobOfItsSuccessor`.
+**Tests.** In `LostDisksTest`: `theSecondDiskBringsWhatTheFirstLackedAndRerunsNothing`, `salvagesThatStartTogetherRunNoJobTwice` and `aDeposedLeadersNumbersHideNoJobOfItsSuccessor`.
 
 **Left open** by that: `theSecondDiskRerunsNothingThoughTheFirstHadADamagedLog`, `theSecondDiskRerunsNothingThoughTheFirstHadADamagedIndex` and `aSalvageThatIsRestartedRerunsNothing`. In the last, the same disk brings the finished job back, as a salvage keeps no record of how far it had got.
 

@@ -13,7 +13,7 @@ That alone made two survivors wait for each other for good, if each was ahead in
 
 **Not taken.** Making the survivor's store the truth needs every later follower to be filled from state and never from the log before that point, through restarts and changes of leader. Never giving a number out twice saves the new jobs, but leaves the replicas unequal.
 
-**Cost.** Such a shard needs a second `accept-risk`, and its jobs come back by a salvage, which forgets resends.
+**Cost.** Such a shard needed a second `accept-risk` ([no longer](one-acceptance.md)), and its jobs come back by a salvage, which forgets resends.
 
 **On real processes,** with three nodes and the only survivor 20 MB into a catch-up, 044376e6 never ran 99 of 600 confirmed jobs in one of two runs. With the fix all ran in both.
 

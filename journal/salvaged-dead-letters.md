@@ -19,7 +19,7 @@ Every such record must err towards running a job again, since a wrong one loses 
 | Make salvage an offline command that writes a backup | Least code in the server | A merge of that backup has the same doubt, and an only copy would no longer mend itself |
 | **Bring the jobs back as dead letters** | Needs no record. Nothing runs unasked, and nothing is left out on a guess | The operator must decide, and finished jobs are among the letters |
 
-Only the last was built.
+Only the last was built. In the same test none of 16,390 completed jobs then ran again, and none was lost.
 
 ## Decisions within it
 
@@ -36,7 +36,8 @@ A job now carries on only if its node is still the shard's only replica, the old
 
 **It works at cluster format 4,** since lost members keep the format from rising. A leader of 18101d19 would ignore a flag that asks for salvaged letters only, and delete them all. So such a selection looks empty to it.
 
-**The count is a bitmap in each spill's row.** It was first a field of each type's tally. But a tally is as of the last checkpoint, and would have drifted below zero once 18101d19 had rewritten it.
+**The count is a bitmap in each spill's row.** It was first a field of each type's tally. But a tally is as of the last checkpoint, so it would have lagged behind each redrive.
+The bitmap was at first written at format 4 too, in the wrong belief that 18101d19 skips an advisory field on disk as it does in a message. `HeldFormatTest` caught that. A row from before format 5 now gets its bitmap from the statuses as the node starts.
 
 ## Cost
 

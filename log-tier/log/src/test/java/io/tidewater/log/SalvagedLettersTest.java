@@ -4,6 +4,9 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
@@ -12,6 +15,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -110,6 +114,42 @@ class SalvagedLettersTest {
 
     cluster.world.await("the salvage ends", () -> !Disasters.hasSetAside(cluster.host(1)), 60_000);
     checkCount(0);
+  }
+
+  @Test
+  void thoseThatTheLastReleaseHasSpilledAreCountedToo() throws IOException {
+    stopSurvivor();
+    user.enqueue("failed", "failed");
+    user.run("failed", Outcome.Action.FAIL_PERMANENTLY);
+    user.enqueue("lost", "lost");
+    putBack(loseDisks());
+    spillAll();
+    cluster.host(3).crash();
+
+    Index index = cluster.host(3).drive().index();
+    ShardIndex shard = new ShardIndex(index, 1);
+    List<Index.Change> rows = new ArrayList<>();
+    shard.forEachFile(row ->
+        rows.add(
+            shard.put(
+                new Rows.File(
+                    row.id(),
+                    row.first(),
+                    row.last(),
+                    row.bytes(),
+                    row.liveBytes(),
+                    row.statusIndex(),
+                    row.live(),
+                    row.withStatus(),
+                    row.dead(),
+                    row.remembered(),
+                    row.expiring(),
+                    row.kept(),
+                    null))));
+    index.write(rows);
+    cluster.host(3).start();
+
+    checkCount(1);
   }
 
   @Test

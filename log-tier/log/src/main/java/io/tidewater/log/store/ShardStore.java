@@ -37,6 +37,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -112,7 +113,7 @@ public final class ShardStore {
   private long nextSequence = 1;
   private long lastPlaceholder;
   private long mends;
-  private boolean leavesStraysOut;
+  private boolean hasFormatFive;
 
   public ShardStore(Storage storage, int shard) {
     this.storage = storage;
@@ -213,7 +214,7 @@ public final class ShardStore {
         0);
     lead = durable.lead();
     cold.lanes().recover(durable);
-    index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
+    recoverFiles();
 
     if (durable.fileSum() != null && durable.fileSum() != cold.fileSum()) {
       throw new DamagedIndexException("the index lacks a spill of shard " + shard);
@@ -221,6 +222,19 @@ public final class ShardStore {
     new FormatOne(this).upgrade();
     ids.recover();
     sqsCalls.recover();
+  }
+
+  private void recoverFiles() throws IOException {
+    List<Rows.File> rows = new ArrayList<>();
+    index.forEachFile(rows::add);
+    for (Rows.File row : rows) {
+      SpillFile file = new SpillFile(row, nowMillis());
+      if (row.salvaged() == null && !file.dead().isEmpty()) {
+        index.markSalvaged(file);
+        cold.markDirty(file);
+      }
+      cold.add(file);
+    }
   }
 
   /** Only a store with a listener, which is the leader's, finds hot jobs by ID. */
@@ -302,15 +316,19 @@ public final class ShardStore {
     nextSequence = Math.max(nextSequence, changes.nextSequence());
   }
 
+  public boolean hasFormatFive() {
+    return hasFormatFive;
+  }
+
   public void follow(ClusterMap map) {
     strays.follow(map, range);
-    leavesStraysOut = map.hasFormat(5);
+    hasFormatFive = map.hasFormat(5);
     leaveStraysOut();
   }
 
   /** An older node counts a split's child only once the map lists it, and so needs the strays. */
   private void leaveStraysOut() {
-    if (leavesStraysOut && range != null) {
+    if (hasFormatFive && range != null) {
       hot.ownThrough(range.lastHash());
       due.ownThrough(range.lastHash());
     }

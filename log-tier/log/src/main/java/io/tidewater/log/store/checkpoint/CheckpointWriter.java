@@ -48,6 +48,7 @@ final class CheckpointWriter {
 
   private final ShardStore store;
   private final ShardIndex index;
+  private final boolean marksSalvaged;
 
   private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
   private List<Rows.Slot> spilledSlots = List.of();
@@ -57,6 +58,7 @@ final class CheckpointWriter {
     this.store = store;
     this.plan = plan;
     index = store.index();
+    marksSalvaged = store.hasFormatFive();
     shardRow = plan.shard();
     nextFile = shardRow.nextFile();
     strays = store.strays().nextStep();
@@ -164,7 +166,7 @@ final class CheckpointWriter {
         plan.slots().drop(file);
         dropped.add(touched.file());
       } else {
-        changes.add(index.put(file.toRow()));
+        changes.add(index.put(file.toRow(marksSalvaged)));
         plan.slots().update(file);
       }
     }
@@ -246,7 +248,7 @@ final class CheckpointWriter {
           !file.withStatus().contains(file.bit(slot.sequence())));
     }
     plan.slots().add(file, writer.write(damaged), _ -> file.id(), changes);
-    changes.add(index.put(file.toRow()));
+    changes.add(index.put(file.toRow(marksSalvaged)));
     rewritten = file;
   }
 
@@ -271,7 +273,7 @@ final class CheckpointWriter {
     }
     plan.slots()
         .add(file, slots, file.kept() == null ? _ -> file.id() : writer::keptSegmentOf, changes);
-    changes.add(index.put(file.toRow()));
+    changes.add(index.put(file.toRow(marksSalvaged)));
     spilled = file;
     spilledSlots = slots;
   }

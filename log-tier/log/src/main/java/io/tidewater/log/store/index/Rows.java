@@ -110,7 +110,7 @@ public final class Rows {
       byte[] remembered,
       @Extension(91) byte @Nullable [] expiring,
       @Extension(31) @Nullable Kept kept,
-      @Extension(value = 450, advisory = true) byte @Nullable [] salvaged) {}
+      @Extension(450) byte @Nullable [] salvaged) {}
 
   /** The segments of the log, ascending, in which a spill's jobs lie in place of a file. */
   public record Kept(long[] segments, int segmentBytes) {}

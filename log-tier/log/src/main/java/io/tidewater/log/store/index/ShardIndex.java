@@ -80,6 +80,21 @@ public final class ShardIndex {
     scanAll(Keys.FILE, FILE_ROW, visitor);
   }
 
+  /** For a file whose row is from before cluster format 5, and so does not mark them. */
+  public void markSalvaged(SpillFile file) throws IOException {
+    index.scan(
+        keys.of(Keys.STATUS, file.first()),
+        keys.of(Keys.STATUS, file.last() + 1),
+        row -> {
+          Rows.Stored job = STORED_ROW.decode(row.value());
+          if (job.status() != null && job.status().isSalvaged()) {
+            file.salvaged().add(file.bit(job.slot().sequence()));
+          }
+          return true;
+        });
+    file.salvaged().and(file.dead());
+  }
+
   public Rows.@Nullable Stored readStatus(long sequence) throws IOException {
     byte[] value = index.get(keys.of(Keys.STATUS, sequence));
     return value == null ? null : STORED_ROW.decode(value);

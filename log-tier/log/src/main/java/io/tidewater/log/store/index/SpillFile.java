@@ -213,7 +213,7 @@ public final class SpillFile {
     return new SpillFile(this);
   }
 
-  public Rows.File toRow() {
+  public Rows.File toRow(boolean marksSalvaged) {
     return new Rows.File(
         id,
         first,
@@ -227,7 +227,7 @@ public final class SpillFile {
         Bitmaps.toBytes(remembered),
         expiring.isEmpty() ? null : Bitmaps.toBytes(expiring),
         kept,
-        salvaged.isEmpty() ? null : Bitmaps.toBytes(salvaged));
+        dead.isEmpty() || !marksSalvaged ? null : Bitmaps.toBytes(salvaged));
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
