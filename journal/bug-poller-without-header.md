@@ -18,7 +18,10 @@ Unnamed pollers now count together by address across queues, as their ID had the
 - A dispatcher forgets a poller as soon as it has no lease and no poll. So it keeps the last loss of 1,024 that have left, for leases that expire later elsewhere. Past that it answers in doubt.
 - Once a type has been lost in this way, its suspects start after a random wait, as those of pollers with the header do. Otherwise two would go on being delivered together. The mark is on the type, because a restarted process usually has a new name.
 
-**Cost.** Each charge waits one round trip. While such leases expire, a dispatcher sends each other one up to ten messages a second. Unnamed pollers behind one address excuse each other's hangs in all queues, not only in one.
+**Wrong guess.** At first any open lease at an unnamed poller's address spared it, in whatever queue. Unrelated programs on one host then kept each other from being charged, as `HttpJobsTest` showed.
+Another queue's lease now counts only if it runs out within the lost one's length. That covers a process whose leases are equally long. One that gives no name, and whose culprit has a much longer lease, is still charged.
+
+**Cost.** Each charge waits one round trip. While such leases expire, a dispatcher sends each other one up to ten messages a second. Unnamed pollers behind one address excuse each other's hangs across queues, if those come close together.
 A plain poller cannot keep two dispatchers' suspects apart, as the project's clients do. So a job that runs for much longer than the 8 s of that wait can still be lost nine times beside one culprit, and is then charged.
 
 **Tests.** In `CrashSuspectsTest`: `aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher`, `norIfThatDispatcherHasCrashed` and `aJobThatHangsIsSparedOnlyOnceForALongOneOfItsPollerElsewhere`.

@@ -28,6 +28,21 @@ The new messages are advisory, so no cluster format is needed. A leader of an ea
 
 All edits wait, not only those that pause or limit, since one rule is simpler to state. An edit that changes nothing waits too, as it may repeat one that failed.
 
+## Cost
+
+Each row is 2,000 edits in a row over HTTP, of new policies, with all nodes on four cores of a busy machine. There was one run of each.
+
+| Nodes | Build | Pauses: median, p99 | Concurrencies: median, p99 | Slowest of 200 just after a node is killed |
+|---|---|---|---|---|
+| 3 | 18101d19 | 5.3, 19 ms | 6.7, 27 ms | 53 ms |
+| 3 | First version | 9.0, 43 ms | 12.3, 29 ms | 776 ms |
+| 3 | eb4d2fbc | 6.4, 25 ms | 6.6, 20 ms | 768 ms |
+| 8 | 18101d19 | 15.4, 49 ms | 31.9, 86 ms | 227 ms |
+| 8 | eb4d2fbc | 21.6, 47 ms | 32.2, 72 ms | 812 ms |
+
+The first version was partly profiled as it ran, and an earlier run of it had medians of 16 and 20 ms, against 7 and 6 ms. For each edit, its leaders worked out every policy's limits and searched for open leases.
+What is left is mostly the copying and saving of the whole map, which was there before.
+
 ## The answer when a shard is silent
 
 It is a `Redirect` that names the shards, because an older client would take a `Rejected` to mean that nothing was done. That client resends until its timeout, and reports an unknown result.

@@ -152,7 +152,7 @@ class HttpJobsTest {
     assertThat(job.get("attempt").asInt()).isEqualTo(1);
     assertThat(api.report(job, "fail", ",'error':'no','retry_in_ms':0")).isEqualTo("ok");
     assertThat(
-            api.post("/v1/leases", "{'queue':%s,'lease_ms':50}", queue)
+            api.post("/v1/leases", "{'queue':%s,'worker':%s,'lease_ms':50}", queue, queue)
                 .ok()
                 .at("/jobs/0/attempt")
                 .asInt())

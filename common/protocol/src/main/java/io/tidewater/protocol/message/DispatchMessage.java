@@ -60,6 +60,7 @@ public sealed interface DispatchMessage extends Message {
   record LostLease(
       long id,
       long poller,
+      String queue,
       JobKey job,
       long startedNanosAgo,
       long lostNanosAgo,

@@ -94,6 +94,7 @@ public final class Inquests {
       var lost =
           new Lost(
               each.id(),
+              each.queue(),
               each.job(),
               now - each.startedNanosAgo(),
               now - each.lostNanosAgo(),
@@ -139,6 +140,7 @@ public final class Inquests {
             new LostLease(
                 id,
                 Objects.requireNonNull(each.lease.taker().tag()).process(),
+                each.lease.type().queue().name(),
                 each.lease.key(),
                 now - each.lease.startedAt(),
                 now - each.lostAt,

@@ -4,6 +4,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.message.DispatchMessage.Loss;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Company {
   /** An expired lease, of this dispatcher or another. */
-  public record Lost(long leaseId, JobKey job, long startedAt, long at, long lengthMillis) {
+  public record Lost(
+      long leaseId, String queue, JobKey job, long startedAt, long at, long lengthMillis) {
     public Lost(Lease lease, long at) {
-      this(lease.token().leaseId(), lease.key(), lease.startedAt(), at, lease.lengthMillis());
+      this(
+          lease.token().leaseId(),
+          lease.type().queue().name(),
+          lease.key(),
+          lease.startedAt(),
+          at,
+          lease.lengthMillis());
     }
   }
 
@@ -126,21 +134,36 @@ public final class Company {
   }
 
   Loss judgeByOpenLeases(Lost lost, long now) {
-    if (leases.isEmpty() || leases.getFirst().startedAt() >= lost.at) {
+    List<Lease> open =
+        leases.stream()
+            .filter(any -> mayExplain(any, lost))
+            .limit(Relayed.SHARED_LOSSES_MAX)
+            .toList();
+    if (open.isEmpty() || open.getFirst().startedAt() >= lost.at) {
       return Loss.OWN;
     }
     // In a fleet some short job is always open, which says nothing of a crash.
     long silence = mayBeFleet ? Lease.tellingSilence(lost.lengthMillis) : 0;
-    if (now - leases.getFirst().startedAt() < silence) {
+    if (now - open.getFirst().startedAt() < silence) {
       return Loss.NOT_YET_KNOWN;
     }
-    return lost.leaseId == sparedLeaseId || trySpare(lost) ? Loss.SHARED : Loss.OWN;
+    return lost.leaseId == sparedLeaseId || trySpare(lost, open.size()) ? Loss.SHARED : Loss.OWN;
+  }
+
+  /**
+   * Another queue's poller at the address may well be another process. Its lease counts only if it
+   * is about to run out too, as it would after a crash of both.
+   */
+  private boolean mayExplain(Lease open, Lost lost) {
+    return !mayBeFleet
+        || open.type().queue().name().equals(lost.queue)
+        || (open.deadline() - lost.at) / Nanos.MILLI <= lost.lengthMillis;
   }
 
   /** A run can crash its process only once, so each open lease explains one loss at most. */
-  private boolean trySpare(Lost lost) {
+  private boolean trySpare(Lost lost, int openLeases) {
     int times = lost.job.equals(spared) ? timesSpared : 0;
-    if (times >= leases.size()) {
+    if (times >= openLeases) {
       return false;
     }
     spared = lost.job;

@@ -323,7 +323,14 @@ class CrashSuspectsTest {
   }
 
   @ParameterizedTest(name = "named ''{0}'', saying {1} queues, the other lease lasting {2} ms")
-  @CsvSource({"process,2,3000", "process,,3000", "'',,3000", "process,,500", "'',,60000"})
+  @CsvSource({
+    "process,2,3000",
+    "process,,3000",
+    "'',,3000",
+    "process,,500",
+    "process,,60000",
+    "'',,5000"
+  })
   void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher(
       String name, @Nullable Integer queues, long otherMillis) {
     String elsewhere = enqueueHereAndElsewhere();
@@ -360,6 +367,17 @@ class CrashSuspectsTest {
       cluster.world.runFor(LEASE_MILLIS + STEP_MILLIS);
       assertThat(stateOf("good") == JobView.State.DEAD).isEqualTo(losses > spared);
     }
+  }
+
+  @ParameterizedTest(name = "of {0} ms")
+  @ValueSource(longs = {500, 30_000})
+  void anUnnamedPollerIsChargedThoughItsAddressHadAnEarlierOrLongerLeaseInAnotherQueue(
+      long millis) {
+    take(enqueueHereAndElsewhere(), "", null, millis);
+    cluster.world.runFor(1_500);
+    take(SmallCluster.QUEUE, "", null, LEASE_MILLIS);
+    cluster.world.runFor(LEASE_MILLIS + STEP_MILLIS);
+    assertThat(stateOf("good")).isEqualTo(JobView.State.DEAD);
   }
 
   /** Returns a queue of another dispatcher's. */
