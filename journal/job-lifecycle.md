@@ -64,4 +64,5 @@ The index needed no new bitmap. An ending job is filed as remembered and as havi
   It first did so only while enqueues were refused. That state comes and goes, and after a purge of 500 jobs the fifth enqueue was refused again.
   Dropping such jobs outright would have been simpler, but a later concurrency could then be passed. The price is that those slots come back when their leases end, and not when their workers report.
 - A purge under `remember_ms` counted each job twice, as `Sweeps` kept its old count beside that of the decision. A reader found it (`BulkCountsTest`).
+- The table of states showed one more way to lose a slot, which 18101d19 has too: a restore displaces a running job, which dies without passing the exit. Such a dead letter now keeps its lease (`LeaseCountsTest`).
 - The first draft read "salvaged" from the error's text at format 4. A restored job whose worker had written that word would have passed for one, so it has a mark of its own.

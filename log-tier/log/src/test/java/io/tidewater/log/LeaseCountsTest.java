@@ -19,6 +19,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseCountsTest {
   private static final Selection RARE = new Selection("q", "rare", 0, Long.MAX_VALUE, List.of());
@@ -42,14 +43,31 @@ class LeaseCountsTest {
     ShardUser user = new ShardUser(cluster);
     assertThat(user.pages(Operation.PURGE, RARE).getFirst().count()).isOne();
     cluster.setFormat(then);
-    spill(types);
-    cluster.world.runFor(3_000);
-    cluster.hosts.forEach(Host::powerLoss);
-    cluster.hosts.forEach(Host::start);
-    cluster.lead(1);
+    spillAndRestart(types);
 
     assertThat(cluster.lookUp("running")).isEmpty();
     assertThat(user.sweep(Operation.EXPORT, RARE)).isEmpty();
+    assertThat(count()).isEqualTo(Map.of("rare", 1));
+    user.report(lease, Outcome.Action.COMPLETE, 0);
+    assertThat(count()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "and its dead letter is deleted: {0}")
+  @ValueSource(booleans = {false, true})
+  void soIsThatOfAJobWhichARestoreDisplaces(boolean deleted) {
+    LeaseToken lease = start();
+    ShardUser source = new ShardUser();
+    source.cluster.world.runFor(10_000);
+    source.enqueue("running", "a later job");
+    ShardUser user = new ShardUser(cluster);
+    cluster.world.runFor(11_000);
+    user.restore(source.sweep(Operation.EXPORT, RARE));
+    assertThat(user.sweep(Operation.LIST_DEAD, RARE)).hasSize(1);
+    if (deleted) {
+      user.pages(Operation.DELETE_DEAD, RARE);
+    }
+    spillAndRestart(1);
+
     assertThat(count()).isEqualTo(Map.of("rare", 1));
     user.report(lease, Outcome.Action.COMPLETE, 0);
     assertThat(count()).isEmpty();
@@ -85,6 +103,14 @@ class LeaseCountsTest {
     LeaseToken lease = user.lease("running");
     user.record(lease, ShardUser.HOUR);
     return lease;
+  }
+
+  private void spillAndRestart(int types) {
+    spill(types);
+    cluster.world.runFor(3_000);
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(1);
   }
 
   private void spill(int types) {

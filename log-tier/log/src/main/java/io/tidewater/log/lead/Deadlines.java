@@ -37,7 +37,10 @@ final class Deadlines implements Proposals.Watcher {
     this.policies = policies;
   }
 
-  /** When the job expires unless it starts, or its ending is over. Else {@link #NEVER}. */
+  /**
+   * When the job expires unless it starts, or the lease that outlives it is over. Else {@link
+   * #NEVER}.
+   */
   long of(JobRef job) {
     long policyMillis = policies.get().expiresInMillis(job.name());
     if (policyMillis == 0 && !job.hasOwnDeadline()) {
@@ -47,6 +50,7 @@ final class Deadlines implements Proposals.Watcher {
       case Waiting waiting ->
           Objects.requireNonNullElse(waiting.expiresAtMillis(policyMillis), NEVER);
       case Ending ending -> ending.overAtMillis();
+      case Dead _ when job.fillsSlot() -> job.leaseOverAtMillis();
       // A lane finds the first, and a janitor the stand-ins.
       case Leased _, Dead _, StandIn _, LaterPayload _ -> NEVER;
     };

@@ -51,7 +51,8 @@ final class EndingPayloads {
   }
 
   private boolean isWaste(JobRef job) {
-    return job.length() >= RECORD_BYTES_MIN
+    return job.isEnding()
+        && job.length() >= RECORD_BYTES_MIN
         && job.state().lease() != null
         && proposals.owns(job.hash())
         && !proposals.isChanging(job.sequence())

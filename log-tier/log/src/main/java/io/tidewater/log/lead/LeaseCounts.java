@@ -208,7 +208,7 @@ final class LeaseCounts {
     proposals.afterCommit(() ->
         openLeases.list(
             name -> name.queue().equals(queue),
-            job -> last[0] = Math.max(last[0], job.atMillis()),
+            job -> last[0] = Math.max(last[0], job.leaseOverAtMillis()),
             listed));
   }
 
@@ -237,7 +237,7 @@ final class LeaseCounts {
             .filter(own -> own.getValue().concurrency() != null || own.getValue().limit() != null)
             .collect(Collectors.toMap(Map.Entry::getKey, own -> isLimited(own.getKey())));
     if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
-      Consumer<JobRef> cover = job -> fences.cover(job.name().queue(), job.atMillis());
+      Consumer<JobRef> cover = job -> fences.cover(job.name().queue(), job.leaseOverAtMillis());
       Runnable done =
           () -> {
             formatFourSlots.cover();

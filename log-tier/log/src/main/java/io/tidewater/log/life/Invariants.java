@@ -87,8 +87,7 @@ public final class Invariants {
         step);
     Ending ending = exit.ending();
     Invariant.check(
-        ending == null
-            || (before instanceof Unfinished && Objects.equals(ending.lease(), before.lease())),
+        ending == null || Objects.equals(ending.lease(), before.lease()),
         "a removed job keeps the lease that it had",
         step);
   }

@@ -93,15 +93,27 @@ public sealed interface JobState {
    * A dead letter.
    *
    * @param dueAtMillis only for a salvaged job: when it was due, which its redrive keeps
+   * @param lease only for a job that was displaced while it ran, until that run is over
    */
   record Dead(
-      Cause cause, long diedAtMillis, @Nullable Long dueAtMillis, Past past, Payload payload)
+      Cause cause,
+      long diedAtMillis,
+      @Nullable Long dueAtMillis,
+      @Nullable Lease lease,
+      Past past,
+      Payload payload)
       implements Whole {
     /** For a death that is no failure of the job's. It keeps its attempts. */
     public static Dead of(Whole job, Cause cause, String error, long nowMillis) {
       Long dueAt = cause == Cause.SALVAGED ? dueAtMillisOf(job) : null;
+      Lease lease = cause == Cause.DISPLACED ? job.lease() : null;
       return new Dead(
-          cause, nowMillis, dueAt, job.past().withError(error), job.payload().withClockReset());
+          cause,
+          nowMillis,
+          dueAt,
+          lease,
+          job.past().withError(error),
+          job.payload().withClockReset());
     }
 
     private static @Nullable Long dueAtMillisOf(Whole job) {
@@ -114,7 +126,11 @@ public sealed interface JobState {
 
     @Override
     public Dead with(Payload changed) {
-      return new Dead(cause, diedAtMillis, dueAtMillis, past, changed);
+      return new Dead(cause, diedAtMillis, dueAtMillis, lease, past, changed);
+    }
+
+    Dead under(@Nullable Lease open) {
+      return new Dead(cause, diedAtMillis, dueAtMillis, open, past, payload);
     }
 
     /** Until when it holds its ID, under a policy that remembers IDs for so long. */

@@ -6,12 +6,17 @@ import static io.tidewater.log.life.Decision.UNCHANGED;
 import static io.tidewater.log.life.Decision.become;
 import static io.tidewater.protocol.LeaseToken.isVisibilityTimeout;
 
+import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Count;
+import io.tidewater.log.life.Decision.Exit;
+import io.tidewater.log.life.Decision.Stay;
+import io.tidewater.log.life.Decision.TakePayload;
 import io.tidewater.log.life.JobEvent.Complete;
 import io.tidewater.log.life.JobEvent.Extend;
 import io.tidewater.log.life.JobEvent.Fail;
 import io.tidewater.log.life.JobEvent.Lose;
 import io.tidewater.log.life.JobEvent.Move;
+import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
 import io.tidewater.log.life.JobEvent.Release;
 import io.tidewater.log.life.JobState.Dead;
@@ -206,6 +211,17 @@ final class LeaseRules {
         : GONE;
   }
 
+  /** The same for a displaced job, which stays a dead letter. */
+  Decision seeOut(Dead job, OfLease report) {
+    Lease open =
+        switch (seeOut(new Ending(job.lease()), report).change()) {
+          case Become(var ending) -> ending.lease();
+          case Exit _ -> null;
+          case Stay _, TakePayload _ -> job.lease();
+        };
+    return Objects.equals(open, job.lease()) ? REFUSED : become(job.under(open)).replying(false);
+  }
+
   /** Lets the job run again at once, and gives it the attempt back. */
   private Decision spare(Past past, Payload payload) {
     return become(new Waiting(nowMillis, null, refunded(past), payload));
@@ -237,7 +253,12 @@ final class LeaseRules {
   private Decision bury(Unfinished job, Past past) {
     return become(
             new Dead(
-                Cause.FAILED, nowMillis, null, past.withLosses(0), job.payload().withClockReset()))
+                Cause.FAILED,
+                nowMillis,
+                null,
+                null,
+                past.withLosses(0),
+                job.payload().withClockReset()))
         .counting(Count.FAILED);
   }
 

@@ -92,7 +92,7 @@ public final class Lifecycle {
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
       case OfLease report -> leases.judge(job, report);
-      case TimeUp _ -> job.lease().overAtMillis() <= nowMillis ? leases.lapse(job) : REFUSED;
+      case TimeUp _ -> isOver(job.lease()) ? leases.lapse(job) : REFUSED;
       case Replace replace -> PayloadRules.replace(job, replace);
       case Cancel cancel -> cancel(job, cancel);
       case Displace(var error) -> die(job, Cause.DISPLACED, error);
@@ -107,12 +107,15 @@ public final class Lifecycle {
     return switch (event) {
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
+      case OfLease report when job.cause() == Cause.DISPLACED -> leases.seeOut(job, report);
       case OfLease report -> leases.judge(job, report);
-      case Delete delete -> delete(delete);
-      case Redrive(var payload) -> exit(null, null, redriven(job, payload));
+      case TimeUp _ -> isOver(job.lease()) ? become(job.under(null)) : REFUSED;
+      case Delete delete -> delete(job, delete);
+      case Redrive(var payload) -> exit(endingOf(job), null, redriven(job, payload));
+      case Supersede _ -> exit(endingOf(job), null, null);
       case Mend mend -> PayloadRules.mend(mend);
-      case Supersede _, Discard _ -> GONE;
-      case TimeUp _, Replace _, RetryNow _, Cancel _, Displace _ -> REFUSED;
+      case Discard _ -> GONE;
+      case Replace _, RetryNow _, Cancel _, Displace _ -> REFUSED;
     };
   }
 
@@ -126,6 +129,10 @@ public final class Lifecycle {
   /** Nothing brings such a record back to life. */
   private static Decision whenNoJob(JobEvent event, boolean isOver) {
     return event instanceof Discard || (event instanceof TimeUp && isOver) ? GONE : REFUSED;
+  }
+
+  private boolean isOver(@Nullable Lease lease) {
+    return lease != null && lease.overAtMillis() <= nowMillis;
   }
 
   private boolean isOverdue(Waiting job) {
@@ -152,7 +159,8 @@ public final class Lifecycle {
 
   /** If the run's lease had ended, another worker may have the job by now. */
   private Decision finish(Whole job, Run run, boolean dispatched, @Nullable Job successor) {
-    Ending otherRun = run.mayBeOpen(job) ? null : endingOf(job, dispatched);
+    Ending otherRun =
+        (run.mayBeOpen(job) || run.is(job.lease())) ? null : endingOf(job, dispatched);
     StandIn standIn = remembered(nowMillis + policy.rememberMillis(), After.COMPLETION);
     return exit(otherRun, standIn, successor).counting(Count.COMPLETED);
   }
@@ -165,8 +173,8 @@ public final class Lifecycle {
   }
 
   /** The ID is held for as long as it would have been. */
-  private Decision delete(Delete delete) {
-    return exit(null, remembered(delete.idHeldUntilMillis(), After.DELETION), null)
+  private Decision delete(Dead job, Delete delete) {
+    return exit(endingOf(job), remembered(delete.idHeldUntilMillis(), After.DELETION), null)
         .counting(Count.REMOVED);
   }
 
@@ -183,11 +191,11 @@ public final class Lifecycle {
 
   /** Null if nobody can be running the job. */
   private static @Nullable Ending endingOf(Whole job, boolean dispatched) {
-    return switch (job) {
-      case Leased leased -> new Ending(leased.lease());
-      case Waiting _ -> dispatched ? new Ending(null) : null;
-      case Dead _ -> null;
-    };
+    return (job instanceof Waiting && dispatched) ? new Ending(null) : endingOf(job);
+  }
+
+  private static @Nullable Ending endingOf(Whole job) {
+    return job.lease() == null ? null : new Ending(job.lease());
   }
 
   private static Decision exit(

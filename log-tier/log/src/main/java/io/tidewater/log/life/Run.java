@@ -4,6 +4,7 @@ import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.LeaseToken;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The run that a report is about, and what the shard knows of it besides the job's state.
@@ -46,7 +47,7 @@ public record Run(
         && !whole.payload().version().equals(lease.version());
   }
 
-  boolean is(Lease recorded) {
-    return recorded.id() == lease.leaseId();
+  boolean is(@Nullable Lease recorded) {
+    return recorded != null && recorded.id() == lease.leaseId();
   }
 }

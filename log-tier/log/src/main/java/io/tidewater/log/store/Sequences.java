@@ -21,6 +21,7 @@ public final class Sequences {
     NOT_DEAD_WITH_STATUS,
     /** Those that are leased or ending, and after a restart some others that have a status. */
     MAYBE_LEASED,
+    /** Those that {@linkplain Status#mayRunOn may run on}. */
     ENDING,
     /** Those that {@linkplain Status#hasOwnDeadline have a deadline of their own}. */
     EXPIRING,
@@ -50,7 +51,7 @@ public final class Sequences {
         case NOT_DEAD_WITH_STATUS -> status != null && status.kind() != Status.Kind.DEAD;
         case MAYBE_LEASED ->
             status != null && (status.kind() == Status.Kind.LEASED || ENDING.matches(status));
-        case ENDING -> status != null && status.kind() == Status.Kind.ENDING;
+        case ENDING -> status != null && status.mayRunOn();
         case EXPIRING -> status != null && status.hasOwnDeadline();
         case DEAD -> status != null && status.kind() == Status.Kind.DEAD;
         case REMEMBERED -> status != null && status.isNoJob();

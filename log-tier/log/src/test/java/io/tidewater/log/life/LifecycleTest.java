@@ -115,9 +115,11 @@ class LifecycleTest {
 
   @Test
   void aJobThatLeavesUnderAnotherRunsLeaseKeepsThatSlot() {
-    for (Step step : steps(step -> step.before() instanceof Leased && leavesForGood(step))) {
+    for (Step step :
+        steps(step ->
+            step.before() instanceof Whole job && job.lease() != null && leavesForGood(step))) {
       boolean byItsOwnRun =
-          step.event() instanceof OfRun word && word.run().mayBeOpen(step.before());
+          step.event() instanceof OfRun word && word.run().is(step.before().lease());
       assertThat(step.after().contains(new Ending(step.before().lease())))
           .as("%s", step)
           .isEqualTo(!byItsOwnRun);
@@ -169,9 +171,10 @@ class LifecycleTest {
   }
 
   @Test
-  void soIsEveryJobsInClusterFormatFour() {
+  void soIsEveryJobsInClusterFormatFourButForADeadLettersLease() {
     for (Step step : steps(step -> step.before() instanceof Whole)) {
-      assertThat(Status.of(step.before()).inFormatFour().state()).isEqualTo(step.before());
+      JobState kept = step.before() instanceof Dead dead ? dead.under(null) : step.before();
+      assertThat(Status.of(step.before()).inFormatFour().state()).isEqualTo(kept);
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.Lease;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.util.Comparator;
@@ -94,7 +95,13 @@ public record JobRef(
 
   /** Whether a concurrency must count it as running. */
   public boolean fillsSlot() {
-    return isLeased() || isEnding();
+    return isLeased() || (status != null && status.mayRunOn());
+  }
+
+  /** 0 if it has none on record. */
+  public long leaseOverAtMillis() {
+    Lease lease = state().lease();
+    return lease == null ? 0 : lease.overAtMillis();
   }
 
   public boolean hasOwnDeadline() {

@@ -74,7 +74,7 @@ public final class JobViews {
       case Waiting sent -> imported(sent, view, nowMillis);
       case Dead sent -> {
         Long dueAt = sent.cause() == Cause.SALVAGED ? dueAtMillisOfSalvaged(view) : null;
-        yield new Dead(sent.cause(), sent.diedAtMillis(), dueAt, sent.past(), payload);
+        yield new Dead(sent.cause(), sent.diedAtMillis(), dueAt, null, sent.past(), payload);
       }
       case JobState standIn -> standIn;
     };

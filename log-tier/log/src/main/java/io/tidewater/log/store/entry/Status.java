@@ -45,7 +45,8 @@ public record Status(
     @Extension(120) @Nullable Long heldUntilMillis,
     @Extension(154) @Nullable Long leaseMillis,
     @Extension(420) @Nullable Cause cause,
-    @Extension(421) @Nullable After after) {
+    @Extension(421) @Nullable After after,
+    @Extension(424) @Nullable Lease leaseOfDead) {
   /** {@code REMEMBERED} is a stand-in or a later payload. */
   public enum Kind {
     WAITING,
@@ -114,7 +115,8 @@ public record Status(
         heldUntilMillis,
         lease == null ? null : lease.lengthMillis(),
         job instanceof Dead dead ? dead.cause() : null,
-        null);
+        null,
+        job instanceof Dead ? lease : null);
   }
 
   private static long leaseIdOf(Whole job) {
@@ -131,7 +133,8 @@ public record Status(
     long id = lease == null ? NO_LEASE : lease.id();
     Long length = lease == null ? null : lease.lengthMillis();
     long at = job.overAtMillis();
-    return new Status(Kind.ENDING, 0, at, id, "", null, null, null, null, null, length, null, null);
+    return new Status(
+        Kind.ENDING, 0, at, id, "", null, null, null, null, null, length, null, null, null);
   }
 
   private static Status ofStandIn(StandIn standIn, @Nullable Long dueAtMillis) {
@@ -148,13 +151,15 @@ public record Status(
         null,
         null,
         null,
-        standIn instanceof Remembered remembered ? remembered.after() : null);
+        standIn instanceof Remembered remembered ? remembered.after() : null,
+        null);
   }
 
   private static Status bare(
       Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
     return new Status(
-        kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null);
+        kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null,
+        null);
   }
 
   /** That of a new job which is due after it was enqueued. Any other starts with none. */
@@ -180,6 +185,7 @@ public record Status(
         heldUntilMillis,
         leaseMillis,
         null,
+        null,
         null);
   }
 
@@ -195,6 +201,7 @@ public record Status(
               cause != null ? cause : causeInFormatFour(),
               atMillis,
               heldUntilMillis,
+              leaseOfDead,
               past(),
               payload());
       case ENDING -> new Ending(leaseId == NO_LEASE ? null : lease());
@@ -285,10 +292,14 @@ public record Status(
     return kind == Kind.REMEMBERED || kind == Kind.ENDING;
   }
 
+  /** Whether the job has ended, and its handler may not have. */
+  public boolean mayRunOn() {
+    return kind == Kind.ENDING || leaseOfDead != null;
+  }
+
   /** Whether a new leader must find it in order to end it in time, whatever the policies say. */
   public boolean hasOwnDeadline() {
-    return kind == Kind.ENDING
-        || (kind == Kind.WAITING && attempts == 0 && expiresInMillis != null);
+    return mayRunOn() || (kind == Kind.WAITING && attempts == 0 && expiresInMillis != null);
   }
 
   /**

@@ -126,9 +126,10 @@ public final class SpillFile {
     return live;
   }
 
-  /** No other record that is filed as remembered has a deadline. */
+  /** No other record that is filed as remembered or dead has a deadline. */
   public RoaringBitmap ending() {
-    return RoaringBitmap.and(remembered, expiring);
+    return RoaringBitmap.or(
+        RoaringBitmap.and(remembered, expiring), RoaringBitmap.and(dead, expiring));
   }
 
   public RoaringBitmap withStatus() {
