@@ -335,9 +335,6 @@ public final class Checkpointer {
         () -> {
           adoption.forgetLooseRecords();
           store.cold().lanes().trim();
-          if (!store.storage().space().isPinched()) {
-            store.sqsCalls().compactIfDue(deletions);
-          }
           release(written.shardRow().checkpoint(), installing);
           written.dropped().forEach(store.storage().kept()::remove);
           if (droppedBytes > 0) {

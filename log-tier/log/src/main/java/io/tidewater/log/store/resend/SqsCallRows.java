@@ -59,10 +59,6 @@ record SqsCallRows(Index index, Keys keys) {
     return new Index.DeleteRange(keys.of(Keys.SQS_CALLS), keys.of(Keys.SQS_CALLS, generation));
   }
 
-  void compactBelow(long generation) throws IOException {
-    index.compact(keys.of(Keys.SQS_CALLS), keys.of(Keys.SQS_CALLS, generation));
-  }
-
   /** Those of the calls that these generations have. It stops as soon as it has found them. */
   Set<Long> find(List<Long> calls, List<Long> generations) throws IOException {
     Set<Long> found = new HashSet<>();

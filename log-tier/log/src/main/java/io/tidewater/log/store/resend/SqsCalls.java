@@ -4,7 +4,6 @@ import io.tidewater.log.store.entry.Note.SqsSend;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.Background.Pool;
-import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.Clock;
 import java.io.IOException;
@@ -29,13 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqsCalls {
   private static final int CALLS_PER_WRITE = 16_384;
-  private static final int CALLS_PER_COMPACTION_MIN = 65_536;
-
-  private record Generation(long calls, long heardMillis) {
-    Generation and(Generation later) {
-      return new Generation(calls + later.calls, later.heardMillis);
-    }
-  }
 
   /**
    * The calls from one checkpoint to the next. Whoever holds one reaches all that came after it.
@@ -79,9 +71,9 @@ public final class SqsCalls {
   /** One checkpoint's share of the work. */
   public final class Step {
     private final List<Batch> batches;
-    private final Map<Long, Generation> expired;
+    private final Map<Long, Long> expired;
 
-    private Step(List<Batch> batches, Map<Long, Generation> expired) {
+    private Step(List<Batch> batches, Map<Long, Long> expired) {
       this.batches = batches;
       this.expired = expired;
     }
@@ -105,11 +97,7 @@ public final class SqsCalls {
         oldest = Objects.requireNonNull(batch.next);
         unwritten -= batch.calls.size();
       }
-      expired.forEach((number, generation) -> {
-        generations.remove(number, generation);
-
-        deletedBelow = number + 1;
-      });
+      expired.forEach(heardMillisByGeneration::remove);
     }
   }
 
@@ -117,12 +105,10 @@ public final class SqsCalls {
   private final ReadGate gate;
   private final Clock clock;
   private final CallFilter filter;
-  private final TreeMap<Long, Generation> generations = new TreeMap<>();
+  private final TreeMap<Long, Long> heardMillisByGeneration = new TreeMap<>();
   private Batch newest = new Batch();
   private Batch oldest = newest;
   private int unwritten;
-  private long mostSinceCompaction;
-  private long deletedBelow;
 
   public SqsCalls(Index index, int shard, ReadGate gate, Clock clock, LongSupplier filterBytesMax) {
     rows = new SqsCallRows(index, new Keys(shard));
@@ -146,8 +132,7 @@ public final class SqsCalls {
 
   private void hear(SqsSend send, long nowMillis) {
     filter.add(send.call(), nowMillis);
-    generations.merge(
-        SqsCallRows.generationOf(send.sequence()), new Generation(1, nowMillis), Generation::and);
+    heardMillisByGeneration.put(SqsCallRows.generationOf(send.sequence()), nowMillis);
   }
 
   public Lookup lookUp(LongStream calls) {
@@ -157,7 +142,7 @@ public final class SqsCalls {
     if (toRead.isEmpty()) {
       lookup.written = Set.of();
     } else {
-      List<Long> newestFirst = List.copyOf(generations.descendingKeySet());
+      List<Long> newestFirst = List.copyOf(heardMillisByGeneration.descendingKeySet());
       gate.run(Pool.LOOKUP, () -> rows.find(toRead, newestFirst), read -> lookup.written = read);
     }
     return lookup;
@@ -165,7 +150,7 @@ public final class SqsCalls {
 
   /** From one job number to below the result, there are no more calls than this. */
   public long endOfSpan(long from, int callsMax) {
-    Long generation = generations.ceilingKey(SqsCallRows.generationOf(from));
+    Long generation = heardMillisByGeneration.ceilingKey(SqsCallRows.generationOf(from));
     return generation == null
         ? Long.MAX_VALUE
         : Math.max(from, SqsCallRows.firstSequenceOf(generation)) + callsMax;
@@ -201,31 +186,6 @@ public final class SqsCalls {
     return unwritten >= 4 * CALLS_PER_WRITE;
   }
 
-  /**
-   * An index that is no longer written to would keep deleted rows, and they count against the
-   * quota. So this frees them whenever the number of calls has halved.
-   */
-  public void compactIfDue(ReadGate upkeep) {
-    long calls = generations.values().stream().mapToLong(Generation::calls).sum();
-    mostSinceCompaction = Math.max(mostSinceCompaction, calls);
-    if (mostSinceCompaction < Math.max(CALLS_PER_COMPACTION_MIN, 2 * calls)) {
-      return;
-    }
-    mostSinceCompaction = calls;
-    long below = deletedBelow;
-    upkeep.run(
-        Pool.MAINTENANCE,
-        () -> {
-          try {
-            rows.compactBelow(below);
-          } catch (DiskFullException _) {
-            // On a full disk the index sheds them by itself.
-          }
-          return below;
-        },
-        _ -> {});
-  }
-
   public Step nextStep() {
     long now = clock.monotonicMillis();
     filter.forgetOld(now);
@@ -234,9 +194,9 @@ public final class SqsCalls {
       newest.next = next;
       newest = next;
     }
-    Map<Long, Generation> expired = new TreeMap<>();
-    generations.entrySet().stream()
-        .takeWhile(heard -> now - heard.getValue().heardMillis > SenderMarks.KEEP_MILLIS)
+    Map<Long, Long> expired = new TreeMap<>();
+    heardMillisByGeneration.entrySet().stream()
+        .takeWhile(heard -> now - heard.getValue() > SenderMarks.KEEP_MILLIS)
         .forEach(heard -> expired.put(heard.getKey(), heard.getValue()));
     return new Step(oldest.andLater().filter(batch -> batch.next != null).toList(), expired);
   }
