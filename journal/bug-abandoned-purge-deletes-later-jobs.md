@@ -27,6 +27,6 @@ A half-close cannot be told from a hang-up: a probe's reset would prove that a c
 - `PurgeQueue` used to go on after a hang-up. It now stops, and the SDK's retry takes the rest.
 - A gateway whose cluster time is over a second behind a leader's cannot run bulk operations.
 
-**Tests.** `AbandonedRequestsTest`, `CallerTest`, `StallsTest` and `LateRemovalTest.norDoesAPurgeThatIsOverdue`.
+**Tests.** `AbandonedRequestsTest`, `CallerTest`, `StallsTest` and `LateRemovalTest`.
 
-**What is left** is [a copy that shows no sign of its age](bug-delayed-http-copy-looks-new.md).
+**What it left** was [a copy that shows no sign of its age](bug-delayed-http-copy-looks-new.md). [Bounds](removal-bounds.md) have since replaced the deadline of a bulk step, and `Stalls` for purges and deletions over HTTP.

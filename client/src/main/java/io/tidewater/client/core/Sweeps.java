@@ -7,7 +7,6 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
-import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Sweeps {
   private static final Codec<Position> POSITIONS = Codec.of(Position.class);
   private static final String PREFIX = "2.";
+
+  /** A cursor, and then the bound that its sweep took from the cluster. */
+  private static final Pattern WITH_BOUND = Pattern.compile("(.+)~(\\d{1,18})");
+
   private static final byte[] START = {};
   private static final int REQUESTS_PER_STEP_MAX = 256;
   private static final long BYTES_PER_STEP_MAX = 4 << 20;
@@ -31,17 +36,8 @@ final class Sweeps {
   /**
    * From {@code hash} up to the next position's, jobs are done as far as a shard's own {@code
    * cursor}. Jobs keep their numbers in a split, so a child goes on where its parent had got to.
-   *
-   * @param boundMillis the sweep's, if it took one from the cluster
    */
-  private record Position(
-      long hash,
-      byte[] cursor,
-      @Extension(value = 471, advisory = true) @Nullable Long boundMillis) {
-    Position(long hash, byte[] cursor) {
-      this(hash, cursor, null);
-    }
-  }
+  private record Position(long hash, byte[] cursor) {}
 
   private final ArrayDeque<CallName> freeNames = new ArrayDeque<>();
   private final Cluster cluster;
@@ -55,6 +51,14 @@ final class Sweeps {
   }
 
   CompletableFuture<JobPage> step(Sweep sweep, int limit, @Nullable String cursor) {
+    Matcher parts = WITH_BOUND.matcher(cursor == null ? "" : cursor);
+    return parts.matches()
+        ? step(sweep, limit, parts.group(1), Long.valueOf(parts.group(2)))
+        : step(sweep, limit, cursor, null);
+  }
+
+  private CompletableFuture<JobPage> step(
+      Sweep sweep, int limit, @Nullable String cursor, @Nullable Long boundMillis) {
     List<Position> left =
         cursor == null || cursor.isEmpty() ? List.of(new Position(0, START)) : parse(cursor);
     if (left == null || limit < 1) {
@@ -65,11 +69,11 @@ final class Sweeps {
       return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
     }
     Position first = left.get(0);
-    return sweep.needsBound() && first.boundMillis == null
+    return sweep.needsBound() && boundMillis == null
         ? bounds
             .of(sweep.selection().queue())
             .thenCompose(bound -> new Step(sweep, bound, limit).fromHash(first.hash, left))
-        : new Step(sweep, first.boundMillis, limit).fromHash(first.hash, left);
+        : new Step(sweep, boundMillis, limit).fromHash(first.hash, left);
   }
 
   private CallName freeName() {
@@ -79,9 +83,8 @@ final class Sweeps {
   private static String print(List<Position> left, @Nullable Long boundMillis) {
     Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
     return left.stream()
-        .map(position -> new Position(position.hash, position.cursor, boundMillis))
         .map(position -> encoder.encodeToString(POSITIONS.encode(position)))
-        .collect(Collectors.joining(".", PREFIX, ""));
+        .collect(Collectors.joining(".", PREFIX, boundMillis == null ? "" : "~" + boundMillis));
   }
 
   private static @Nullable List<Position> parse(String cursor) {

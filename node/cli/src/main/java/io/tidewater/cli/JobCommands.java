@@ -114,8 +114,11 @@ final class JobCommands {
           client
               .admin()
               .cancel(target.queue, target.id, key == null ? null : JobKey.parse(key))
-              .orElseThrow(
-                  () -> new UserError("no unfinished job has the ID " + Text.printable(target.id)));
+              .orElseThrow(() ->
+                  new UserError(
+                      "no unfinished job has the ID "
+                          + Text.printable(target.id)
+                          + (key == null ? "" : " and that key")));
       output.print(JobForms.ofCancelled(view), "Cancelled " + Text.printable(target.id) + ".");
       return true;
     }

@@ -285,6 +285,15 @@ class EverydayUseTest {
   }
 
   @Test
+  void aCancelByKeySparesALaterJobWithItsId() throws Exception {
+    run("enqueue", "-q", "keys", "-t", "t", "--id", "k1", "-p", "old").ok();
+    String key = run("job", "show", "k1", "--json").json().get("key").asString();
+    run("job", "cancel", "k1", "--key", key).ok();
+    run("enqueue", "-q", "keys", "-t", "t", "--id", "k1", "-p", "new").ok();
+    run("job", "cancel", "k1", "--key", key).failedWith("k1 and that key");
+  }
+
+  @Test
   void aPurgeTakesOnlyWhatItNamesAndADryRunNothing() throws Exception {
     Run.on(
             cluster,

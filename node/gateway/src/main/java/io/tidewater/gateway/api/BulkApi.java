@@ -56,7 +56,14 @@ enum BulkApi {
       return completedFuture(reply(order, 0, null));
     }
     if (!removes || order.dryRun()) {
-      return carryOut(call, order, call.cluster().admin().bulk(operation, selection));
+      AsyncAdmin guarded = call.cluster().admin();
+      BulkOperation bulk = guarded.bulk(operation, selection);
+      // A bound that the operation took by itself would be in its cursor, which any node must read.
+      return order.dryRun() || !selection.keys().isEmpty()
+          ? carryOut(call, order, bulk)
+          : guarded
+              .bound(selection.queue())
+              .thenCompose(now -> carryOut(call, order, bulk.boundedAt(now)));
     }
     AsyncAdmin admin = call.cluster().adminUntilHangUp(call.request());
     BulkOperation removal = admin.bulk(operation, selection);
