@@ -26,7 +26,8 @@ Only the last was built.
 ## The design
 
 A replica remembers which nodes were silent when the risk was accepted, and tells the peers that poll it. If its floor is out of reach once all others have answered, it goes on again. Hearing of a leader ends that, so a later loss waits for an operator.
+At first only followers forgot it, and the leader let the next loss pass in silence. `LostMajorityTest.anAcceptedRiskDoesNotCoverTheNextLoss` found that.
 
 A node that sets its replicas aside hands each one's term and floor to its next life, in memory (`Standing`). The process knows what it had acknowledged, so it need not ask. A shard that had a leader then may go on at a risk by itself, as all that it can lack is in the files.
 
-`OneAcceptanceTest` passes for 30 seeds of each mix. On real processes, two lost disks and a survivor in mid catch-up took one run.
+In `OneAcceptanceTest` every shard went on in 30 seeds of each mix. On real processes, two lost disks and a survivor in mid catch-up took one run.

@@ -71,6 +71,20 @@ class LostMajorityTest {
     assertThat(cluster.nodes()).allMatch(node -> cluster.replica(node).acceptedLossSince(term));
   }
 
+  @Seeds
+  void anAcceptedRiskDoesNotCoverTheNextLoss(long seed) {
+    Cluster cluster = afterTwoLosses(seed);
+    acceptRisk(cluster, cluster.nodes(), entriesOfC);
+    cluster.commit(1, 5, 100);
+
+    cluster.reboot(A, Drive::wipe);
+    cluster.reboot(B, Drive::wipe);
+
+    cluster.world.runFor(2_000);
+    assertNobodyLeads(cluster);
+    assertThat(cluster.replica(A).trouble()).contains("accept-risk 1");
+  }
+
   /** However far the others have got, and whether or not their log still reaches back. */
   @Seeds
   void aLostDiskThatTurnsUpLaterKeepsItsEntriesAndDeposesNobody(long seed) {

@@ -265,6 +265,7 @@ public final class Replica implements Group {
     }
     lastBeat = beat;
     recovery.noteIfCaughtUp();
+    recovery.endAcceptanceIfLed();
     if (leadership != null) {
       leadership.tick(beat);
     } else {

@@ -77,10 +77,13 @@ final class ReplicaRecovery {
     askAtMillis = sinceMillis;
   }
 
-  void tick() {
+  void endAcceptanceIfLed() {
     if (replica.leader() != 0) {
       givenUp = null;
     }
+  }
+
+  void tick() {
     // Voters that are all empty leave it to the longest log, which may be a learner's.
     if (isAtEase() && (givenUp == null || store.log().membership().isVoter(host.self()))) {
       asking = false;
