@@ -32,6 +32,6 @@ With the crash gone, two scans of every type took 80% of the servers' samples: t
 |---|---|
 | 18101d19 | A node stopped after 36 |
 | Without the recursion | 117, 146, and not done after 150 |
-| With fewer scans too | 146, 65, 111 |
+| With fewer scans too | 146, 65, 111; an hour later, at eb4d2fbc, 66, 53, 61 |
 
 The runs are too few, and the machine was too busy, to say more than that. In the slow ones the cores went to compilers, collectors and new leaders' scans of their backlogs.

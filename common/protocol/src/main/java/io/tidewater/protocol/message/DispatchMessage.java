@@ -68,7 +68,12 @@ public sealed interface DispatchMessage extends Message {
 
   /** Answers a {@link PollersLost}, by the leases' IDs. */
   @Tag(492)
-  record LossesJudged(Map<Long, Loss> losses) implements DispatchMessage {}
+  record LossesJudged(Map<Long, Loss> losses) implements DispatchMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
 
   /** Whose fault an expired lease may be. */
   enum Loss {
