@@ -20,6 +20,8 @@ The count lies in the same rows as the tallies and changes in the same writes, s
 **A trap.** The parent's strays had covered for the child between the handover and the map that lists it. Without them the total would have been too low then.
 The sum now includes a child as soon as it leads, and calls a shard missing, as in a failover, while its range is not the expected one.
 
+**Measured.** A fourth real node joined three that held 600,000 jobs, which made five splits. At 18101d19 the total read up to 779,098. With the fix all 272 readings were exact.
+
 **What it leaves.** While a shard has strays, a spilled job that finishes leaves the cluster's total at the next checkpoint, as it does its type's row. At cluster format 4 nothing is counted apart.
 A replica that comes to lead before it has finished its own count shows too many jobs until it has, and takes no part in a quota meanwhile.
 

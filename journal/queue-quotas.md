@@ -38,6 +38,18 @@ The first pass takes nothing back. If it did, one job that did not fit would emp
 
 ## What it costs, and what it leaves
 
+Both queues from the top now stop at 100%. One HTTP client then sent jobs of 5 KB one at a time, to five nodes that shared four cores of a busy machine. These are medians in ms, of one run each:
+
+| | 18101d19 | c6a7f72c |
+|---|---|---|
+| No quota | 3.2 | 3.6 |
+| Far below its quota | 3.3 | 3.6 |
+| Filling a quota of 2 MB | 3.4 | 3.7 |
+| Refused, about 100 times a second | 2.9 | 3.4 |
+| Refused, once in 300 ms | 4.2 | 8.9 |
+
+The first row shows how far the runs differ for other reasons. Throughput was not measured.
+
 - A verdict of "full" stands for 100 ms, or a flood would wait for a count with every request. A spilled job's bytes leave the tallies at the next checkpoint, about a second later, as they always did.
 - Beside a silent shard nothing is divided. The reachable shards could still trade their allowances, or find that they alone fill the quota. That was left out, as a dead node silences no shard that has three copies.
 - The Java client still spreads such a queue's generated IDs over all shards. Format 4 needs that, and it keeps divisions rare.

@@ -12,10 +12,12 @@ import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -137,6 +139,7 @@ public final class LaneReads {
     private final Tally total =
         cut == null ? store.cold().total() : store.cold().lanes().totalBelowCut();
     private final IntHashSet wanted = new IntHashSet();
+    private final Set<TypeName> wantedNames = new HashSet<>();
     private final Map<TypeName, Tally> found = new LinkedHashMap<>();
     private final String queue;
     private final Stream<TypeName> listed;
@@ -150,13 +153,15 @@ public final class LaneReads {
 
     Tallies read() throws IOException {
       rows.visitKeysWhile(queue, this::wantIfItFits);
-      for (TypeName name :
-          unlistedFrom == null ? List.<TypeName>of() : listed.distinct().toList()) {
-        Optional.ofNullable(rows.numberOf(name)).ifPresent(wanted::add);
+      if (unlistedFrom != null) {
+        listed.forEach(wantedNames::add);
       }
-      cached.forEach(lane -> wanted.remove(lane.number()));
+      for (Rows.Lane lane : cached) {
+        wanted.remove(lane.number());
+        wantedNames.remove(lane.name());
+      }
       boolean lacksTotal = unlistedFrom != null && !queue.isEmpty();
-      if (lacksTotal || wanted.size() > laneCount / ROWS_PER_LOOKUP) {
+      if (lacksTotal || wanted.size() + 2L * wantedNames.size() > laneCount / ROWS_PER_LOOKUP) {
         readInOnePass();
       } else {
         lookUp();
@@ -179,13 +184,17 @@ public final class LaneReads {
       rows.forEach(lane -> {
         if ((queue.isEmpty() || lane.name().queue().equals(queue))
             && !known.contains(lane.number())) {
-          TypeName name = wanted.contains(lane.number()) ? lane.name() : TypeName.OTHERS;
+          boolean isWanted = wanted.contains(lane.number()) || wantedNames.contains(lane.name());
+          TypeName name = isWanted ? lane.name() : TypeName.OTHERS;
           found.merge(name, lane.below(cut), Tally::plus);
         }
       });
     }
 
     private void lookUp() throws IOException {
+      for (TypeName name : wantedNames) {
+        Optional.ofNullable(rows.numberOf(name)).ifPresent(wanted::add);
+      }
       for (int number : wanted) {
         Optional.ofNullable(rows.read(number))
             .ifPresent(lane -> found.put(lane.name(), lane.below(cut)));
