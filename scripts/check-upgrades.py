@@ -286,8 +286,12 @@ def restore(cluster: Cluster, program: str) -> None:
     cluster.must("restore", backup)
     late = [{"lease": each["lease"], "action": "complete"} for each in cluster.open_leases]
     cluster.send("outcomes", late, "stale")
-    cluster.open_leases = cluster.lease("b0.leased", EACH)
-    cluster.report(cluster.open_leases, "extend")
+    # A job that was leased waits until its lease would have ended.
+    for each in cluster.open_leases:
+        assert cluster.view(each["id"]) == ["delayed", each["payload"], each["enqueued_at_ms"], None]
+        cluster.call(f"jobs/{each['id']}", method="DELETE")
+        del cluster.views[each["id"]]
+    cluster.open_leases = []
 
 
 CHECKS: dict[str, Callable[[Cluster], None]] = {

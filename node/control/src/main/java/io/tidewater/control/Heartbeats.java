@@ -202,7 +202,8 @@ final class Heartbeats {
             cache.version(),
             ClusterMap.FORMAT_MAX,
             stats.ready(),
-            stopping,
+// Others must dispatch its queues for as long as it cannot.
+stopping || cache.isOutdated(),
             isDispatching(),
             stats.diskBytes(),
             stats.diskQuotaBytes(),

@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -177,7 +178,18 @@ class FormatTest {
   }
 
   @Test
-  void nothingServesOrRaisesAnOlderClusterWithoutSuchAMajority() throws IOException {
+void aNodeThatCannotServeAsksForItsQueuesToBeMoved() throws IOException {
+int node = stopAtFormatThree().getFirst();
+List<ControlMessage.Heartbeat> beats = new ArrayList<>();
+cluster.world.network().tap((_, _, message) -> !(message instanceof ControlMessage.Heartbeat beat) || beats.add(beat));
+
+cluster.machine(node).start();
+cluster.world.runFor(1_000);
+
+assertThat(beats).isNotEmpty().allMatch(ControlMessage.Heartbeat::stopping);
+}
+
+@Test void nothingServesOrRaisesAnOlderClusterWithoutSuchAMajority() throws IOException {
     List<Integer> control = stopAtFormatThree();
     control.stream().skip(1).forEach(node -> cluster.earlierReleases.put(node, 3));
 
