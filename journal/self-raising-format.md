@@ -15,7 +15,8 @@ The checks were deleted, with the two-step SQS move, the backup's reading order 
 | A new leader that has heard from most members | An old straggler can win the lead, and then nobody raises anything |
 | **A leader, where new nodes heed only new nodes' votes and entries** | Built. To lead is then the proof of a majority. A lone upgraded node waits and says why, and the old ones carry on |
 
-The first two were weighed on paper.
+The first two were weighed on paper. Real processes found two faults in the third. The waiting node was still a dispatcher, so its queues stood still: it now reports that it is stopping.
+And two new nodes that ignored all of an old one's messages could never settle, so they do take its answers to their polls.
 
 **A wrong guess: that a majority is enough after a full stop.** With one of three nodes dead, the two upgraded ones waited for it for the whole minute of the test. That is [the returning-replica rule](returning-replica.md), and not the format:
 either disk may be an old copy. It was left as it is. An empty node under the dead ID ends the wait, and a dead member whose replicas have moved holds up nothing.

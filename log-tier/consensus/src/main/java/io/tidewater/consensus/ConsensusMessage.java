@@ -14,6 +14,16 @@ public sealed interface ConsensusMessage extends Message {
     return messages().stream().anyMatch(message -> message instanceof RaftMessage.Ack);
   }
 
+  /** Just what lets a restarted replica settle: no votes, and no entries. */
+  default ConsensusMessage recoveryOnly() {
+    return new Urgent(
+        messages().stream()
+            .filter(each ->
+                each instanceof RaftMessage.RecoveryRequest
+                    || each instanceof RaftMessage.RecoveryResponse)
+            .toList());
+  }
+
   /** Everything small. It has its own connection, and so may overtake entries. */
   @Tag(120)
   record Urgent(List<RaftMessage> messages) implements ConsensusMessage {}

@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
 import io.tidewater.control.ControlMessage.Beat;
 import io.tidewater.control.ControlMessage.Heartbeat;
@@ -94,9 +95,9 @@ public final class Control implements Component {
         && replicas.areCaughtUp(heartbeats.leader() != 0);
   }
 
-  /** Whether to heed that node's votes and entries. */
-  public boolean mayAgreeWith(int node) {
-    return upgradeQuorum.includes(node);
+  /** The part of it that this node may heed. */
+  public ConsensusMessage screen(int from, ConsensusMessage message) {
+    return upgradeQuorum.includes(from) ? message : message.recoveryOnly();
   }
 
   /** Whether a shard here has a leader or, on a node without shards, the control group has. */

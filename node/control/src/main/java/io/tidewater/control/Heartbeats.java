@@ -202,8 +202,8 @@ final class Heartbeats {
             cache.version(),
             ClusterMap.FORMAT_MAX,
             stats.ready(),
-// Others must dispatch its queues for as long as it cannot.
-stopping || cache.isOutdated(),
+            // Others must dispatch its queues for as long as it cannot.
+            stopping || cache.isOutdated(),
             isDispatching(),
             stats.diskBytes(),
             stats.diskQuotaBytes(),

@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -11,6 +10,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Reply;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -178,18 +178,34 @@ class FormatTest {
   }
 
   @Test
-void aNodeThatCannotServeAsksForItsQueuesToBeMoved() throws IOException {
-int node = stopAtFormatThree().getFirst();
-List<ControlMessage.Heartbeat> beats = new ArrayList<>();
-cluster.world.network().tap((_, _, message) -> !(message instanceof ControlMessage.Heartbeat beat) || beats.add(beat));
+  void aStragglerOnTheOldReleaseDoesNotKeepThatMajorityWaiting() throws IOException {
+    List<Integer> control = stopAtFormatThree();
+    cluster.earlierReleases.put(control.getFirst(), 3);
 
-cluster.machine(node).start();
-cluster.world.runFor(1_000);
+    control.forEach(node -> cluster.machine(node).start());
+    cluster.world.runFor(5_000);
 
-assertThat(beats).isNotEmpty().allMatch(ControlMessage.Heartbeat::stopping);
-}
+    assertThat(cluster.map().formatVersion()).isEqualTo(4);
+  }
 
-@Test void nothingServesOrRaisesAnOlderClusterWithoutSuchAMajority() throws IOException {
+  @Test
+  void aNodeThatCannotServeAsksForItsQueuesToBeMoved() throws IOException {
+    int node = stopAtFormatThree().getFirst();
+    List<ControlMessage.Heartbeat> beats = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) ->
+            !(message instanceof ControlMessage.Heartbeat beat) || beats.add(beat));
+
+    cluster.machine(node).start();
+    cluster.world.runFor(1_000);
+
+    assertThat(beats).isNotEmpty().allMatch(ControlMessage.Heartbeat::stopping);
+  }
+
+  @Test
+  void nothingServesOrRaisesAnOlderClusterWithoutSuchAMajority() throws IOException {
     List<Integer> control = stopAtFormatThree();
     control.stream().skip(1).forEach(node -> cluster.earlierReleases.put(node, 3));
 

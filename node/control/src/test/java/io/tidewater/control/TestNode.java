@@ -130,8 +130,8 @@ final class TestNode implements Program, Tiers {
     run(() -> {
       if (message instanceof ControlMessage each) {
         control.receive(from, each);
-      } else if (control.mayAgreeWith(from)) {
-        consensus.receive(from, (ConsensusMessage) message);
+      } else {
+        consensus.receive(from, control.screen(from, (ConsensusMessage) message));
       }
     });
   }

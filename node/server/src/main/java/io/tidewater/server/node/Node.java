@@ -304,10 +304,9 @@ public final class Node implements Side {
 
     private void take(int from, Message message) {
       switch (message) {
-        case ConsensusMessage _ when !control.mayAgreeWith(from) -> {}
         case ConsensusMessage each -> {
           relays.heardFrom(from, each.acknowledges());
-          receiveOnceTimeIsAgreed(from, each);
+          receiveOnceTimeIsAgreed(from, control.screen(from, each));
         }
         case TimeMessage each -> clock.receive(from, each);
         case RelayMessage.ToRelay each -> relays.receive(from, each);
