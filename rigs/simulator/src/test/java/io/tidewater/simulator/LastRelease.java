@@ -44,8 +44,6 @@ public final class LastRelease implements Codec.Watcher {
     }
     // It is encoded only to be measured.
     release.unknown.remove("PolicyChange.NamedPolicy");
-    // Only the client that took a bound reads such a cursor. Callers over HTTP bring their own.
-    release.unknown.remove("Sweeps.Position.boundMillis");
     return release.unknown;
   }
 
