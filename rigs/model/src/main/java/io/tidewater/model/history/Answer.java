@@ -8,7 +8,8 @@ public sealed interface Answer {
   /** The call may or may not have taken effect. Any call may get this. */
   record Unknown() implements Answer {}
 
-  record Ok() implements Answer {}
+  /** Also for a removal that took effect, where the interface says no more. */
+record Ok() implements Answer {}
 
   record Stale() implements Answer {}
 
@@ -16,9 +17,12 @@ public sealed interface Answer {
 
   record NoRoom() implements Answer {}
 
-  record Saved() implements Answer {}
+  /** Saved or a duplicate. If it was resent, a try that was held up may yet be the one that counts. */
+record Accepted(boolean resent) implements Answer {}
 
-  record Duplicate(String type) implements Answer {}
+record Saved() implements Answer {}
+
+  record Duplicate(@Nullable String type) implements Answer {}
 
   record Count(long count) implements Answer {}
 

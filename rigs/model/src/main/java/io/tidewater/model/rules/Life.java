@@ -70,7 +70,7 @@ final class Life {
     boolean mayBeFree = call.runAgain() || held.mayBeBy(now);
     Job fresh = new Job(call.type(), null, payload, Tries.none(due), Waiting.from(now));
     return Stream.concat(
-        when(mayBeHeld && exchange.answer() instanceof Answer.Duplicate, state),
+        when(mayBeHeld && (exchange.answer() instanceof Answer.Duplicate || exchange.answer() instanceof Answer.Accepted), state),
         when(
             mayBeFree && exchange.allows(new Answer.Saved()),
             new State(fresh, state.dead(), Span.LONG_AGO)));
@@ -116,7 +116,13 @@ final class Life {
             .map(state::with);
   }
 
-  /** A job that has no expiry when a worker gets it counts as begun. */
+  /** The same, but the client gave it back. Its lease may have been recorded meanwhile. */
+Stream<State> giveBack(State state, Call.Poll poll, Span now) {
+Job job = state.live();
+return job == null || !mayStart(job, poll, now) ? Stream.of() : arrive(job, now).map(state::with);
+}
+
+/** A job that has no expiry when a worker gets it counts as begun. */
   private Stream<Job> arrive(Job job, Span now) {
     return lifetimes(job, now)
         .map(millis -> millis == 0 ? job.with(job.tries().expiringFrom(null)) : job);
@@ -203,7 +209,7 @@ final class Life {
         : when(exchange.allows(new Answer.Stale()), state);
   }
 
-  State arrive(State state, Offer original, Exchange exchange) {
+  State addCopy(State state, Offer original, Exchange exchange) {
     Job copy = Job.dueAtOnce(original.type(), original.payload(), null, timeline.of(exchange));
     return exchange.allows(new Answer.Ok()) ? state.with(copy) : state;
   }
@@ -346,7 +352,7 @@ final class Life {
     if (job == null || !(job.phase() instanceof Running run)) {
       return Stream.of(rest.with(job));
     }
-    Job waiting = job.in(new Waiting(now, Hold.OLD_LEASE, run.ends()));
+    Job waiting = job.in(new Waiting(now, Hold.OLD_LEASE, new Span(run.ends().from(), timeline.doneBy(run.ends().to()))));
     return Stream.of(
         rest.with(
             isOutdated(job, run)

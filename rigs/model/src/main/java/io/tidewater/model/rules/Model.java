@@ -129,7 +129,7 @@ public final class Model {
       case Call.Forward call when call.offer().name().equals(name) ->
           plain(exchange, state -> life.forward(state, call, exchange));
       case Call.Forward call when call.copy().equals(name) ->
-          plain(exchange, state -> Stream.of(life.arrive(state, call.offer(), exchange)));
+          plain(exchange, state -> Stream.of(life.addCopy(state, call.offer(), exchange)));
       case Call.Cancel call when call.name().equals(name) ->
           counting(exchange, state -> Stream.of(Operations.cancel(state, call.key(), now)));
       case Call.Bulk call when covers(call.filter(), name) ->
@@ -153,7 +153,7 @@ public final class Model {
           when known
               && call.queue().equals(name.queue())
               && beside(exchange).findAny().isEmpty()
-              && !timeline.isUpset(now) ->
+              && !timeline.has(_ -> true, now) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
       case Call.Disturb(var upset) when upset == Call.Upset.RESTORE ->
           plain(exchange, state -> life.restore(state, now));
@@ -172,8 +172,9 @@ public final class Model {
       return plain(exchange, state -> life.offer(state, call, own.getFirst(), now));
     }
     if (slots.mayHaveLostJobs(exchange)) {
-      return orNothing(plain(exchange, state -> life.offerUnseen(state, call, now)));
-    }
+      return orNothing(plain(exchange, state -> Stream.concat(life.offerUnseen(state, call, now), life.giveBack(state, call, now))));
+}
+
     long lastSecond = exchange.startNanos() + call.waitMillis() * 1_000_000 - SECOND_NANOS;
     if (!all.isEmpty() || lastSecond < exchange.startNanos()) {
       return null;

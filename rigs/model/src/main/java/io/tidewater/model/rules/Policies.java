@@ -115,27 +115,22 @@ final class Policies {
     return periods;
   }
 
-  private Span applies(Exchange change) {
+  /** A change is in force once confirmed, but dispatchers may have a second's permits of a limit. */
+private Span applies(Exchange change) {
     Span call = timeline.of(change);
     return new Span(
-        call.from(), change.isUnknown() ? Span.NEVER : call.to() + lagOf(change.call()));
+        call.from(), change.isUnknown() ? Span.NEVER : call.to() + (changesLimit(change.call()) ? 1_000 : 0));
   }
 
   private static List<Long> defaultOf(Field field) {
     return DEFAULTS.getOrDefault(field, List.of(0L));
   }
 
-  /**
-   * A change is in force once confirmed, but dispatchers may have a second's permits of a limit.
-   */
-  private static long lagOf(Call change) {
-    return change instanceof Call.SetPolicy set
-            && !List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field())
-        ? 0
-        : 1_000;
-  }
+  static boolean changesLimit(Call call) {
+return call instanceof Call.SetLimit || (call instanceof Call.SetPolicy set && List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field()));
+}
 
-  private static Span within(Span span, long from, long to) {
+private static Span within(Span span, long from, long to) {
     return new Span(Math.max(span.from(), from), Math.min(span.to(), to));
   }
 

@@ -103,7 +103,7 @@ final class Slots {
             && mayAwaitTurn(queue, type, when));
   }
 
-  /** A rate spaces starts by up to a second, and after a failover the next can come late. */
+  /** A rate spaces starts by up to a second, and after a failover or a change of limits the next can come late. */
   private boolean mayAwaitTurn(String queue, String type, Span when) {
     long last =
         slots.stream()
@@ -114,7 +114,7 @@ final class Slots {
             .mapToLong(slot -> slot.granted.to())
             .max()
             .orElse(0);
-    return last >= when.from() - 1_000 || timeline.isUpset(new Span(last, when.to()));
+    return last >= when.from() - 1_000 || timeline.isUpset(new Span(last, when.to())) || history.stream().anyMatch(each -> Policies.changesLimit(each.call()) && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
   }
 
   /** Once a slow job has ended, the dispatcher may try running fewer at once. */

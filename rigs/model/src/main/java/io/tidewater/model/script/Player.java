@@ -113,7 +113,7 @@ public final class Player {
   private synchronized @Nullable Call callOf(Step step, int number) {
     String verb = step.verb();
     String queue = prefix + step.text("queue", "q");
-    Name name = new Name(queue, idOf(step.text("id", "a")));
+    Name name = nameOf(queue, step.text("id", "a"));
     return switch (verb) {
       case "enqueue" ->
           new Call.Enqueue(
@@ -195,7 +195,7 @@ public final class Player {
     if (id == null) {
       return new Call.Filter(queue, step.text("type"), null, from, to);
     }
-    return new Call.Filter(queue, null, keysOf(new Name(queue, idOf(id))), from, to);
+    return new Call.Filter(queue, null, keysOf(nameOf(queue, id)), from, to);
   }
 
   private List<String> keysOf(Name name) {
@@ -214,7 +214,7 @@ public final class Player {
   }
 
   private synchronized void record(int number, long startNanos, Call call, Answer answer) {
-    long lateNanos = answer instanceof Answer.Unknown ? door.lateMillis() * 1_000_000 : 0;
+    long lateNanos = answer instanceof Answer.Unknown || answer.equals(new Answer.Accepted(true)) ? door.lateMillis() * 1_000_000 : 0;
     long endNanos = Math.max(startNanos + 1, door.nowNanos() + lateNanos);
     history.add(new Exchange(number, startNanos, endNanos, call, answer));
     if (answer instanceof Answer.Jobs(var jobs)) {
@@ -238,8 +238,7 @@ public final class Player {
   }
 
   /** The index holds only short IDs, and leaves longer ones in their jobs' records. */
-  private static String idOf(String word) {
-    return word.equals("long") ? word.repeat(15) : word;
+  private Name nameOf(String queue, String word) {return new Name(queue, door.idPrefixOf(queue) + (word.equals("long") ? word.repeat(15) : word));
   }
 
   private static @Nullable List<Long> numbers(@Nullable String text) {

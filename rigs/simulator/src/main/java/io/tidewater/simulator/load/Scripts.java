@@ -30,19 +30,6 @@ final class Scripts implements Door {
   private static final int AT_ONCE = 3;
   private static final long TIDY_MILLIS = 200;
 
-  /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
-  private static final Set<String> LEFT_OUT =
-      Set.of(
-          "slow-reads",
-          "spill",
-          "restart",
-          "failover",
-          "power-cut",
-          "split",
-          "move",
-          "restore",
-          "enqueue bytes");
-
   private final World world;
   private final Cluster cluster;
   private final Scenario scenario;
@@ -156,7 +143,7 @@ final class Scripts implements Door {
   private void playAnother() {
     // The run would have to wait for whatever lasts long.
     String text =
-        Grammar.draw(world.random().nextLong(), name -> !LEFT_OUT.contains(name)).toString();
+        Grammar.draw(world.random().nextLong(), Scripts::allows).toString();
     Script script =
         Script.parse(text.replace("60000", "8000").replaceFirst("\n", "\nset-lease to=8000\n"));
     players.add(new Player(script, this, History.SCRIPTED + players.size()));
@@ -166,7 +153,10 @@ final class Scripts implements Door {
         (_, _) -> world.afterMillis(world.random().nextLong(1_000), () -> ended(played)));
   }
 
-  private void ended(CompletableFuture<?> played) {
+  /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
+private static boolean allows(String feature) {return !Grammar.UPSETS.contains(feature) && !feature.equals("enqueue bytes");}
+
+private void ended(CompletableFuture<?> played) {
     played.join();
     playing--;
     if (!stopped) {

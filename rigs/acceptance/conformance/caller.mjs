@@ -1,0 +1,27 @@
+// The Node.js client's part in ScriptedInterfacesTest. DriverCalls describes the lines.
+import { createInterface } from 'node:readline';
+import { NotDone, Tidewater, Unknown } from '@tidewater/client';
+
+const client = new Tidewater(process.argv[2]);
+const selection = ({ queue, type, from_ms = 0, to_ms }) => ({ queue, type, since: new Date(from_ms), before: new Date(to_ms) });
+const verbs = {
+  enqueue: async ({ delay_ms, expires_in_ms, if_running, ...job }) =>
+    (await client.enqueue({ ...job, delayMs: delay_ms, expiresInMs: expires_in_ms, ifRunning: if_running })).status,
+  look: ({ id, queue }) => client.lookUp(id, { queue }),
+  cancel: async ({ id, queue, key }) => Number(await client.cancel(id, { queue, key })),
+  purge: (form) => client.purge(selection(form)),
+  delete: (form) => client.deleteDead(selection(form)),
+};
+
+function wordFor(error) {
+  if (error instanceof Unknown) return 'Unknown';
+  if (error instanceof NotDone) return error.code;
+  throw error;
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const [number, verb, form] = JSON.parse(line);
+  verbs[verb](form)
+    .catch(wordFor)
+    .then((result) => console.log(JSON.stringify([number, result])));
+}

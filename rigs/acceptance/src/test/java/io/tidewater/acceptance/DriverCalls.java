@@ -1,0 +1,86 @@
+package io.tidewater.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Name;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Makes each call that the Node.js and Python clients have, through their {@code caller} programs.
+ * Those read lines of {@code [NUMBER, VERB, FORM]}, and write {@code [NUMBER, RESULT]}.
+ */
+final class DriverCalls implements RealDoor.Calls, AutoCloseable {
+  private final LossyLink link;
+  private final RealDoor.Calls others;
+  private final Process process;
+  private final PrintStream requests;
+  private final List<CompletableFuture<JsonNode>> results = new CopyOnWriteArrayList<>();
+
+  DriverCalls(String interpreter, Path program, LossyLink link, RealDoor.Calls others) throws IOException {
+    this.link = link;
+    this.others = others;
+    process =
+        new ProcessBuilder(interpreter, program.toString(), link.address())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    requests = new PrintStream(process.getOutputStream(), true, UTF_8);
+    Thread.ofPlatform().daemon().start(() ->
+        process.inputReader(UTF_8).lines().map(Api::json)
+            .forEach(line -> results.get(line.get(0).asInt()).complete(line.get(1))));
+  }
+
+  @Override
+  public Answer make(Call any) throws IOException, InterruptedException {
+    return switch (any) {
+      case Call.Enqueue call ->
+          switch (ask("enqueue", HttpCalls.formOf(call)).asString()) {
+            case "saved" -> new Answer.Saved();
+            case "duplicate" -> new Answer.Duplicate(null);
+            default -> new Answer.Invalid();
+          };
+      case Call.LookUp(Name name) -> HttpCalls.lookedUp(ask("look", formOf(name)));
+      case Call.Cancel(Name name, String key) -> count("cancel", formOf(name).put("key", key));
+      case Call.Bulk(var sweep, var filter, boolean dryRun)
+          when !dryRun && filter.keys() == null && (sweep == Call.Sweep.PURGE || sweep == Call.Sweep.DELETE_DEAD) ->
+          count(sweep == Call.Sweep.PURGE ? "purge" : "delete", HttpCalls.formOf(filter));
+      default -> others.make(any);
+    };
+  }
+
+  /** If a reply is lost, the number leaves out the jobs of that reply. */
+  private Answer count(String verb, ObjectNode form) throws IOException {
+    int cuts = link.cuts();
+    long count = ask(verb, form).asLong();
+    return cuts == link.cuts() ? new Answer.Count(count) : new Answer.Ok();
+  }
+
+  private JsonNode ask(String verb, ObjectNode form) throws IOException {
+    CompletableFuture<JsonNode> result = new CompletableFuture<>();
+    synchronized (this) {
+      results.add(result);
+      requests.println(HttpCalls.JSON.createArrayNode().add(results.size() - 1).add(verb).add(form.removeNulls()));
+    }
+    if (result.join().isString() && result.join().asString().equals("Unknown")) {
+      throw new IOException("the client does not know");
+    }
+    return result.join();
+  }
+
+  private static ObjectNode formOf(Name name) {
+    return HttpCalls.object().put("id", name.id()).put("queue", name.queue());
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+  }
+}

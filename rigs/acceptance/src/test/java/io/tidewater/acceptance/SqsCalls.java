@@ -1,0 +1,109 @@
+package io.tidewater.acceptance;
+
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.ALL;
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.MESSAGE_GROUP_ID;
+
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Name;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
+
+/** Makes with the AWS SDK each call that SQS has. A script's IDs must start with their queue's name. */
+final class SqsCalls implements RealDoor.Calls {
+  private final LossyLink link;
+  private final RealDoor.Calls others;
+  private final SqsClient sqs;
+
+  SqsCalls(LossyLink link, RealDoor.Calls others) {
+    this.link = link;
+    this.others = others;
+    sqs = SqsClients.of("http://" + link.address(), "any", "any", UrlConnectionHttpClient.builder());
+  }
+
+  @Override
+  public Answer make(Call any) throws IOException, InterruptedException {
+    try {
+      return switch (any) {
+        case Call.Enqueue call when !call.runAgain() && call.expiresInMillis() == null && call.delayMillis() % 1_000 == 0 -> send(call);
+        case Call.Poll call when call.receive() -> receive(call);
+        case Call.Report(var offer, var action, _, _) when action == Call.Action.COMPLETE -> {
+          sqs.deleteMessage(to -> to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()));
+          yield new Answer.Ok();
+        }
+        case Call.Report(var offer, var action, Long millis, _) when action == Call.Action.EXTEND && millis != null && millis % 1_000 == 0 -> extend(offer, millis);
+        case Call.Bulk(var sweep, Call.Filter(String queue, var type, var keys, long from, _), boolean dryRun)
+            when sweep == Call.Sweep.PURGE && queue != null && type == null && keys == null && from == 0 && !dryRun -> {
+          sqs.purgeQueue(to -> to.queueUrl(urlOf(queue)));
+          yield new Answer.Ok();
+        }
+        default -> others.make(any);
+      };
+    } catch (SdkClientException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private Answer send(Call.Enqueue call) {
+    int cuts = link.cuts();
+Name name = call.name();
+    var id = MessageAttributeValue.builder().dataType("String").stringValue(name.id()).build();
+    sqs.sendMessage(to ->
+        to.queueUrl(urlOf(name.queue()))
+            .messageDeduplicationId(name.id().substring(name.queue().length() + 1))
+            .messageGroupId(call.type())
+            .messageBody(call.payload())
+            .messageAttributes(Map.of("id", id))
+            .delaySeconds(secondsOf(call.delayMillis())));
+return new Answer.Accepted(cuts != link.cuts());
+  }
+
+  private Answer receive(Call.Poll call) {
+    long leaseMillis = Objects.requireNonNull(call.leaseMillis());
+    return new Answer.Offers(
+        sqs.receiveMessage(from ->
+                from.queueUrl(urlOf(call.queue()))
+                    .maxNumberOfMessages(call.max())
+                    .visibilityTimeout(secondsOf(leaseMillis))
+                    .messageSystemAttributeNames(ALL)
+                    .messageAttributeNames("id"))
+            .messages().stream()
+            .map(message ->
+                new Answer.Offer(
+                    new Name(call.queue(), Objects.requireNonNull(message.messageAttributes().get("id")).stringValue()),
+                    Objects.requireNonNull(message.attributes().get(MESSAGE_GROUP_ID)),
+                    message.body(),
+                    Integer.parseInt(message.attributes().get(APPROXIMATE_RECEIVE_COUNT)),
+                    null,
+                    leaseMillis,
+                    message.receiptHandle()))
+            .toList());
+  }
+
+  private Answer extend(Answer.Offer offer, long millis) {
+    int cuts = link.cuts();
+    try {
+      sqs.changeMessageVisibility(to ->
+          to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()).visibilityTimeout(secondsOf(millis)));
+    } catch (MessageNotInflightException e) {
+      return new Answer.Stale();
+    }
+    // A try that is held up looks like a new extension.
+    return cuts == link.cuts() ? new Answer.Ok() : new Answer.Unknown();
+  }
+
+  private String urlOf(String queue) {
+    return "http://" + link.address() + "/000000000000/" + queue;
+  }
+
+  private static int secondsOf(long millis) {
+    return (int) (millis / 1_000);
+  }
+}
