@@ -116,7 +116,9 @@ final class Settlements extends Batcher<Settlements.Pending> {
   /** Gives back jobs that nobody is going to start. */
   @SuppressWarnings("FutureReturnValueIgnored") // At worst the lease expires.
   void release(List<Delivery> jobs) {
-    jobs.forEach(job -> report(Outcome.of(job.lease(), Outcome.Action.RELEASE)));
+    for (Delivery job : jobs) {
+report(new Outcome(job.lease(), Outcome.Action.RELEASE, "", Outcome.BY_POLICY, /* precedesStart= */ true));
+}
   }
 
   @Override

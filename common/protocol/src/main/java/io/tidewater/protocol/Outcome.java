@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code FAIL}, or a snooze for {@code RELEASE}; {@link #BY_POLICY} leaves it to the policy.
  *     For {@code COMPLETE}, how long the worker has held this outcome back
  * @param precedesStart set on the extension that records a limited lease or checks a late one, as
- *     it would pass for a renewal
+ *     it would pass for a renewal, and on the release of a job that no handler has seen
  * @param onlyLengthens set on an extension whose worker may have given up on it, and made a later
  *     one. If it would shorten the lease it gets {@code UNKNOWN}. From cluster format 5
  */

@@ -244,7 +244,10 @@ public final class LocalCluster implements AutoCloseable {
     Files.move(draft, directory.resolve("cluster.json"), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** In order of ID, from 1, each with its latest process. */
+  /** The first of so many in a row, for a caller that must know a node's address beforehand. */
+public static int findFreePorts(int count) {return LocalLayout.findFreePorts(count);}
+
+/** In order of ID, from 1, each with its latest process. */
   public List<Node> nodes() {
     return layout.ids().stream()
         .map(id ->

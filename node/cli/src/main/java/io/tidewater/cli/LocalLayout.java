@@ -57,7 +57,7 @@ final class LocalLayout {
     access = settings.secure ? makeSecrets() : Access.OPEN;
   }
 
-  private static int findFreePorts(int count) {
+  static int findFreePorts(int count) {
     return new SplittableRandom()
         .ints(100, FREE_PORTS_FROM, FREE_PORTS_TO - count)
         .filter(first -> IntStream.range(first, first + count).allMatch(LocalLayout::isFree))

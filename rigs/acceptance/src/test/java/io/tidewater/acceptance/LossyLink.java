@@ -28,13 +28,12 @@ final class LossyLink implements AutoCloseable {
   private final Random random;
   private volatile int odds;
 
-  /** Connections wait until the port is known. */
-LossyLink(CompletableFuture<Integer> targetPort, long seed) throws IOException {
+  LossyLink(int targetPort, long seed) throws IOException {
     random = new Random(seed);
     start(() -> {
       while (true) {
         Socket client = listener.accept();
-        start(() -> join(client, targetPort.join()));
+        start(() -> join(client, targetPort));
       }
     });
   }

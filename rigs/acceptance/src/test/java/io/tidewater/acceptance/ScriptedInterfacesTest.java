@@ -58,10 +58,10 @@ class ScriptedInterfacesTest {
     HttpCalls direct = new HttpCalls(node.toString());
 
     // A Java client goes where a node says that it is, and so does that node's own gateway.
-    CompletableFuture<Integer> port = new CompletableFuture<>();
-LossyLink java = open(new LossyLink(port, FIRST_SEED));
-LocalCluster.Node behind = nodeWith(new LocalCluster.Settings(directory.resolve("two")).serverFlags(List.of("--advertise", java.address())));
-port.complete(URI.create("tcp://" + behind.address()).getPort());
+    int port = LocalCluster.findFreePorts(2);
+LossyLink java = linkTo(port);
+LocalCluster.Node behind = nodeWith(new LocalCluster.Settings(directory.resolve("two")).firstPort(port).serverFlags(List.of("--advertise", java.address())));
+
     play("Java", java, new JavaCalls(open(Tidewater.connect(java.address())), new HttpCalls(behind.http())));
 
     LossyLink http = linkTo(node.getPort());
@@ -117,7 +117,7 @@ link.startLosing(calls instanceof HttpCalls || calls instanceof JavaCalls ? 100 
   }
 
   private LossyLink linkTo(int port) throws IOException {
-    return open(new LossyLink(CompletableFuture.completedFuture(port), FIRST_SEED));
+    return open(new LossyLink(port, FIRST_SEED));
   }
 
   private <T extends AutoCloseable> T open(T resource) {

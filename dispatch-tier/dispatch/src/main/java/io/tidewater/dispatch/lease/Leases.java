@@ -406,8 +406,10 @@ public final class Leases {
     if (outcome.action() != Action.RELEASE) {
       runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
       lease.endStartClaim(true, now);
-    }
-    judge(lease, outcome.action(), now);
+} else if (outcome.precedesStart() != null) {
+lease.presumeBegun(false);
+}
+judge(lease, outcome.action(), now);
     if (outcome.action() == Action.COMPLETE) {
       lease.run().wasHeldBack(Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX) * Nanos.MILLI);
     }

@@ -27,13 +27,16 @@ final class Slots {
   }
 
   private final List<Exchange> history;
-  private final Timeline timeline;
+  private final boolean hasForwards;
+private final Timeline timeline;
   private final Policies policies;
   private final Map<String, List<Exchange>> reports = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
 
   Slots(List<Exchange> exchanges, Timeline timeline, Policies policies) {
-    history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
+    // A move goes straight to the shard, so the dispatcher hears of no end to that run.
+hasForwards = exchanges.stream().anyMatch(each -> each.call() instanceof Call.Forward);
+history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
     this.timeline = timeline;
     this.policies = policies;
     for (Exchange each : history) {
@@ -79,7 +82,7 @@ final class Slots {
 
   /** Whether another lease may have been open, and so may have been lost along with this one. */
   boolean mayHaveCompany(String token, Span open) {
-    return hasUnseenLeases(open)
+    return hasUnseenLeases(open) || hasForwards
         || slots.stream()
             .anyMatch(slot -> !slot.offer.token().equals(token) && slot.maybe.overlaps(open));
   }
