@@ -370,9 +370,12 @@ public final class Leases {
     boolean ran = lease.running();
     if (ran) {
       lease.run().ignoreAsLoad();
-      abandon(lease, now);
-    }
-    losses.forget(lease);
+if (lease.token().slotEpoch() == null && lease.type().throttle().limitsConcurrency() && lease.uncount()) {
+lease.type().throttle().lostEarlier();
+}
+abandon(lease, now);
+}
+losses.forget(lease);
     remove(lease);
     if (ran) {
       dropped.add(lease, now);

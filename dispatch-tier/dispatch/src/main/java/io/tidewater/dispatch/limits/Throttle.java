@@ -35,6 +35,10 @@ public final class Throttle {
   private @Nullable Epoch epoch;
   private int countedInEpoch;
   private boolean lostInEpoch;
+
+  /** Counted leases from before the concurrency that were dropped in this epoch. */
+  private int earlierLost;
+
   private Cause heldBy = Cause.NONE;
   private long heldAt;
   private long turn;
@@ -145,6 +149,13 @@ public final class Throttle {
     }
   }
 
+  /** The same for a lease with no epoch. It awaits two counts, as the next may have begun already. */
+  public void lostEarlier() {
+    earlierLost++;
+    lostInEpoch = true;
+    askForCountIfLost();
+  }
+
   /** Like {@link #allows}, for a caller that has no job to start. */
   public boolean isOpen(long now) {
     return gates.isEmpty() || gates.stream().allMatch(gate -> gate.isOpen(now));
@@ -182,8 +193,9 @@ public final class Throttle {
     if (!next.equals(epoch)) {
       epoch = next;
       count(-countedInEpoch);
-      countedInEpoch = 0;
-      lostInEpoch = false;
+      countedInEpoch = earlierLost;
+lostInEpoch = earlierLost > 0;
+earlierLost = 0;
     }
     askForCountIfLost();
   }
