@@ -186,8 +186,8 @@ history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
   }
 
   private boolean isCountedAtStartOf(Slot slot, Slot other) {
-    long now = slot.granted.to();
-    if (other.surely.from() > now || other.surely.to() <= now) {
+    if (other.equals(slot)) {return true;}
+if (other.poll.endNanos() > slot.poll.endNanos() || other.surely.to() <= slot.granted.to()) {
       return false;
     }
     if (least(other, Field.CONCURRENCY, other.granted) + least(other, Field.LIMIT, other.granted)
