@@ -117,8 +117,14 @@ final class Settlements extends Batcher<Settlements.Pending> {
   @SuppressWarnings("FutureReturnValueIgnored") // At worst the lease expires.
   void release(List<Delivery> jobs) {
     for (Delivery job : jobs) {
-report(new Outcome(job.lease(), Outcome.Action.RELEASE, "", Outcome.BY_POLICY, /* precedesStart= */ true));
-}
+      report(
+          new Outcome(
+              job.lease(),
+              Outcome.Action.RELEASE,
+              "",
+              Outcome.BY_POLICY,
+              /* precedesStart= */ true));
+    }
   }
 
   @Override

@@ -34,7 +34,12 @@ final class PollTest {
     deliver(late, 2);
     assertThat(cluster.expect(WorkerRequest.Report.class, 1).message().outcomes())
         .containsExactly(
-            new Outcome(FakeCluster.delivery(standby, 2).lease(), Outcome.Action.RELEASE, "", Outcome.BY_POLICY, /* precedesStart= */ true));
+            new Outcome(
+                FakeCluster.delivery(standby, 2).lease(),
+                Outcome.Action.RELEASE,
+                "",
+                Outcome.BY_POLICY,
+                /* precedesStart= */ true));
     cluster.core.poll(DEMAND, 20_000);
     expectPollAt(standby, 1);
   }

@@ -245,9 +245,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The first of so many in a row, for a caller that must know a node's address beforehand. */
-public static int findFreePorts(int count) {return LocalLayout.findFreePorts(count);}
+  public static int findFreePorts(int count) {
+    return LocalLayout.findFreePorts(count);
+  }
 
-/** In order of ID, from 1, each with its latest process. */
+  /** In order of ID, from 1, each with its latest process. */
   public List<Node> nodes() {
     return layout.ids().stream()
         .map(id ->

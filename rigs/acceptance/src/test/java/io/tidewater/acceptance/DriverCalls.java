@@ -25,7 +25,8 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
   private final PrintStream requests;
   private final List<CompletableFuture<JsonNode>> results = new CopyOnWriteArrayList<>();
 
-  DriverCalls(String interpreter, Path program, LossyLink link, RealDoor.Calls others) throws IOException {
+  DriverCalls(String interpreter, Path program, LossyLink link, RealDoor.Calls others)
+      throws IOException {
     this.link = link;
     this.others = others;
     process =
@@ -33,9 +34,14 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     requests = new PrintStream(process.getOutputStream(), true, UTF_8);
-    Thread.ofPlatform().daemon().start(() ->
-        process.inputReader(UTF_8).lines().map(Api::json)
-            .forEach(line -> results.get(line.get(0).asInt()).complete(line.get(1))));
+    Thread.ofPlatform()
+        .daemon()
+        .start(() ->
+            process
+                .inputReader(UTF_8)
+                .lines()
+                .map(Api::json)
+                .forEach(line -> results.get(line.get(0).asInt()).complete(line.get(1))));
   }
 
   @Override
@@ -50,7 +56,9 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
       case Call.LookUp(Name name) -> HttpCalls.lookedUp(ask("look", formOf(name)));
       case Call.Cancel(Name name, String key) -> count("cancel", formOf(name).put("key", key));
       case Call.Bulk(var sweep, var filter, boolean dryRun)
-          when !dryRun && filter.keys() == null && (sweep == Call.Sweep.PURGE || sweep == Call.Sweep.DELETE_DEAD) ->
+          when !dryRun
+              && filter.keys() == null
+              && (sweep == Call.Sweep.PURGE || sweep == Call.Sweep.DELETE_DEAD) ->
           count(sweep == Call.Sweep.PURGE ? "purge" : "delete", HttpCalls.formOf(filter));
       default -> others.make(any);
     };
@@ -67,7 +75,12 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
     CompletableFuture<JsonNode> result = new CompletableFuture<>();
     synchronized (this) {
       results.add(result);
-      requests.println(HttpCalls.JSON.createArrayNode().add(results.size() - 1).add(verb).add(form.removeNulls()));
+      requests.println(
+          HttpCalls.JSON
+              .createArrayNode()
+              .add(results.size() - 1)
+              .add(verb)
+              .add(form.removeNulls()));
     }
     if (result.join().isString() && result.join().asString().equals("Unknown")) {
       throw new IOException("the client does not know");

@@ -21,7 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class HttpCalls implements RealDoor.Calls {
   static final JsonMapper JSON = new JsonMapper();
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final String url;
 
   HttpCalls(String url) {
@@ -36,11 +37,15 @@ final class HttpCalls implements RealDoor.Calls {
       case Call.Report call -> resultOf("outcomes", formOf(call));
       case Call.LookUp(Name name) -> lookedUp(send("GET", pathOf(name), null));
       case Call.Cancel(Name name, String key) ->
-          new Answer.Count(send("DELETE", pathOf(name) + (key == null ? "" : "&key=" + key), null).has("id") ? 1 : 0);
+          new Answer.Count(
+              send("DELETE", pathOf(name) + (key == null ? "" : "&key=" + key), null).has("id")
+                  ? 1
+                  : 0);
       case Call.Bulk call -> bulk(call);
       case Call.Listing call -> list(call);
       case Call.SetPolicy call -> put("policies/" + call.queue() + "/" + call.type(), formOf(call));
-      case Call.SetLimit(String name, int size) -> put("limits/" + name, object().put("concurrency", size));
+      case Call.SetLimit(String name, int size) ->
+          put("limits/" + name, object().put("concurrency", size));
       default -> throw new IllegalArgumentException("HTTP has no " + any);
     };
   }
@@ -79,7 +84,8 @@ final class HttpCalls implements RealDoor.Calls {
     ObjectNode form = object().put("lease", call.offer().token());
     return switch (call.action()) {
       case COMPLETE -> form.put("action", "complete");
-      case FAIL -> form.put("action", "fail").put("error", call.error()).put("retry_in_ms", call.millis());
+      case FAIL ->
+          form.put("action", "fail").put("error", call.error()).put("retry_in_ms", call.millis());
       case BURY -> form.put("action", "fail").put("error", call.error()).put("permanent", true);
       case EXTEND -> form.put("action", "extend").put("lease_ms", call.millis());
       case RELEASE -> form.put("action", "release").put("retry_in_ms", call.millis());
@@ -121,9 +127,13 @@ final class HttpCalls implements RealDoor.Calls {
             .put("wait_ms", call.waitMillis())
             .put("lease_ms", call.leaseMillis())
             .put("worker", call.worker())
-            .set("types", call.type() == null ? JSON.nullNode() : JSON.createArrayNode().add(call.type()));
+            .set(
+                "types",
+                call.type() == null ? JSON.nullNode() : JSON.createArrayNode().add(call.type()));
     return new Answer.Offers(
-        send("POST", "leases", form).required("jobs").valueStream()
+        send("POST", "leases", form)
+            .required("jobs")
+            .valueStream()
             .map(job ->
                 new Answer.Offer(
                     nameOf(job),
@@ -146,14 +156,18 @@ final class HttpCalls implements RealDoor.Calls {
         };
     JsonNode reply = send("POST", path, formOf(call.filter()).put("dry_run", call.dryRun()));
     return new Answer.Count(
-        reply.valueStream().filter(JsonNode::isNumber).findFirst()
+        reply
+            .valueStream()
+            .filter(JsonNode::isNumber)
+            .findFirst()
             .orElseThrow(() -> new IllegalStateException(call + " got " + reply))
             .asLong());
   }
 
   private Answer list(Call.Listing call) throws IOException, InterruptedException {
     String path =
-        formOf(call.filter()).propertyStream()
+        formOf(call.filter())
+            .propertyStream()
             .filter(field -> !field.getValue().isNull())
             .map(field -> "&" + field.getKey() + "=" + field.getValue().asString())
             .collect(Collectors.joining("", call.dead() ? "dead?limit=2" : "waiting?limit=2", ""));
@@ -179,7 +193,9 @@ final class HttpCalls implements RealDoor.Calls {
     HttpResponse<String> response =
         http.send(
             HttpRequest.newBuilder(URI.create(url + "/v1/" + path))
-                .method(method, HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()))
+                .method(
+                    method,
+                    HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()))
                 .build(),
             HttpResponse.BodyHandlers.ofString());
     if (response.statusCode() == 503) {

@@ -26,11 +26,25 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
       return switch (any) {
         case Call.Enqueue call -> enqueue(call);
         case Call.LookUp(Name name) ->
-            new Answer.Jobs(client.admin().lookUp(name.queue(), name.id()).stream().map(JavaCalls::viewOf).toList());
+            new Answer.Jobs(
+                client.admin().lookUp(name.queue(), name.id()).stream()
+                    .map(JavaCalls::viewOf)
+                    .toList());
         case Call.Cancel(Name name, String key) ->
-            new Answer.Count(client.admin().cancel(name.queue(), name.id(), key == null ? null : JobKey.parse(key)).stream().count());
+            new Answer.Count(
+                client
+                    .admin()
+                    .cancel(name.queue(), name.id(), key == null ? null : JobKey.parse(key))
+                    .stream()
+                    .count());
         case Call.Bulk(var sweep, var filter, boolean dryRun) ->
-            new Answer.Count(client.admin().async().bulk(Operation.valueOf(sweep.name()), selectionOf(filter)).dryRun(dryRun).run());
+            new Answer.Count(
+                client
+                    .admin()
+                    .async()
+                    .bulk(Operation.valueOf(sweep.name()), selectionOf(filter))
+                    .dryRun(dryRun)
+                    .run());
         default -> others.make(any);
       };
     } catch (TidewaterException.Unknown e) {
@@ -49,7 +63,9 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
     }
     try {
       Receipt receipt = client.enqueue(call.runAgain() ? job.runAgainIfRunning() : job);
-      return receipt.status() == Receipt.Status.SAVED ? new Answer.Saved() : new Answer.Duplicate(receipt.type());
+      return receipt.status() == Receipt.Status.SAVED
+          ? new Answer.Saved()
+          : new Answer.Duplicate(receipt.type());
     } catch (TidewaterException.NotDone e) {
       return new Answer.Invalid();
     }

@@ -1,6 +1,5 @@
 package io.tidewater.acceptance;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -43,7 +42,8 @@ final class LossyLink implements AutoCloseable {
   }
 
   /** From now on each kind of cut strikes one read in so many. */
-void startLosing(int oneIn) {odds = oneIn;
+  void startLosing(int oneIn) {
+    odds = oneIn;
   }
 
   int cuts() {

@@ -53,9 +53,11 @@ final class RealDoor implements Door {
   }
 
   @Override
-public String idPrefixOf(String queue) {return calls instanceof SqsCalls ? queue + ":" : "";}
+  public String idPrefixOf(String queue) {
+    return calls instanceof SqsCalls ? queue + ":" : "";
+  }
 
-/** A gateway tries a call for 15 s. */
+  /** A gateway tries a call for 15 s. */
   @Override
   public long lateMillis() {
     return LossyLink.HOLDS_MILLIS_MAX + 15_000;

@@ -1,11 +1,8 @@
 package io.tidewater.acceptance;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.Objects;
-import io.tidewater.cli.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cli.LocalCluster;
 import io.tidewater.client.Tidewater;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
@@ -17,10 +14,13 @@ import io.tidewater.model.script.Trial;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,13 +28,11 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 
 /**
  * Plays the reference model's scripts in real time through each interface, over a {@link
- * LossyLink}. What an interface lacks goes over HTTP. {@code -Dscripts} and {@code -Dseed} choose others.
+ * LossyLink}. What an interface lacks goes over HTTP. {@code -Dscripts} and {@code -Dseed} choose
+ * others.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ScriptedInterfacesTest {
@@ -59,10 +57,17 @@ class ScriptedInterfacesTest {
 
     // A Java client goes where a node says that it is, and so does that node's own gateway.
     int port = LocalCluster.findFreePorts(2);
-LossyLink java = linkTo(port);
-LocalCluster.Node behind = nodeWith(new LocalCluster.Settings(directory.resolve("two")).firstPort(port).serverFlags(List.of("--advertise", java.address())));
+    LossyLink java = linkTo(port);
+    LocalCluster.Node behind =
+        nodeWith(
+            new LocalCluster.Settings(directory.resolve("two"))
+                .firstPort(port)
+                .serverFlags(List.of("--advertise", java.address())));
 
-    play("Java", java, new JavaCalls(open(Tidewater.connect(java.address())), new HttpCalls(behind.http())));
+    play(
+        "Java",
+        java,
+        new JavaCalls(open(Tidewater.connect(java.address())), new HttpCalls(behind.http())));
 
     LossyLink http = linkTo(node.getPort());
     play("HTTP", http, new HttpCalls("http://" + http.address()));
@@ -71,7 +76,10 @@ LocalCluster.Node behind = nodeWith(new LocalCluster.Settings(directory.resolve(
     LossyLink js = linkTo(node.getPort());
     play("Node", js, open(new DriverCalls("node", directory.resolve("caller.mjs"), js, direct)));
     LossyLink python = linkTo(node.getPort());
-    play("Python", python, open(new DriverCalls("python3", directory.resolve("caller.py"), python, direct)));
+    play(
+        "Python",
+        python,
+        open(new DriverCalls("python3", directory.resolve("caller.py"), python, direct)));
   }
 
   @AfterAll
@@ -87,7 +95,13 @@ LocalCluster.Node behind = nodeWith(new LocalCluster.Settings(directory.resolve(
     Run run = Objects.requireNonNull(runs.get(door));
     List<Trial> trials = run.trials.get();
 
-    System.out.printf("%s: %d calls, %d cuts, %d of %d scripts judged to the end%n", door, trials.stream().mapToInt(trial -> trial.history().size()).sum(), run.link.cuts(), trials.stream().filter(Trial::judgedToEnd).count(), SCRIPTS);
+    System.out.printf(
+        "%s: %d calls, %d cuts, %d of %d scripts judged to the end%n",
+        door,
+        trials.stream().mapToInt(trial -> trial.history().size()).sum(),
+        run.link.cuts(),
+        trials.stream().filter(Trial::judgedToEnd).count(),
+        SCRIPTS);
     assertThat(trials).filteredOn(trial -> trial.failure() != null).isEmpty();
     assertThat(trials).filteredOn(Trial::judgedToEnd).hasSizeGreaterThan(trials.size() / 2);
     assertThat(run.link.cuts()).isPositive();
@@ -95,25 +109,45 @@ LocalCluster.Node behind = nodeWith(new LocalCluster.Settings(directory.resolve(
 
   private void play(String door, LossyLink link, RealDoor.Calls calls) {
     // Only those two send every call over the link.
-link.startLosing(calls instanceof HttpCalls || calls instanceof JavaCalls ? 100 : 25);
-    List<Player> players = LongStream.range(FIRST_SEED, FIRST_SEED + SCRIPTS)
-        .mapToObj(seed -> new Player(scriptOf(seed, calls), new RealDoor(calls), door + seed)).toList();
+    link.startLosing(calls instanceof HttpCalls || calls instanceof JavaCalls ? 100 : 25);
+    List<Player> players =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SCRIPTS)
+            .mapToObj(seed -> new Player(scriptOf(seed, calls), new RealDoor(calls), door + seed))
+            .toList();
     // A native connection that breaks can take deliveries with it, as in a restart.
-    Call upset = new Call.Disturb(calls instanceof JavaCalls ? Call.Upset.RESTART : Call.Upset.BUSY);
+    Call upset =
+        new Call.Disturb(calls instanceof JavaCalls ? Call.Upset.RESTART : Call.Upset.BUSY);
     List<Exchange> always = List.of(new Exchange(-2, 0, Long.MAX_VALUE, upset, new Answer.Ok()));
-    runs.put(door, new Run(link, CompletableFuture.allOf(players.stream().map(Player::play).toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> players.stream().map(player -> player.judge(always)).toList())));
+    runs.put(
+        door,
+        new Run(
+            link,
+            CompletableFuture.allOf(
+                    players.stream().map(Player::play).toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> players.stream().map(player -> player.judge(always)).toList())));
   }
 
   private static Script scriptOf(long seed, RealDoor.Calls calls) {
     boolean sqs = calls instanceof SqsCalls;
     // A purge through SQS has no bound in time, so nothing may run beside it.
-    Script script = Grammar.draw(seed, name -> !LEFT_OUT.contains(name) && !Grammar.UPSETS.contains(name) && !(sqs && name.matches(".* &|purge older")));
-    return sqs ? Script.parse(script.toString().replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000")) : script;
+    Script script =
+        Grammar.draw(
+            seed,
+            name ->
+                !LEFT_OUT.contains(name)
+                    && !Grammar.UPSETS.contains(name)
+                    && !(sqs && name.matches(".* &|purge older")));
+    return sqs
+        ? Script.parse(
+            script.toString().replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000"))
+        : script;
   }
 
-  private LocalCluster.Node nodeWith(LocalCluster.Settings settings) throws IOException, InterruptedException {
-    return open(LocalCluster.start(settings.nodes(1).memoryBytes(512 << 20).quotaBytes(1 << 30))).nodes().getFirst();
+  private LocalCluster.Node nodeWith(LocalCluster.Settings settings)
+      throws IOException, InterruptedException {
+    return open(LocalCluster.start(settings.nodes(1).memoryBytes(512 << 20).quotaBytes(1 << 30)))
+        .nodes()
+        .getFirst();
   }
 
   private LossyLink linkTo(int port) throws IOException {

@@ -16,7 +16,9 @@ import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
 
-/** Makes with the AWS SDK each call that SQS has. A script's IDs must start with their queue's name. */
+/**
+ * Makes with the AWS SDK each call that SQS has. A script's IDs must start with their queue's name.
+ */
 final class SqsCalls implements RealDoor.Calls {
   private final LossyLink link;
   private final RealDoor.Calls others;
@@ -25,22 +27,38 @@ final class SqsCalls implements RealDoor.Calls {
   SqsCalls(LossyLink link, RealDoor.Calls others) {
     this.link = link;
     this.others = others;
-    sqs = SqsClients.of("http://" + link.address(), "any", "any", UrlConnectionHttpClient.builder());
+    sqs =
+        SqsClients.of("http://" + link.address(), "any", "any", UrlConnectionHttpClient.builder());
   }
 
   @Override
   public Answer make(Call any) throws IOException, InterruptedException {
     try {
       return switch (any) {
-        case Call.Enqueue call when !call.runAgain() && call.expiresInMillis() == null && call.delayMillis() % 1_000 == 0 -> send(call);
+        case Call.Enqueue call
+            when !call.runAgain()
+                && call.expiresInMillis() == null
+                && call.delayMillis() % 1_000 == 0 ->
+            send(call);
         case Call.Poll call when call.receive() -> receive(call);
         case Call.Report(var offer, var action, _, _) when action == Call.Action.COMPLETE -> {
-          sqs.deleteMessage(to -> to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()));
+          sqs.deleteMessage(
+              to -> to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()));
           yield new Answer.Ok();
         }
-        case Call.Report(var offer, var action, Long millis, _) when action == Call.Action.EXTEND && millis != null && millis % 1_000 == 0 -> extend(offer, millis);
-        case Call.Bulk(var sweep, Call.Filter(String queue, var type, var keys, long from, _), boolean dryRun)
-            when sweep == Call.Sweep.PURGE && queue != null && type == null && keys == null && from == 0 && !dryRun -> {
+        case Call.Report(var offer, var action, Long millis, _)
+            when action == Call.Action.EXTEND && millis != null && millis % 1_000 == 0 ->
+            extend(offer, millis);
+        case Call.Bulk(
+                var sweep,
+                Call.Filter(String queue, var type, var keys, long from, _),
+                boolean dryRun)
+            when sweep == Call.Sweep.PURGE
+                && queue != null
+                && type == null
+                && keys == null
+                && from == 0
+                && !dryRun -> {
           sqs.purgeQueue(to -> to.queueUrl(urlOf(queue)));
           yield new Answer.Ok();
         }
@@ -53,7 +71,7 @@ final class SqsCalls implements RealDoor.Calls {
 
   private Answer send(Call.Enqueue call) {
     int cuts = link.cuts();
-Name name = call.name();
+    Name name = call.name();
     var id = MessageAttributeValue.builder().dataType("String").stringValue(name.id()).build();
     sqs.sendMessage(to ->
         to.queueUrl(urlOf(name.queue()))
@@ -62,22 +80,27 @@ Name name = call.name();
             .messageBody(call.payload())
             .messageAttributes(Map.of("id", id))
             .delaySeconds(secondsOf(call.delayMillis())));
-return new Answer.Accepted(cuts != link.cuts());
+    return new Answer.Accepted(cuts != link.cuts());
   }
 
   private Answer receive(Call.Poll call) {
     long leaseMillis = Objects.requireNonNull(call.leaseMillis());
     return new Answer.Offers(
-        sqs.receiveMessage(from ->
+        sqs
+            .receiveMessage(from ->
                 from.queueUrl(urlOf(call.queue()))
                     .maxNumberOfMessages(call.max())
                     .visibilityTimeout(secondsOf(leaseMillis))
                     .messageSystemAttributeNames(ALL)
                     .messageAttributeNames("id"))
-            .messages().stream()
+            .messages()
+            .stream()
             .map(message ->
                 new Answer.Offer(
-                    new Name(call.queue(), Objects.requireNonNull(message.messageAttributes().get("id")).stringValue()),
+                    new Name(
+                        call.queue(),
+                        Objects.requireNonNull(message.messageAttributes().get("id"))
+                            .stringValue()),
                     Objects.requireNonNull(message.attributes().get(MESSAGE_GROUP_ID)),
                     message.body(),
                     Integer.parseInt(message.attributes().get(APPROXIMATE_RECEIVE_COUNT)),
@@ -91,7 +114,9 @@ return new Answer.Accepted(cuts != link.cuts());
     int cuts = link.cuts();
     try {
       sqs.changeMessageVisibility(to ->
-          to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()).visibilityTimeout(secondsOf(millis)));
+          to.queueUrl(urlOf(offer.name().queue()))
+              .receiptHandle(offer.token())
+              .visibilityTimeout(secondsOf(millis)));
     } catch (MessageNotInflightException e) {
       return new Answer.Stale();
     }

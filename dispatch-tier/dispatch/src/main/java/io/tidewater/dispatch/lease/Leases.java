@@ -370,12 +370,14 @@ public final class Leases {
     boolean ran = lease.running();
     if (ran) {
       lease.run().ignoreAsLoad();
-if (lease.token().slotEpoch() == null && lease.type().throttle().limitsConcurrency() && lease.uncount()) {
-lease.type().throttle().lostEarlier();
-}
-abandon(lease, now);
-}
-losses.forget(lease);
+      if (lease.token().slotEpoch() == null
+          && lease.type().throttle().limitsConcurrency()
+          && lease.uncount()) {
+        lease.type().throttle().lostEarlier();
+      }
+      abandon(lease, now);
+    }
+    losses.forget(lease);
     remove(lease);
     if (ran) {
       dropped.add(lease, now);
@@ -409,10 +411,10 @@ losses.forget(lease);
     if (outcome.action() != Action.RELEASE) {
       runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
       lease.endStartClaim(true, now);
-} else if (outcome.precedesStart() != null) {
-lease.presumeBegun(false);
-}
-judge(lease, outcome.action(), now);
+    } else if (outcome.precedesStart() != null) {
+      lease.presumeBegun(false);
+    }
+    judge(lease, outcome.action(), now);
     if (outcome.action() == Action.COMPLETE) {
       lease.run().wasHeldBack(Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX) * Nanos.MILLI);
     }

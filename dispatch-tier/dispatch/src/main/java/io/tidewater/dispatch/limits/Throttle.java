@@ -149,7 +149,9 @@ public final class Throttle {
     }
   }
 
-  /** The same for a lease with no epoch. It awaits two counts, as the next may have begun already. */
+  /**
+   * The same for a lease with no epoch. It awaits two counts, as the next may have begun already.
+   */
   public void lostEarlier() {
     earlierLost++;
     lostInEpoch = true;
@@ -194,8 +196,8 @@ public final class Throttle {
       epoch = next;
       count(-countedInEpoch);
       countedInEpoch = earlierLost;
-lostInEpoch = earlierLost > 0;
-earlierLost = 0;
+      lostInEpoch = earlierLost > 0;
+      earlierLost = 0;
     }
     askForCountIfLost();
   }

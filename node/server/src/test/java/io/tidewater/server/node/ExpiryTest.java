@@ -177,16 +177,17 @@ class ExpiryTest {
   }
 
   @Test
-void butNotOneThatItsClientGaveBackUnseen() {
-cluster.enqueue("job-0");
-cluster.tellDispatcher(new Outcome(leaseOne(), Action.RELEASE, "", Outcome.BY_POLICY, /* precedesStart= */ true));
-new Rules(cluster).setPolicy("a", Policy.EMPTY.withExpiry(1L));
+  void butNotOneThatItsClientGaveBackUnseen() {
+    cluster.enqueue("job-0");
+    cluster.tellDispatcher(
+        new Outcome(leaseOne(), Action.RELEASE, "", Outcome.BY_POLICY, /* precedesStart= */ true));
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withExpiry(1L));
 
-assertAllExpired(1);
-}
+    assertAllExpired(1);
+  }
 
-@Test
-void aSnoozeStartsTheClockAgain() {
+  @Test
+  void aSnoozeStartsTheClockAgain() {
     enqueue(1);
     LeaseToken lease = leaseOne();
     runUntil(deadline + 100);

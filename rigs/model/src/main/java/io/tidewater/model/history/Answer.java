@@ -9,7 +9,7 @@ public sealed interface Answer {
   record Unknown() implements Answer {}
 
   /** Also for a removal that took effect, where the interface says no more. */
-record Ok() implements Answer {}
+  record Ok() implements Answer {}
 
   record Stale() implements Answer {}
 
@@ -17,10 +17,12 @@ record Ok() implements Answer {}
 
   record NoRoom() implements Answer {}
 
-  /** Saved or a duplicate. If it was resent, a try that was held up may yet be the one that counts. */
-record Accepted(boolean resent) implements Answer {}
+  /**
+   * Saved or a duplicate. If it was resent, a try that was held up may yet be the one that counts.
+   */
+  record Accepted(boolean resent) implements Answer {}
 
-record Saved() implements Answer {}
+  record Saved() implements Answer {}
 
   record Duplicate(@Nullable String type) implements Answer {}
 

@@ -19,6 +19,9 @@ public record Exchange(int number, long startNanos, long endNanos, Call call, An
   /** Whether this is the answer that came, or may be the one that was lost. */
   public boolean allows(Answer predicted) {
     boolean duplicate = predicted instanceof Answer.Duplicate;
-return isUnknown() || answer.equals(predicted) || (duplicate && answer.equals(new Answer.Duplicate(null))) || (answer instanceof Answer.Accepted && (duplicate || predicted instanceof Answer.Saved));
+    return isUnknown()
+        || answer.equals(predicted)
+        || (duplicate && answer.equals(new Answer.Duplicate(null)))
+        || (answer instanceof Answer.Accepted && (duplicate || predicted instanceof Answer.Saved));
   }
 }

@@ -70,7 +70,11 @@ final class Life {
     boolean mayBeFree = call.runAgain() || held.mayBeBy(now);
     Job fresh = new Job(call.type(), null, payload, Tries.none(due), Waiting.from(now));
     return Stream.concat(
-        when(mayBeHeld && (exchange.answer() instanceof Answer.Duplicate || exchange.answer() instanceof Answer.Accepted), state),
+        when(
+            mayBeHeld
+                && (exchange.answer() instanceof Answer.Duplicate
+                    || exchange.answer() instanceof Answer.Accepted),
+            state),
         when(
             mayBeFree && exchange.allows(new Answer.Saved()),
             new State(fresh, state.dead(), Span.LONG_AGO)));
@@ -117,12 +121,14 @@ final class Life {
   }
 
   /** The same, but the client gave it back. Its lease may have been recorded meanwhile. */
-Stream<State> giveBack(State state, Call.Poll poll, Span now) {
-Job job = state.live();
-return job == null || !mayStart(job, poll, now) ? Stream.of() : arrive(job, now).map(state::with);
-}
+  Stream<State> giveBack(State state, Call.Poll poll, Span now) {
+    Job job = state.live();
+    return job == null || !mayStart(job, poll, now)
+        ? Stream.of()
+        : arrive(job, now).map(state::with);
+  }
 
-/** A job that has no expiry when a worker gets it counts as begun. */
+  /** A job that has no expiry when a worker gets it counts as begun. */
   private Stream<Job> arrive(Job job, Span now) {
     return lifetimes(job, now)
         .map(millis -> millis == 0 ? job.with(job.tries().expiringFrom(null)) : job);
@@ -352,7 +358,12 @@ return job == null || !mayStart(job, poll, now) ? Stream.of() : arrive(job, now)
     if (job == null || !(job.phase() instanceof Running run)) {
       return Stream.of(rest.with(job));
     }
-    Job waiting = job.in(new Waiting(now, Hold.OLD_LEASE, new Span(run.ends().from(), timeline.doneBy(run.ends().to()))));
+    Job waiting =
+        job.in(
+            new Waiting(
+                now,
+                Hold.OLD_LEASE,
+                new Span(run.ends().from(), timeline.doneBy(run.ends().to()))));
     return Stream.of(
         rest.with(
             isOutdated(job, run)

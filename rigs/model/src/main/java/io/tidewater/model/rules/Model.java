@@ -172,8 +172,13 @@ public final class Model {
       return plain(exchange, state -> life.offer(state, call, own.getFirst(), now));
     }
     if (slots.mayHaveLostJobs(exchange)) {
-      return orNothing(plain(exchange, state -> Stream.concat(life.offerUnseen(state, call, now), life.giveBack(state, call, now))));
-}
+      return orNothing(
+          plain(
+              exchange,
+              state ->
+                  Stream.concat(
+                      life.offerUnseen(state, call, now), life.giveBack(state, call, now))));
+    }
 
     long lastSecond = exchange.startNanos() + call.waitMillis() * 1_000_000 - SECOND_NANOS;
     if (!all.isEmpty() || lastSecond < exchange.startNanos()) {

@@ -115,11 +115,14 @@ final class Policies {
     return periods;
   }
 
-  /** A change is in force once confirmed, but dispatchers may have a second's permits of a limit. */
-private Span applies(Exchange change) {
+  /**
+   * A change is in force once confirmed, but dispatchers may have a second's permits of a limit.
+   */
+  private Span applies(Exchange change) {
     Span call = timeline.of(change);
     return new Span(
-        call.from(), change.isUnknown() ? Span.NEVER : call.to() + (changesLimit(change.call()) ? 1_000 : 0));
+        call.from(),
+        change.isUnknown() ? Span.NEVER : call.to() + (changesLimit(change.call()) ? 1_000 : 0));
   }
 
   private static List<Long> defaultOf(Field field) {
@@ -127,10 +130,12 @@ private Span applies(Exchange change) {
   }
 
   static boolean changesLimit(Call call) {
-return call instanceof Call.SetLimit || (call instanceof Call.SetPolicy set && List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field()));
-}
+    return call instanceof Call.SetLimit
+        || (call instanceof Call.SetPolicy set
+            && List.of(Field.CONCURRENCY, Field.RATE, Field.LIMIT).contains(set.field()));
+  }
 
-private static Span within(Span span, long from, long to) {
+  private static Span within(Span span, long from, long to) {
     return new Span(Math.max(span.from(), from), Math.min(span.to(), to));
   }
 

@@ -28,15 +28,15 @@ final class Slots {
 
   private final List<Exchange> history;
   private final boolean hasForwards;
-private final Timeline timeline;
+  private final Timeline timeline;
   private final Policies policies;
   private final Map<String, List<Exchange>> reports = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
 
   Slots(List<Exchange> exchanges, Timeline timeline, Policies policies) {
     // A move goes straight to the shard, so the dispatcher hears of no end to that run.
-hasForwards = exchanges.stream().anyMatch(each -> each.call() instanceof Call.Forward);
-history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
+    hasForwards = exchanges.stream().anyMatch(each -> each.call() instanceof Call.Forward);
+    history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
     this.timeline = timeline;
     this.policies = policies;
     for (Exchange each : history) {
@@ -82,7 +82,8 @@ history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
 
   /** Whether another lease may have been open, and so may have been lost along with this one. */
   boolean mayHaveCompany(String token, Span open) {
-    return hasUnseenLeases(open) || hasForwards
+    return hasUnseenLeases(open)
+        || hasForwards
         || slots.stream()
             .anyMatch(slot -> !slot.offer.token().equals(token) && slot.maybe.overlaps(open));
   }
@@ -106,7 +107,10 @@ history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
             && mayAwaitTurn(queue, type, when));
   }
 
-  /** A rate spaces starts by up to a second, and after a failover or a change of limits the next can come late. */
+  /**
+   * A rate spaces starts by up to a second, and after a failover or a change of limits the next can
+   * come late.
+   */
   private boolean mayAwaitTurn(String queue, String type, Span when) {
     long last =
         slots.stream()
@@ -117,7 +121,12 @@ history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
             .mapToLong(slot -> slot.granted.to())
             .max()
             .orElse(0);
-    return last >= when.from() - 1_000 || timeline.isUpset(new Span(last, when.to())) || history.stream().anyMatch(each -> Policies.changesLimit(each.call()) && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
+    return last >= when.from() - 1_000
+        || timeline.isUpset(new Span(last, when.to()))
+        || history.stream()
+            .anyMatch(each ->
+                Policies.changesLimit(each.call())
+                    && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
   }
 
   /** Once a slow job has ended, the dispatcher may try running fewer at once. */
@@ -186,8 +195,10 @@ history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
   }
 
   private boolean isCountedAtStartOf(Slot slot, Slot other) {
-    if (other.equals(slot)) {return true;}
-if (other.poll.endNanos() > slot.poll.endNanos() || other.surely.to() <= slot.granted.to()) {
+    if (other.equals(slot)) {
+      return true;
+    }
+    if (other.poll.endNanos() > slot.poll.endNanos() || other.surely.to() <= slot.granted.to()) {
       return false;
     }
     if (least(other, Field.CONCURRENCY, other.granted) + least(other, Field.LIMIT, other.granted)

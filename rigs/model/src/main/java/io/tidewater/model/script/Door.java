@@ -20,6 +20,8 @@ public interface Door {
   /** For how long after an unknown answer the call may still take effect. */
   long lateMillis();
 
-/** What the IDs of this queue must start with. */
-default String idPrefixOf(String queue) {return "";}
+  /** What the IDs of this queue must start with. */
+  default String idPrefixOf(String queue) {
+    return "";
+  }
 }

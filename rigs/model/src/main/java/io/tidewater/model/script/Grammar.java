@@ -17,9 +17,10 @@ public final class Grammar {
   public static final List<String> TYPES = List.of("t", "u");
 
   /** The verbs that act on nodes, and not through an interface. */
-public static final Set<String> UPSETS = Set.of("slow-reads", "spill", "restart", "failover", "power-cut", "split", "move", "restore");
+  public static final Set<String> UPSETS =
+      Set.of("slow-reads", "spill", "restart", "failover", "power-cut", "split", "move", "restore");
 
-private static final String TIMES = "200 700 2000 5000 60000";
+  private static final String TIMES = "200 700 2000 5000 60000";
 
   /** An option is drawn so many times in a hundred, with one of its values or as a flag. */
   private record Option(String name, int percent, String values) {}

@@ -214,7 +214,10 @@ public final class Player {
   }
 
   private synchronized void record(int number, long startNanos, Call call, Answer answer) {
-    long lateNanos = answer instanceof Answer.Unknown || answer.equals(new Answer.Accepted(true)) ? door.lateMillis() * 1_000_000 : 0;
+    long lateNanos =
+        answer instanceof Answer.Unknown || answer.equals(new Answer.Accepted(true))
+            ? door.lateMillis() * 1_000_000
+            : 0;
     long endNanos = Math.max(startNanos + 1, door.nowNanos() + lateNanos);
     history.add(new Exchange(number, startNanos, endNanos, call, answer));
     if (answer instanceof Answer.Jobs(var jobs)) {
@@ -238,7 +241,8 @@ public final class Player {
   }
 
   /** The index holds only short IDs, and leaves longer ones in their jobs' records. */
-  private Name nameOf(String queue, String word) {return new Name(queue, door.idPrefixOf(queue) + (word.equals("long") ? word.repeat(15) : word));
+  private Name nameOf(String queue, String word) {
+    return new Name(queue, door.idPrefixOf(queue) + (word.equals("long") ? word.repeat(15) : word));
   }
 
   private static @Nullable List<Long> numbers(@Nullable String text) {

@@ -18,7 +18,6 @@ import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,8 +141,7 @@ final class Scripts implements Door {
   @SuppressWarnings("FutureReturnValueIgnored") // A failure is thrown outside the future.
   private void playAnother() {
     // The run would have to wait for whatever lasts long.
-    String text =
-        Grammar.draw(world.random().nextLong(), Scripts::allows).toString();
+    String text = Grammar.draw(world.random().nextLong(), Scripts::allows).toString();
     Script script =
         Script.parse(text.replace("60000", "8000").replaceFirst("\n", "\nset-lease to=8000\n"));
     players.add(new Player(script, this, History.SCRIPTED + players.size()));
@@ -154,9 +152,11 @@ final class Scripts implements Door {
   }
 
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
-private static boolean allows(String feature) {return !Grammar.UPSETS.contains(feature) && !feature.equals("enqueue bytes");}
+  private static boolean allows(String feature) {
+    return !Grammar.UPSETS.contains(feature) && !feature.equals("enqueue bytes");
+  }
 
-private void ended(CompletableFuture<?> played) {
+  private void ended(CompletableFuture<?> played) {
     played.join();
     playing--;
     if (!stopped) {

@@ -1,0 +1,77 @@
+# A reference model for a job
+
+**The problem.** Each pass of testing before 18101d19 found about 40 new bugs, and the rate never fell. Many lay where two features meet. The simulator could not find those, as its `Kind` gives most features a type of their own.
+
+**The choice.** A [model](../docs/model.md) of the manual, in a module with no dependency, judges a recorded history in which each call is an interval. So one model serves simulated time, storms and real sockets.
+
+| Option | Why not |
+|---|---|
+| Predict one reply for each call, in step with the product | It cannot judge calls that overlap, nor any in real time. Not built |
+| One set of states for all IDs together | Their uncertainties would multiply. Only counts and limits span IDs, so counts are summed as ranges, and limits are checked from the leases alone. Not built |
+| Draw every step independently | Most outcomes found no lease. After 3,000 scripts one of 1,176 pairs had still not met. With a verb mostly drawn after the one that prepares it, all met within 1,000 |
+| Three nodes for every script | 90% of the time is the nodes', a third of it their ticks, and 5% the model's. Five scripts in eight now have one node, which also puts all IDs in one shard |
+| A fixed 1,500 scripts in the tests | Up to 213 s on four busy cores, and a rare pair could go unmet by chance. The run now stops once all have met, which took 475 to 684 scripts |
+
+Runs of 20,000 scripts took 111 s and 142 s on twelve shared cores. The rules came to about 1,700 lines, where 600 were hoped for.
+
+## What it found
+
+| Bug | Test |
+|---|---|
+| A `concurrency` was passed, if it was set in a job's first second and that job was then removed | `young-job-frees-new-limit.txt` |
+| A new payload started after its expiry, which counted from the delay of the one that it replaced | `payload-inherits-later-expiry.txt` |
+| A job that a poll gave back unseen counted as begun, so a later expiry passed it by | `ExpiryTest.butNotOneThatItsClientGaveBackUnseen` |
+| After a restore, a second new payload started while the old lease still had time | `restored-rerun-forgets-lease.txt` |
+| A dry run of a redrive counted one ID twice | `dry-redrive-counts-id-twice.txt` |
+| A look-up showed a running job as `delayed` or `waiting` | `running-job-shown-delayed.txt`, `failing-job-shown-waiting.txt` |
+| A poll came back empty at once when its jobs' leases could not be recorded | `poll-ends-early.txt` |
+
+Where the manual was silent or too broad, and the product sensible, the manual gained a sentence:
+
+- A change of `remember_ms` applies to dead letters that exist, though not to completed jobs.
+- A wait that an outdated run asks for is a snooze.
+- A lease that is not yet recorded counts as never given, after a dispatcher's loss or in a backup.
+- A change of limits makes the issuer count again, which holds a rate of 1 back for a second.
+
+Seen, and left as they are:
+
+- One job that failed after 2.5 s backed its type off to one job at a time, for as long as another ran.
+- An SQS send that was answered as a duplicate can still make its one message, if an earlier try was held up until the ID was free.
+- Under slow reads, one cancel of a spilled, replaced job ended as unknown with no fault. That was at 1203f422, and has not recurred since 51e04459.
+- On these 3 MB disks a bulk call sometimes takes 500 ms. The cause was not looked for.
+
+## Old bugs put back
+
+Each is a patch in `simulator/mutants/`. The seed is the first from 0 that failed, in a run of at most 3,000. The model changed a little between runs.
+
+| Bug | Seed |
+|---|---|
+| `lookup-during-redrive` | 6 |
+| `lone-node-restart-reruns-jobs` | 7 |
+| `purge-by-time-takes-newer` | 15 |
+| `run-again-keeps-old-delay` | 24 |
+| `replaced-payload-still-starts` | 150 |
+| `started-job-expires` | 178 |
+| `retry-now-ends-snooze` | 198 |
+| `rerun-restarts-expiry` | 341 |
+| `cancelled-job-frees-its-slot` | 401 |
+| `cancel-leaves-id-held`, `purge-leaves-id-held` | 472 |
+| `repeated-step-counts-too-few` | 1,172 |
+| `restore-runs-rerun-early` | 1,316 |
+| `restore-restarts-expiry` | 1,946 |
+| `extend-shortens-after-failover` | 1,345. It was missed until the model checked the time that a look-up shows |
+| `late-limit-misses-leases` | Missed, so it has no patch. It probably needs too long a chain: one type limited and busy, another's lease outliving its dispatcher, and then a limit on that type too |
+
+With shards made to recognise no resend, 50 scripts through the proxy failed for each of the three clients. With SQS retries made to go unrecognised, 50 did not. That needs a message to be deleted between two tries at one send.
+
+## Wrong guesses
+
+- A bulk call is one step for each ID. It is not: it can meet an ID twice, and two scans can pass each other among one ID's dead letters.
+- Statistics show some moment of the last second. They can count a finished job beside its successor, so they are judged only at rest.
+- A job that ends at once need not be counted against its limit. That hid a passed limit, which showed only when a new script failed to fail.
+- An empty poll needs a pause or a limit to explain it. The slot policy's reserve and back-off are reasons too, while the type has a job running.
+
+## In the simulator
+
+Each run also plays about five scripts amid its faults. In 400 seeds none failed, and 22 of 1,866 had too many states to be judged to the end.
+`Kind` stays, since the model does not yet check all that the audits do: subscribed workers, schedules, what binds a later leader, and when a lost lease must be spared.
