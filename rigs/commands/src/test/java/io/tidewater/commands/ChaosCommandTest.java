@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,11 +19,12 @@ final class ChaosCommandTest {
 
   private Run run(String... arguments) throws Exception {
     Path out = Files.createTempFile(outputs, "run", ".txt");
+    List<String> command = new ArrayList<>(Main.program());
+    // A short run gains nothing from the second compiler, which would take the nodes' cores.
+    command.addAll(1, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    command.addAll(List.of(arguments));
     Process process =
-        new ProcessBuilder(Stream.concat(Main.program().stream(), Stream.of(arguments)).toList())
-            .redirectErrorStream(true)
-            .redirectOutput(out.toFile())
-            .start();
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(out.toFile()).start();
     if (!process.waitFor(90, TimeUnit.SECONDS)) {
       process.destroyForcibly();
       throw new AssertionError("the command did not end");
