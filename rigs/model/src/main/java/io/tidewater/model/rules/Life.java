@@ -56,7 +56,8 @@ final class Life {
     }
     if (job != null) {
       // A poll may hold the job for a moment and give it back, and the job has then started.
-      Job rerun = job.with(payload).with(Tries.none(due)).in(Waiting.from(now));
+      Lease brief = new Lease("", now, 0, false, job.tries());
+Job rerun = job.with(payload).with(Tries.none(due)).in(new Running(brief, now, false));
       boolean mayBeOut =
           job.phase() instanceof Waiting waiting
               && due(job, waiting).mayBeBy(now)
@@ -77,7 +78,7 @@ final class Life {
             state),
         when(
             mayBeFree && exchange.allows(new Answer.Saved()),
-            new State(fresh, state.dead(), Span.LONG_AGO)));
+            state.takenBy(fresh)));
   }
 
   private Stream<Job> replace(Job job, Payload payload, Span now) {

@@ -153,7 +153,7 @@ public final class Model {
           when known
               && call.queue().equals(name.queue())
               && beside(exchange).findAny().isEmpty()
-              && !timeline.has(_ -> true, now) ->
+              && !timeline.has(_ -> true, new Span(now.from() - 1_000, now.to())) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
       case Call.Disturb(var upset) when upset == Call.Upset.RESTORE ->
           plain(exchange, state -> life.restore(state, now));

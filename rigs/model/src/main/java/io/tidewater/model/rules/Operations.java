@@ -73,7 +73,7 @@ final class Operations {
           Payload old = letter.payload();
 
           Job job = Job.dueAtOnce(letter.type(), old.text(), old.expiresIn(), now);
-          return new Counted(state.without(letter).with(job).heldUntil(Span.LONG_AGO), 1);
+          return new Counted(state.without(letter).takenBy(job), 1);
         });
   }
 
