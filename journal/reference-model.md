@@ -19,6 +19,7 @@ Runs of 20,000 scripts took 111 s and 142 s on twelve shared cores. The rules ca
 | Bug | Test |
 |---|---|
 | A `concurrency` was passed, if it was set in a job's first second and that job was then removed | `young-job-frees-new-limit.txt` |
+| A limited job that never started was charged an attempt, if its lease ran out while it was being recorded | `UnrecordedLeaseTest` |
 | A new payload started after its expiry, which counted from the delay of the one that it replaced | `payload-inherits-later-expiry.txt` |
 | A job that a poll gave back unseen counted as begun, so a later expiry passed it by | `ExpiryTest.butNotOneThatItsClientGaveBackUnseen` |
 | After a restore, a second new payload started while the old lease still had time | `restored-rerun-forgets-lease.txt` |
@@ -37,6 +38,7 @@ Seen, and left as they are:
 
 - One job that failed after 2.5 s backed its type off to one job at a time, for as long as another ran.
 - An SQS send that was answered as a duplicate can still make its one message, if an earlier try was held up until the ID was free.
+- A cancel frees an ID from a dead letter's `remember_ms` only until the next job with that ID has finished.
 - Under slow reads, one cancel of a spilled, replaced job ended as unknown with no fault. That was at 1203f422, and has not recurred since 51e04459.
 - On these 3 MB disks a bulk call sometimes takes 500 ms. The cause was not looked for.
 

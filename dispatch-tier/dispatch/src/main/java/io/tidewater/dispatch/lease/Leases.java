@@ -210,7 +210,12 @@ public final class Leases {
       lease.type().acquittals().expired(lease, now);
       abandon(lease, now);
       lease.taker().countLease(lease, -1);
-      losses.add(lease, now);
+      if (lease.token().epoch() != null && !lease.recorded() && lease.extension() != null) {
+        // Its worker still waits to hear that it may start.
+        reportLoss(lease, /* shared= */ true);
+      } else {
+        losses.add(lease, now);
+      }
     }
     losses.judge(this::reportLoss, now);
     leaveSurplusToShards(now);

@@ -57,7 +57,7 @@ final class Life {
     if (job != null) {
       // A poll may hold the job for a moment and give it back, and the job has then started.
       Lease brief = new Lease("", now, 0, false, job.tries());
-Job rerun = job.with(payload).with(Tries.none(due)).in(new Running(brief, now, false));
+      Job rerun = job.with(payload).with(Tries.none(due)).in(new Running(brief, now, false));
       boolean mayBeOut =
           job.phase() instanceof Waiting waiting
               && due(job, waiting).mayBeBy(now)
@@ -76,9 +76,7 @@ Job rerun = job.with(payload).with(Tries.none(due)).in(new Running(brief, now, f
                 && (exchange.answer() instanceof Answer.Duplicate
                     || exchange.answer() instanceof Answer.Accepted),
             state),
-        when(
-            mayBeFree && exchange.allows(new Answer.Saved()),
-            state.takenBy(fresh)));
+        when(mayBeFree && exchange.allows(new Answer.Saved()), state.takenBy(fresh)));
   }
 
   private Stream<Job> replace(Job job, Payload payload, Span now) {

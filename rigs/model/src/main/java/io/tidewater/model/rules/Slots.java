@@ -68,7 +68,12 @@ final class Slots {
 
   /** Whether jobs may have been leased to this poll that its caller never got. */
   boolean mayHaveLostJobs(Exchange poll) {
-    return poll.isUnknown() || timeline.has(upset -> upset != Upset.BUSY, timeline.of(poll));
+    // SQS counts every receive, also one whose lease ran out while a recovering shard recorded it.
+    return poll.isUnknown()
+        || (poll.call() instanceof Call.Poll call
+            && call.receive()
+            && timeline.isUpset(timeline.of(poll)))
+        || timeline.has(upset -> upset != Upset.BUSY, timeline.of(poll));
   }
 
   boolean isPolled(String queue, Exchange during) {
@@ -126,7 +131,7 @@ final class Slots {
         || history.stream()
             .anyMatch(each ->
                 Policies.changesLimit(each.call())
-                    && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
+                    && timeline.of(each).overlaps(new Span(last, when.to())));
   }
 
   /** Once a slow job has ended, the dispatcher may try running fewer at once. */

@@ -111,12 +111,18 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
   }
 
   /** Once this job has finished, any dead letter's {@code remember_ms} may hold the ID again. */
-State takenBy(Job job) {
-List<Job> letters = dead.stream().map(letter -> letter.phase instanceof Dead(var since, var freed) && freed != null ? letter.in(new Dead(since, Span.LONG_AGO)) : letter).toList();
-return new State(job, letters, Span.LONG_AGO);
-}
+  State takenBy(Job job) {
+    List<Job> letters =
+        dead.stream()
+            .map(letter ->
+                letter.phase instanceof Dead(var since, var freed) && freed != null
+                    ? letter.in(new Dead(since, Span.LONG_AGO))
+                    : letter)
+            .toList();
+    return new State(job, letters, Span.LONG_AGO);
+  }
 
-State withDead(List<Job> letters) {
+  State withDead(List<Job> letters) {
     return new State(live, letters, heldUntil);
   }
 

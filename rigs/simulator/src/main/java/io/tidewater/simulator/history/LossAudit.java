@@ -177,7 +177,9 @@ final class LossAudit {
     lost.expiredAt = history.now();
     lost.spared = spared;
     Check.ATTEMPTS_EXACT.require(
-        !spared || lost.workers.stream().anyMatch(on -> mayExcuse(on, lost, isSuspects)),
+        !spared
+            || neverStarted(lease)
+            || lost.workers.stream().anyMatch(on -> mayExcuse(on, lost, isSuspects)),
         () -> "spared, though it was lost alone: " + history.storyOf(lease.key()));
     Check.ATTEMPTS_EXACT.require(
         spared
@@ -189,6 +191,12 @@ final class LossAudit {
     Check.ATTEMPTS_EXACT.require(
         together.size() < 2 || together.stream().allMatch(any -> any.spared),
         () -> "charged, though lost with others of its poll: " + history.storyOf(lease.key()));
+  }
+
+  /** A limited job may not start until its lease is recorded. */
+  private boolean neverStarted(LeaseToken lease) {
+    JobStory story = Objects.requireNonNull(history.storyOf(lease.key()));
+    return lease.epoch() != null && !Objects.requireNonNull(story.runOf(lease)).started();
   }
 
   private static boolean mayExcuse(Worker worker, Held lost, boolean isSuspects) {
