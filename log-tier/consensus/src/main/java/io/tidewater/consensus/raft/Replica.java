@@ -265,7 +265,7 @@ public final class Replica implements Group {
     }
     lastBeat = beat;
     recovery.noteIfCaughtUp();
-    recovery.endAcceptanceIfLed();
+    recovery.endAcceptanceIfOver();
     if (leadership != null) {
       leadership.tick(beat);
     } else {

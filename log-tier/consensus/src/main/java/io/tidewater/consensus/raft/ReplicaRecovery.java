@@ -33,6 +33,12 @@ final class ReplicaRecovery {
   /** Nobody may reach the floor, if the node that set it has since lost an unsynced tail. */
   private static final long FLOOR_DOUBT_MILLIS = 1000;
 
+  /**
+   * Long enough for empty nodes to start. After it, the group may have gone on without this replica
+   * and had another loss.
+   */
+  private static final long OUT_OF_TOUCH_MILLIS = 60_000;
+
   private final Replica replica;
   private final RaftNode host;
   private final GroupStore store;
@@ -50,6 +56,8 @@ final class ReplicaRecovery {
    */
   private @Nullable SortedSet<Integer> givenUp;
 
+  private final SortedSet<Integer> heardSinceInTouch = new TreeSet<>();
+  private long inTouchAtMillis;
   private long epochUsedBefore;
   private long nonce;
   private long sinceMillis;
@@ -60,6 +68,7 @@ final class ReplicaRecovery {
     host = replica.host();
     store = replica.store();
     sinceMillis = host.now();
+    inTouchAtMillis = sinceMillis;
   }
 
   boolean isSettled() {
@@ -77,9 +86,23 @@ final class ReplicaRecovery {
     askAtMillis = sinceMillis;
   }
 
-  void endAcceptanceIfLed() {
-    if (replica.leader() != 0) {
+  void endAcceptanceIfOver() {
+    if (replica.leader() != 0 || holders.size() <= 1) {
+      inTouchAtMillis = host.now();
+    }
+    if (replica.leader() != 0 || host.now() - inTouchAtMillis >= OUT_OF_TOUCH_MILLIS) {
       givenUp = null;
+    }
+  }
+
+  /** It is in touch each time that it has heard from a majority. */
+  private void noteContact(int node) {
+    // After a pause, messages may come before the next tick.
+    endAcceptanceIfOver();
+    heardSinceInTouch.add(node);
+    if (heardSinceInTouch.size() >= holders.size() / 2) {
+      heardSinceInTouch.clear();
+      inTouchAtMillis = host.now();
     }
   }
 
@@ -106,6 +129,9 @@ final class ReplicaRecovery {
 
   /** An empty replica learns only in this way whom to ask. */
   void heardOf(int node) {
+    if (replica.leader() == 0) {
+      noteContact(node);
+    }
     if (givenUp != null) {
       givenUp.remove(node);
     }
@@ -170,6 +196,7 @@ final class ReplicaRecovery {
 
   void acceptRisk(long epochUsed) {
     epochUsedBefore = epochUsed;
+    inTouchAtMillis = host.now();
     giveUp(isAtEase() ? List.of() : awaited());
     if (!isAtEase()) {
       goOnAtRisk();
@@ -205,6 +232,7 @@ final class ReplicaRecovery {
   }
 
   void resume(Standing standing) {
+    inTouchAtMillis = host.now();
     settle(standing.term(), standing.floor());
     shareAcceptance(standing.givenUp());
   }
