@@ -2,6 +2,13 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Records;
+import java.util.ArrayList;
+import java.util.Objects;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
@@ -42,16 +49,14 @@ class QueueQuotaTest {
 
   @Test
   void idsRememberedBeforeFormatFourDoNotFillAQueuesQuota() {
-    limitTo(1_000_000);
-    passThrough("rare", 200);
+    rememberAsFormatThreeDid(200);
     limitTo(5_000);
     passThrough("rare-later", 1);
   }
 
   @Test
   void spilledIdsFromBeforeFormatFourLeaveTheQuotaAndAreStillRemembered() {
-    limitTo(1_000_000);
-    passThrough("rare", 200);
+    rememberAsFormatThreeDid(200);
     IntStream.range(0, 500).forEach(i -> cluster.enqueueIn("other", "push" + i));
     cluster.world.runFor(3_000);
     limitTo(20_000);
@@ -107,6 +112,35 @@ class QueueQuotaTest {
   private void limitTo(long bytes) {
     Policy policy = Policy.EMPTY.withQueueQuota(bytes).withRemember(86_400_000L);
     cluster.setPolicies(Map.of(new TypeName("q", "*"), policy));
+    cluster.world.runFor(250);
+  }
+
+  /** With no quota yet, so that the leader leaves these stand-ins as they are. */
+  private void rememberAsFormatThreeDid(int count) {
+    cluster.rememberRareIdsFor(86_400_000L);
+    for (int i = 0; i < count; i++) {
+      cluster.enqueue("rare" + i);
+      cluster.complete("rare" + i);
+      storeStandInsAsOld();
+    }
+    var store = Objects.requireNonNull(cluster.host(1).program().leader).store();
+    assertThat(store.bytesOf("q").orElseThrow()).isGreaterThan(5_000);
+  }
+
+  private void storeStandInsAsOld() {
+    cluster
+        .host(1)
+        .execute(node -> {
+          ShardLeader leader = Objects.requireNonNull(node.leader);
+          List<JobRef> old = new ArrayList<>();
+          leader
+              .store()
+              .forEachResident(job ->
+                  old.add(job.with(Records.with(Status.class, job.statusOrInitial(), "leaseId", 0L))));
+          long next = leader.store().nextSequence();
+          leader.proposeImport(
+              List.of(), new Changes(old, new long[0], List.of(), List.of(), null, next), () -> {});
+        });
     cluster.world.runFor(250);
   }
 
