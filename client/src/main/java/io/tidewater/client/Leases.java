@@ -101,7 +101,7 @@ public final class Leases {
     }
 
     private void release(Delivery job) {
-      engine.core().report(Outcome.of(job.lease(), Outcome.Action.RELEASE));
+      engine.core().report(Outcome.givingBack(job.lease()));
     }
   }
 

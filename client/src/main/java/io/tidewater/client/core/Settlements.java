@@ -118,12 +118,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   void release(List<Delivery> jobs) {
     for (Delivery job : jobs) {
       report(
-          new Outcome(
-              job.lease(),
-              Outcome.Action.RELEASE,
-              "",
-              Outcome.BY_POLICY,
-              /* precedesStart= */ true));
+          Outcome.givingBack(job.lease()));
     }
   }
 

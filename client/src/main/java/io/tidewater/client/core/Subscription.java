@@ -242,7 +242,7 @@ public final class Subscription implements Part {
   }
 
   private void release(Lease lease) {
-    settle(lease, Outcome.of(lease.delivery().lease(), Outcome.Action.RELEASE));
+    settle(lease, Outcome.givingBack(lease.delivery().lease()));
   }
 
   private void settle(Lease lease, Outcome outcome) {

@@ -109,6 +109,7 @@ final class SubscriptionTest implements Subscription.Listener {
     assertThat(release.message().outcomes())
         .extracting(Outcome::action)
         .containsExactly(Action.RELEASE);
+    assertThat(release.message().outcomes().get(0).precedesStart()).isTrue();
     assertThat(cluster.expect(Subscribe.class, 1).message().slots()).isZero();
     complete(started.get(0));
     Arrival<Subscribe> back = cluster.expect(Subscribe.class, 20);

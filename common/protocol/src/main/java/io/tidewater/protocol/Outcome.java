@@ -67,6 +67,11 @@ public record Outcome(
     return new Outcome(lease, action, "", BY_POLICY);
   }
 
+  /** The release of a job that no handler has seen. */
+  public static Outcome givingBack(LeaseToken lease) {
+    return new Outcome(lease, Action.RELEASE, "", BY_POLICY, /* precedesStart= */ true);
+  }
+
   /** Whether its job may not start again at once, if it ever may. */
   public boolean holdsJobBack() {
     return switch (action) {

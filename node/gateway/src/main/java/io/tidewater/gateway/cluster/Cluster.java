@@ -129,7 +129,7 @@ public record Cluster(
 
   /** Gives jobs back uncharged. If that fails, their leases expire. */
   public void release(List<Delivery> jobs) {
-    var _ = report(Batches.map(jobs, job -> Outcome.of(job.lease(), Outcome.Action.RELEASE)));
+    var _ = report(Batches.map(jobs, job -> Outcome.givingBack(job.lease())));
   }
 
   /** Statistics that cover every shard: a sum that lacks one could pass for an empty queue. */
