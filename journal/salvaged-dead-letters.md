@@ -26,7 +26,8 @@ Only the last was built. In the same test none of 16,390 completed jobs then ran
 **The sender decides.** Only the node that reads the files knows whether they were an only copy. The first plan was to go by the cluster's number of copies. But with one copy a split's parent and child also hold the same jobs for a while, and `Survival`s had covered those too.
 A job now carries on only if its node is still the shard's only replica, the old replica had opened, and both its range and the map's hold the job.
 
-**A parent's leftovers are letters too.** A parent that [has forgotten its handover](bug-parent-forgets-handover.md) cannot tell the jobs that its child took from those that it has saved since. Making letters of them all caught jobs that had only just been confirmed, so those that its present leader saved carry on.
+**A parent's leftovers are letters too.** A parent that [has forgotten its handover](bug-parent-forgets-handover.md) cannot tell the jobs that its child took from those that it has saved since. Making letters of them all caught jobs that had only just been confirmed, so those that its present leader had saved were let through.
+That passed `SplitAndLossTest` only on its one seed: in seed 2 the leader changed before the map listed the child, and jobs that were confirmed after the loss became letters. So the first leader after a loss now logs the number at which the shard resumed.
 
 **A dead letter stays what it was.** Marking it as salvaged would make `dead redrive --salvaged` run jobs that had failed for good.
 

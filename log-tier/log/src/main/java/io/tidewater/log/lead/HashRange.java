@@ -43,6 +43,7 @@ public final class HashRange {
   private final Supplier<ShardLeader.Listener> relay;
   private final Clock clock;
   private final Function<LongPredicate, Leftovers> leftoversOf;
+  private final long firstOfTerm;
   private @Nullable Janitor strays;
   private @Nullable Leftovers leftovers;
   private long servedThrough = Long.MAX_VALUE;
@@ -69,6 +70,7 @@ public final class HashRange {
     this.relay = relay;
     this.clock = clock;
     this.leftoversOf = leftoversOf;
+    firstOfTerm = proposals.nextSequence();
     followMap();
   }
 
@@ -165,6 +167,11 @@ public final class HashRange {
     }
     if (hasUnnotedDamage(range)) {
       range = range.withDamageIn(group.epoch());
+      proposals.setRange(range);
+    }
+    if (group.epoch() > (range.resumption() == null ? 0 : range.resumption().epoch())
+        && topology.map().hasFormat(5)) {
+      range = range.with(new Changes.Resumption(group.epoch(), firstOfTerm));
       proposals.setRange(range);
     }
     followMap();
@@ -269,7 +276,7 @@ public final class HashRange {
     boolean empty = proposals.nextSequence() <= 1;
     long seal = Seals.draw(store.storage().platform().random(), empty);
     Range range =
-        new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null);
+        new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null, null);
     if (!group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;

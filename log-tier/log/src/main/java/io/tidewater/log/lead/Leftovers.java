@@ -36,7 +36,7 @@ final class Leftovers {
   private final BooleanSupplier isOnlyCopy;
   private final Clock clock;
   private final LongPredicate hashes;
-  private final long firstOfTerm;
+  private final long firstSinceLoss;
   private final Delivery delivery;
   private final List<JobRef> sent = new ArrayList<>();
   private long from;
@@ -46,7 +46,7 @@ final class Leftovers {
    * The shard must have stopped serving these hashes.
    *
    * @param firstOfTerm this leader saved the jobs from this number on, so no other shard has had
-   *     them
+   *     them. It serves at cluster format 4, which cannot store where the shard resumed
    */
   Leftovers(
       ShardStore store,
@@ -57,7 +57,8 @@ final class Leftovers {
       Clock clock,
       LongPredicate hashes,
       long firstOfTerm) {
-    this.firstOfTerm = firstOfTerm;
+    var resumption = Objects.requireNonNull(proposals.range()).resumption();
+    firstSinceLoss = resumption == null ? firstOfTerm : resumption.sequence();
     this.store = store;
     this.proposals = proposals;
     this.transitions = transitions;
@@ -138,7 +139,7 @@ final class Leftovers {
         JobView view = JobViews.exported(job.key(), record, job.statusOrInitial());
         delivery.add(
             List.of(
-                job.sequence() >= firstOfTerm ? view : JobViews.inDoubt(view, clock.wallMillis())));
+                job.sequence() >= firstSinceLoss ? view : JobViews.inDoubt(view, clock.wallMillis())));
         sent.add(job);
       } else if (current.newest() != null && !isOnlyCopy.getAsBoolean()) {
         // A peer will mend it.

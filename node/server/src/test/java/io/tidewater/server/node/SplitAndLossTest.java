@@ -193,11 +193,28 @@ class SplitAndLossTest {
     story.endSplits();
 
     assertThat(later).filteredOn(id -> story.cluster.lookUp(id).isEmpty()).isEmpty();
-    List<String> runs = story.drain();
-    assertThat(runs).containsAll(later);
-    story.checkEachRanOnceOrIsSalvaged(before, runs);
+    assertThat(story.drain()).containsAll(before).containsAll(later).doesNotHaveDuplicates();
     story.putBack(1, disks.getFirst());
     assertThat(story.drain()).noneMatch(before::contains).noneMatch(later::contains);
+  }
+
+  @Test
+  void jobsThatAParentHasSavedSinceTheLossRunThoughItsLeaderChanges() {
+    Story story = new Story(1);
+    story.startSplits();
+    story.cluster.host(3).crash();
+    story.advanceTo(Phase.TAKEN_OVER);
+    story.loseDisks(List.of(1, 2));
+    List<String> later = story.save("later", 90);
+    for (Host<?> host : story.cluster.hosts.subList(0, 3)) {
+      host.crash();
+      host.start();
+      story.cluster.world.runFor(2_000);
+    }
+
+    story.endSplits();
+
+    assertThat(story.drain()).containsExactlyInAnyOrderElementsOf(later);
   }
 
   @Test
@@ -238,6 +255,11 @@ class SplitAndLossTest {
     story.putBack(4, disks.getFirst());
     runs.addAll(story.drain());
 
-    story.checkEachRanOnceOrIsSalvaged(missed, runs);
+    if (phase == Phase.LISTED) {
+      // The parents have dropped their copies, so some were only on the lost disks.
+      story.checkEachRanOnceOrIsSalvaged(missed, runs);
+    } else {
+      assertThat(runs).containsAll(missed).doesNotHaveDuplicates();
+    }
   }
 }

@@ -140,6 +140,9 @@ public record Changes(
 
   public record Holder(int node, long epoch) {}
 
+  /** The jobs from this number on were saved after the loss that began this epoch. */
+  public record Resumption(long epoch, long sequence) {}
+
   /**
    * The hashes that a shard serves.
    *
@@ -149,6 +152,7 @@ public record Changes(
    * @param survivals only as 18101d19 stored them
    * @param damagedInEpoch the last in which a leader had a damaged record, if a loss began it
    * @param purges the latest last. From cluster format 4
+   * @param resumption after the latest accepted loss. From cluster format 5
    */
   public record Range(
       long firstHash,
@@ -159,7 +163,8 @@ public record Changes(
       @Extension(131) @Nullable List<Survival> survivals,
       @Extension(201) @Nullable Integer calledOffChild,
       @Extension(260) @Nullable List<Purge> purges,
-      @Extension(291) @Nullable Long damagedInEpoch) {
+      @Extension(291) @Nullable Long damagedInEpoch,
+ @Extension(460) @Nullable Resumption resumption) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
@@ -174,12 +179,18 @@ public record Changes(
           survivals,
           calledOffChild,
           purges,
-          damagedInEpoch);
+          damagedInEpoch,
+ resumption);
     }
 
     public Range withDamageIn(long epoch) {
       return new Range(
-          firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, purges, epoch);
+          firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, purges, epoch, resumption);
+    }
+
+    public Range with(Resumption latest) {
+      return new Range(
+          firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, purges, damagedInEpoch, latest);
     }
 
     public Range purging(List<JobRef> jobs, long nowMillis) {
@@ -193,7 +204,8 @@ public record Changes(
           survivals,
           calledOffChild,
           all,
-          damagedInEpoch);
+          damagedInEpoch,
+ resumption);
     }
 
     public boolean mayHavePurged(Job job, long sinceMillis) {
@@ -210,7 +222,8 @@ public record Changes(
           survivals,
           calledOffChild,
           purges,
-          damagedInEpoch);
+          damagedInEpoch,
+ resumption);
     }
 
     /** A shard draws its seal as soon as the cluster has that format. */
@@ -228,18 +241,19 @@ public record Changes(
           survivals,
           calledOffChild,
           purges,
-          damagedInEpoch);
+          damagedInEpoch,
+ resumption);
     }
 
     /** That child of a split, and every earlier one, will never get a part of this range. */
     public Range callingOff(int child) {
       return new Range(
-          firstHash, lastHash, strays, ticked, seal, survivals, child, purges, damagedInEpoch);
+          firstHash, lastHash, strays, ticked, seal, survivals, child, purges, damagedInEpoch, resumption);
     }
 
     /** For the child of a split, which has a history of its own. */
     public Range part(long first, long last) {
-      return new Range(first, last, false, ticked, seal, survivals, null, purges, null);
+      return new Range(first, last, false, ticked, seal, survivals, null, purges, null, null);
     }
   }
 
