@@ -117,8 +117,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   @SuppressWarnings("FutureReturnValueIgnored") // At worst the lease expires.
   void release(List<Delivery> jobs) {
     for (Delivery job : jobs) {
-      report(
-          Outcome.givingBack(job.lease()));
+      report(Outcome.givingBack(job.lease()));
     }
   }
 

@@ -6,20 +6,20 @@ import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.protocol.Records;
-import java.util.ArrayList;
-import java.util.Objects;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -136,7 +136,8 @@ class QueueQuotaTest {
           leader
               .store()
               .forEachResident(job ->
-                  old.add(job.with(Records.with(Status.class, job.statusOrInitial(), "leaseId", 0L))));
+                  old.add(
+                      job.with(Records.with(Status.class, job.statusOrInitial(), "leaseId", 0L))));
           long next = leader.store().nextSequence();
           leader.proposeImport(
               List.of(), new Changes(old, new long[0], List.of(), List.of(), null, next), () -> {});

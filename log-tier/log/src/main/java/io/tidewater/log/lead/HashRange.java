@@ -276,7 +276,8 @@ public final class HashRange {
     boolean empty = proposals.nextSequence() <= 1;
     long seal = Seals.draw(store.storage().platform().random(), empty);
     Range range =
-        new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null, null);
+        new Range(
+            listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null, null);
     if (!group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;

@@ -139,7 +139,9 @@ final class Leftovers {
         JobView view = JobViews.exported(job.key(), record, job.statusOrInitial());
         delivery.add(
             List.of(
-                job.sequence() >= firstSinceLoss ? view : JobViews.inDoubt(view, clock.wallMillis())));
+                job.sequence() >= firstSinceLoss
+                    ? view
+                    : JobViews.inDoubt(view, clock.wallMillis())));
         sent.add(job);
       } else if (current.newest() != null && !isOnlyCopy.getAsBoolean()) {
         // A peer will mend it.

@@ -164,7 +164,7 @@ public record Changes(
       @Extension(201) @Nullable Integer calledOffChild,
       @Extension(260) @Nullable List<Purge> purges,
       @Extension(291) @Nullable Long damagedInEpoch,
- @Extension(460) @Nullable Resumption resumption) {
+      @Extension(460) @Nullable Resumption resumption) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
@@ -180,17 +180,35 @@ public record Changes(
           calledOffChild,
           purges,
           damagedInEpoch,
- resumption);
+          resumption);
     }
 
     public Range withDamageIn(long epoch) {
       return new Range(
-          firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, purges, epoch, resumption);
+          firstHash,
+          lastHash,
+          strays,
+          ticked,
+          seal,
+          survivals,
+          calledOffChild,
+          purges,
+          epoch,
+          resumption);
     }
 
     public Range with(Resumption latest) {
       return new Range(
-          firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, purges, damagedInEpoch, latest);
+          firstHash,
+          lastHash,
+          strays,
+          ticked,
+          seal,
+          survivals,
+          calledOffChild,
+          purges,
+          damagedInEpoch,
+          latest);
     }
 
     public Range purging(List<JobRef> jobs, long nowMillis) {
@@ -205,7 +223,7 @@ public record Changes(
           calledOffChild,
           all,
           damagedInEpoch,
- resumption);
+          resumption);
     }
 
     public boolean mayHavePurged(Job job, long sinceMillis) {
@@ -223,7 +241,7 @@ public record Changes(
           calledOffChild,
           purges,
           damagedInEpoch,
- resumption);
+          resumption);
     }
 
     /** A shard draws its seal as soon as the cluster has that format. */
@@ -242,13 +260,22 @@ public record Changes(
           calledOffChild,
           purges,
           damagedInEpoch,
- resumption);
+          resumption);
     }
 
     /** That child of a split, and every earlier one, will never get a part of this range. */
     public Range callingOff(int child) {
       return new Range(
-          firstHash, lastHash, strays, ticked, seal, survivals, child, purges, damagedInEpoch, resumption);
+          firstHash,
+          lastHash,
+          strays,
+          ticked,
+          seal,
+          survivals,
+          child,
+          purges,
+          damagedInEpoch,
+          resumption);
     }
 
     /** For the child of a split, which has a history of its own. */
