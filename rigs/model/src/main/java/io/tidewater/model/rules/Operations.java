@@ -39,10 +39,16 @@ final class Operations {
               choices(state.unfinished(), scan).flatMap(jobs -> retryNow(state, jobs, now));
           case REDRIVE -> choices(state.dead(), scan).flatMap(jobs -> redrive(state, jobs, now));
           case DELETE_DEAD ->
-              choices(state.dead(), scan)
-                  .map(jobs -> delete(state.heldUntil(life.heldUntil(state, jobs, now)), jobs));
+              choices(state.dead(), scan).map(jobs -> delete(holdingFor(life, state, jobs, now), jobs));
         };
     return call.dryRun() ? done.map(each -> new Counted(state, each.count)) : done;
+  }
+
+  /**
+   * A newer job ends the hold of a deleted letter, whether it came before the deletion or after.
+   */
+  private static State holdingFor(Life life, State state, List<Job> letters, Span now) {
+    return state.live() != null ? state : state.heldUntil(life.heldUntil(state, letters, now));
   }
 
   private static Stream<Counted> retryNow(State state, List<Job> jobs, Span now) {
