@@ -210,12 +210,6 @@ final class Operations {
 
   private Refusal.@Nullable Rejected raiseFormat(ControlRequest.RaiseFormat request, Draft draft) {
     int wanted = request.formatVersion();
-    if (wanted < draft.formatVersion()) {
-      return new Refusal.Rejected(
-          request.requestId(),
-          "invalid",
-          "the format version is " + draft.formatVersion() + " and never goes down");
-    }
     if (wanted < ClusterMap.FORMAT_MAX) {
       // The last release's upgrade step, which must not end a hold.
       return null;

@@ -229,6 +229,9 @@ class RequestsTest {
         .hasFieldOrPropertyWithValue("code", "node_too_old");
     assertThat(cluster.ask(2, id -> new ControlRequest.RaiseFormat(id, ClusterMap.FORMAT_MAX)))
         .isInstanceOf(ControlReply.Done.class);
+    // An upgrade script may ask for a format that the cluster has passed by itself.
+    assertThat(cluster.ask(2, id -> new ControlRequest.RaiseFormat(id, ClusterMap.FORMAT_MIN)))
+        .isInstanceOf(ControlReply.Done.class);
   }
 
   @Test

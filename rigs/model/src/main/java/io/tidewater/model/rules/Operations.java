@@ -39,7 +39,8 @@ final class Operations {
               choices(state.unfinished(), scan).flatMap(jobs -> retryNow(state, jobs, now));
           case REDRIVE -> choices(state.dead(), scan).flatMap(jobs -> redrive(state, jobs, now));
           case DELETE_DEAD ->
-              choices(state.dead(), scan).map(jobs -> delete(holdingFor(life, state, jobs, now), jobs));
+              choices(state.dead(), scan)
+                  .map(jobs -> delete(holdingFor(life, state, jobs, now), jobs));
         };
     return call.dryRun() ? done.map(each -> new Counted(state, each.count)) : done;
   }
