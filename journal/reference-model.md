@@ -39,7 +39,7 @@ Seen, and left as they are:
 - One job that failed after 2.5 s backed its type off to one job at a time, for as long as another ran.
 - An SQS send that was answered as a duplicate can still make its one message, if an earlier try was held up until the ID was free.
 - A cancel frees an ID from a dead letter's `remember_ms` only until the next job with that ID has finished.
-- Under slow reads, one cancel of a spilled, replaced job ended as unknown with no fault. That was at 1203f422, and has not recurred since 51e04459.
+- Under slow reads, a cancel of a spilled job sometimes ended as unknown with no fault, and a listing showed a dead letter that was being deleted as damaged. Both are fixed. A read took the slot tables when its task began, by when a checkpoint could have dropped the job's. It now takes them when it is asked for. Making the checkpoint wait for the reads was not tried, as it would slow every one.
 - On these 3 MB disks a bulk call sometimes takes 500 ms. The cause was not looked for.
 
 ## Old bugs put back

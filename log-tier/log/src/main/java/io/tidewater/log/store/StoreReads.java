@@ -309,13 +309,11 @@ public final class StoreReads {
         unlocated.addLong(job.sequence());
       }
     }
+    Background.Task<List<Rows.Stored>> locate =
+        store.index().slots().locateLater(sorted(unlocated));
     run(
         () -> {
-          store
-              .index()
-              .slots()
-              .locate(sorted(unlocated))
-              .forEach(row -> extents.add(Extent.of(row)));
+          locate.run().forEach(row -> extents.add(Extent.of(row)));
           return store
               .reader()
               .read(

@@ -1,5 +1,6 @@
 package io.tidewater.log.store.index;
 
+import io.tidewater.platform.Background;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
@@ -141,10 +142,13 @@ public final class SlotTables {
 
   /** Where these jobs lie, without their statuses, in no order. The numbers ascend. */
   public List<Rows.Stored> locate(long[] sequences) throws IOException {
+    return locate(tables, sequences);
+  }
+
+  private List<Rows.Stored> locate(List<SlotTable> now, long[] sequences) throws IOException {
     if (sequences.length == 0) {
       return List.of();
     }
-    List<SlotTable> now = tables;
     LongArrayList ranks = new LongArrayList();
     visitBrief(
         now, sequences, (row, at, table) -> ranks.addLong((long) table << 32 | row.rankAt(at)));
@@ -162,6 +166,12 @@ public final class SlotTables {
       }
     }
     return found;
+  }
+
+  /** The same as of now, though the jobs may end and their table be dropped before the task runs. */
+  public Background.Task<List<Rows.Stored>> locateLater(long[] sequences) {
+    List<SlotTable> now = tables;
+    return () -> locate(now, sequences);
   }
 
   /** Gives each job's place in a brief row. The numbers ascend; unknown ones are left out. */
