@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** The rules that span IDs, which are those of limits. They need only what workers saw. */
 final class Slots {
+  /** A poll is answered by one dispatcher, while another's jobs may still be on their way back. */
+  private static final long GIVE_BACK_NANOS = 10_000_000;
+
   /** A lease was open at most during {@code maybe}, and at least during {@code surely}. */
   private record Slot(Exchange poll, Offer offer, Span granted, Span maybe, Span surely) {
     String queue() {
@@ -76,12 +79,13 @@ final class Slots {
         || timeline.has(upset -> upset != Upset.BUSY, timeline.of(poll));
   }
 
+  /** Whether a poll may hold jobs that it will give back unseen. */
   boolean isPolled(String queue, Exchange during) {
     return history.stream()
         .anyMatch(each ->
             each.call() instanceof Call.Poll poll
                 && poll.queue().equals(queue)
-                && !each.precedes(during)
+                && each.endNanos() + GIVE_BACK_NANOS > during.startNanos()
                 && !during.precedes(each));
   }
 

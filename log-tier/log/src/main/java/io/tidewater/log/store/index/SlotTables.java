@@ -168,7 +168,9 @@ public final class SlotTables {
     return found;
   }
 
-  /** The same as of now, though the jobs may end and their table be dropped before the task runs. */
+  /**
+   * The same as of now, though the jobs may end and their table be dropped before the task runs.
+   */
   public Background.Task<List<Rows.Stored>> locateLater(long[] sequences) {
     List<SlotTable> now = tables;
     return () -> locate(now, sequences);
