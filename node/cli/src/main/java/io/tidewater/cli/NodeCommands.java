@@ -267,9 +267,10 @@ final class NodeCommands {
     @Override
     boolean run(Tidewater client) {
       client.admin().raiseFormat(version);
+      int reached = client.admin().nodes().formatVersion();
       output.print(
-          json -> json.writeNumberProperty("format_version", version),
-          "The cluster has format " + version + ".");
+          json -> json.writeNumberProperty("format_version", reached),
+          "The cluster has format " + reached + ".");
       return true;
     }
   }
