@@ -4,6 +4,7 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -256,6 +257,21 @@ class MergeTest {
 
     assertThat(target.sweep(Operation.EXPORT, ALL).getFirst().expiresFromMillis())
         .isEqualTo(backup[0].expiresFromMillis());
+  }
+
+  @Test
+  void aRestoreKeepsTheHoldOfALateCompletionBesideANewerJob() {
+    source.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("doc", "first");
+    LeaseToken lease = source.lease("doc");
+    source.report(lease, Action.FAIL_PERMANENTLY, 0);
+    source.edit("doc", "newer", 0);
+    source.report(lease, Action.COMPLETE, 0);
+
+    bring(false, backUp());
+    target.run("doc", Action.COMPLETE);
+
+    assertThat(target.enqueue("doc", "repeat")).isEqualTo(EnqueueResult.Status.DUPLICATE);
   }
 
   @Test

@@ -167,15 +167,20 @@ final class Merger {
   private void takeStandIn(
       Job standIn, JobState state, @Nullable CurrentJob unfinished, List<CurrentJob> here) {
     long time = standIn.dueAtMillis();
-    if ((unfinished != null && !(salvaged && unfinished.enqueuedAtMillis() <= time))
+    boolean endsJob = salvaged && unfinished != null && unfinished.enqueuedAtMillis() <= time;
+    // A dead letter that is completed late leaves its hold beside a newer job.
+    boolean precedesJob = !salvaged && unfinished != null && time <= unfinished.enqueuedAtMillis();
+    if ((unfinished != null && !endsJob && !precedesJob)
         || here.stream()
             .anyMatch(other -> other.job().isStandIn() && other.enqueuedAtMillis() >= time)) {
       return;
     }
-    if (unfinished != null && unfinished.job().enqueuedAtMillis() >= standIn.enqueuedAtMillis()) {
-      supersede(unfinished.job());
-    } else if (unfinished != null) {
-      displace(unfinished.job());
+    if (unfinished != null && endsJob) {
+      if (unfinished.job().enqueuedAtMillis() >= standIn.enqueuedAtMillis()) {
+        supersede(unfinished.job());
+      } else {
+        displace(unfinished.job());
+      }
     }
     proposals.restore(standIn, state);
     idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
