@@ -110,6 +110,7 @@ final class Feeds {
     }
     List<Integer> present = cluster.dispatchersOf(demand.queue(), place);
     int width = cluster.topology().widthOf(demand.queue());
+    int formerFirst = ranking.isEmpty() ? 0 : ranking.get(0);
     // A dispatcher with an older map may have named a node from which nobody would call it back.
     List<Integer> peers = cluster.peersOf(demand.queue());
     if (!present.equals(ranking) || width == 1 || !peers.contains(referral)) {
@@ -130,6 +131,10 @@ final class Feeds {
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
+        // Its jobs, even those still on their way, will run beside its successor's.
+        if (!stopping && (feed.peer.id == formerFirst || !owner.busyAt(feed.peer.id).isEmpty())) {
+          tellOfOtherSources();
+        }
         feed.cancel();
       }
     }
@@ -165,6 +170,16 @@ final class Feeds {
       }
     }
     shared = shares;
+  }
+
+  /** Only an open subscription can say so. */
+  private void tellOfOtherSources() {
+    hasOtherSources = true;
+    for (Feed feed : feeds) {
+      if (feed.slots > 0 && !feed.toldOfOtherSources) {
+        feed.restate();
+      }
+    }
   }
 
   /**
@@ -337,9 +352,13 @@ final class Feeds {
       if (slots != 0 && (slots != newSlots || hasNews || !foreign.equals(newForeign))) {
         slots = newSlots;
         foreign = newForeign;
-        resized = true;
-        followUp(subscribe(id(), List.of(), List.of(), Map.of()));
+        restate();
       }
+    }
+
+    void restate() {
+      resized = true;
+      followUp(subscribe(id(), List.of(), List.of(), Map.of()));
     }
 
     @Override
@@ -360,6 +379,9 @@ final class Feeds {
           // Jobs from a new side suggest a failover, which an idle connection would not notice.
           source = peer.id;
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
+          if (!hasOtherSources && owner.busyUnknownTo(peer.id) > 0) {
+            tellOfOtherSources();
+          }
         }
         owner.delivered(got, Freshness.ofDelivery(replySentAtMillis()));
         deliveredAtMillis = cluster.scheduler.now();

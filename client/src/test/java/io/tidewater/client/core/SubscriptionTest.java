@@ -105,7 +105,9 @@ final class SubscriptionTest implements Subscription.Listener {
     deliver(first, 2);
     deliver(standby, 1);
     assertThat(started).hasSize(2);
-    Arrival<Report> release = cluster.expect(Report.class, 110);
+    cluster.run(1);
+    assertThat(toldOfOtherSources()).containsExactly(first, standby);
+    Arrival<Report> release = cluster.expect(Report.class, 109);
     assertThat(release.message().outcomes())
         .extracting(Outcome::action)
         .containsExactly(Action.RELEASE);
@@ -276,6 +278,47 @@ final class SubscriptionTest implements Subscription.Listener {
         .allMatch(again -> Boolean.TRUE.equals(again.hasOtherSources()))
         .extracting(Subscribe::queue)
         .containsExactlyInAnyOrder("second", "second", FakeCluster.QUEUE, FakeCluster.QUEUE);
+  }
+
+  @ParameterizedTest(name = "with the first one''s job ended: {0}")
+  @CsvSource({"false", "true"})
+  void twoDispatchersAreToldOfOtherSourcesIfTheirJobsRunTogether(boolean ended) {
+    subscribe();
+    deliver(first, 1);
+    if (ended) {
+      complete(started.get(0));
+    }
+    deliver(standby, 1);
+    cluster.run(1);
+
+    assertThat(toldOfOtherSources()).isEqualTo(ended ? List.of() : List.of(first, standby));
+  }
+
+  @ParameterizedTest(name = "with a job that has arrived: {0}")
+  @CsvSource({"false", "true"})
+  void aReplacedDispatcherIsToldOfOtherSourcesBeforeItsWorkerLeaves(boolean arrived) {
+    subscribe();
+    if (arrived) {
+      deliver(first, 1);
+    }
+    cluster.grow(30);
+    cluster.publish(1, Map.of());
+    List<Integer> successors = List.of(cluster.dispatcher(0), cluster.dispatcher(1));
+    assertThat(successors).doesNotContain(first);
+    // The client learns the map as it dials again.
+    feeds.get(standby).link().breakOff();
+    cluster.run(100);
+
+    assertThat(toldOfOtherSources()).contains(first).containsAll(successors);
+  }
+
+  /** A dispatcher reads nothing else in a request for no slots. */
+  private List<Integer> toldOfOtherSources() {
+    return cluster.take(Subscribe.class).stream()
+        .filter(ask -> ask.message().slots() > 0)
+        .filter(ask -> Boolean.TRUE.equals(ask.message().hasOtherSources()))
+        .map(Arrival::node)
+        .toList();
   }
 
   @ParameterizedTest(name = "after {0} ms, with the first ended: {1}")
