@@ -115,9 +115,20 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
                   .exceptionally(unanswered -> Optional.empty())
                   .thenCompose(found ->
                       found.filter(job -> job.key().equals(key)).isPresent()
-                          ? remove(queue, id, key, caller)
+                          ? removeAgain(queue, id, key, caller, failure)
                           : CompletableFuture.failedFuture(failure));
         });
+  }
+
+  /** If the job has gone by now, the try that is in doubt may be what removed it. */
+  private CompletableFuture<Optional<JobView>> removeAgain(
+      String queue, String id, JobKey key, Caller caller, Failure doubt) {
+    return remove(queue, id, key, caller)
+        .exceptionally(unanswered -> Optional.empty())
+        .thenCompose(gone ->
+            gone.isPresent()
+                ? CompletableFuture.completedFuture(gone)
+                : CompletableFuture.failedFuture(doubt));
   }
 
   @Override
