@@ -28,5 +28,5 @@ The poisoned address book was the visible part. A copy's higher term or later ma
 
 This replaced the leader's own check, which took 3 s to accept a move. In `AddressTest` a moved node is ready within 2 s of simulated time, and copies of all three directories stop without changing one entry of a live book.
 
-A node is misled only if [its peers cannot reach the real owner either](bug-copy-takes-its-nodes-place.md). The address in the map wins as soon as its owner speaks, or after ten seconds if the other has gone.
+A node is misled only if [its peers cannot reach the real owner either](bugs/copy-takes-its-nodes-place.md). The address in the map wins as soon as its owner speaks, or after ten seconds if the other has gone.
 A copy of a node that is down is that node, moved and on an old disk, which [the returning-replica rule](returning-replica.md) makes safe.

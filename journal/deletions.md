@@ -30,7 +30,7 @@ The list comes from a search for every such call outside the rigs and the comman
 | `Pass.advance` | Ends jobs in a catch-up or a split | The leader's bitmap lacks them |
 | `HashRange.removeStrays` | Ends the jobs that a split gave away | The map lists the child as their owner |
 | `ColdIds`, `SlotTables`, `Blobs` | Deletes tables and blobs | A durable write has replaced them, or they have no row. They hold no payload |
-| `RocksMender`, `Blobs.writeBack` | Rewrites a flipped bit | Two checksums agree, [where there are two](bug-wide-damage-mended-as-one-bit.md) |
+| `RocksMender`, `Blobs.writeBack` | Rewrites a flipped bit | Two checksums agree, [where there are two](bugs/wide-damage-mended-as-one-bit.md) |
 | `Ballast.adopt` | Reuses a file's room | One of the above was deleting it |
 | `StoredFile` | Replaces a control file | The new one is synced first |
 

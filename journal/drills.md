@@ -3,7 +3,7 @@
 ## The problem
 
 A copy of a data directory has the live cluster's map. Started at another address while its node was down, it took that node's place, and a purge that was meant for the drill removed 200 of 200 live jobs.
-[An earlier entry](bug-copy-takes-its-nodes-place.md) held that a copy cannot be told from a move. It overlooked that a drill has other seeds.
+[An earlier entry](bugs/copy-takes-its-nodes-place.md) held that a copy cannot be told from a move. It overlooked that a drill has other seeds.
 
 ## The rule
 

@@ -1,7 +1,7 @@
 # When an edit is confirmed
 
 An edit of a policy, limit or schedule was confirmed as soon as the control group had it. Two nodes that were cut off with a shard's majority then
-[started 841 paused jobs](bug-pause-misses-cut-off-pair.md), and a new concurrency [missed a silent shard's leases](bug-limit-set-while-a-shard-is-silent.md).
+[started 841 paused jobs](bugs/pause-misses-cut-off-pair.md), and a new concurrency [missed a silent shard's leases](bugs/limit-set-while-a-shard-is-silent.md).
 
 ## Options
 

@@ -6,7 +6,7 @@ Three faults had one cause: the worker took whatever a handler did, or failed to
 
 `close()` interrupted the handlers and reported the `InterruptedException` as a failure, so one SIGTERM made dead letters of 16 jobs of 16 that had
 no retries. Releasing only on that exception would not do, since interrupted code throws `ClosedByInterruptException`, an SQL error, or whatever
-its own `catch` makes of them. So the worker notes why it cut a run short, and that reason decides. A handler that returned still completed its job, which [was a mistake](bug-java-cut-short-completes.md).
+its own `catch` makes of them. So the worker notes why it cut a run short, and that reason decides. A handler that returned still completed its job, which [was a mistake](bugs/java-cut-short-completes.md).
 One that ignores the interrupt is released after two seconds too. It may then overlap with its next run, as it would have when its lease expired.
 
 ## A handler that will not end

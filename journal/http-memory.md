@@ -30,4 +30,4 @@ every body that was already admitted would be parsed anyway. `HttpLimitsTest` ke
 A poll gives its charge back once it has been read, because an overdraft held for a 20-second wait would stall other polls. The lists of types of waiting polls
 are therefore bounded only by the limit on connections.
 
-The budgets were later [divided](bug-slow-producer-stops-http.md), so that a slow sender holds up nobody.
+The budgets were later [divided](bugs/slow-producer-stops-http.md), so that a slow sender holds up nobody.

@@ -22,11 +22,11 @@ Shards forget a sender after five minutes. So a client stops resending after thr
 
 ## What it costs
 
-- A second mark for each such job, and some 100 bytes for five minutes in each replica for each client that has used its shard, [up to a bound](bug-short-lived-clients-kill-nodes.md).
+- A second mark for each such job, and some 100 bytes for five minutes in each replica for each client that has used its shard, [up to a bound](bugs/short-lived-clients-kill-nodes.md).
 - One batch in flight where Node.js had four and Python two. A batch with a job for a shard that has no leader holds up the client's other jobs, for 15 s at most each time.
 - One client's top rate, with jobs of 64 B and three nodes on the same four cores: Node.js fell from 79,000 jobs a second (63,000 to 103,000) to 47,000 (42,000 to 48,000),
   and Python from 25,000 to 20,000. These are medians of three alternating runs against the same nodes, on a busy machine.
 
 ## What is left
 
-An SQS SDK's retry has no sender or serial, and [is known by its invocation ID](bug-sqs-retry-makes-second-message.md) instead.
+An SQS SDK's retry has no sender or serial, and [is known by its invocation ID](bugs/sqs-retry-makes-second-message.md) instead.

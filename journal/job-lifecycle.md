@@ -40,7 +40,7 @@ A recorded lease pays about 1.1 KB for its states, its event and its policy.
 
 ## Removed jobs that still run
 
-A cancelled job's handler runs on, and must keep its slot. `KeptSlots` listed such leases in the queue's fence, which was [copied for each job and logged whole](bug-kept-slots-outgrow-entry.md).
+A cancelled job's handler runs on, and must keep its slot. `KeptSlots` listed such leases in the queue's fence, which was [copied for each job and logged whole](bugs/kept-slots-outgrow-entry.md).
 
 | Option | Outcome |
 |---|---|

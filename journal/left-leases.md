@@ -1,6 +1,6 @@
 # Telling a dispatcher of leases that it does not hold
 
-After a failover the list of workers lacked every job that had outlived its dispatcher. And a hung type [took the pollers](bug-restart-gives-reserve-to-hung-type.md) that had been kept free, since one that hangs sends no poll.
+After a failover the list of workers lacked every job that had outlived its dispatcher. And a hung type [took the pollers](bugs/restart-gives-reserve-to-hung-type.md) that had been kept free, since one that hangs sends no poll.
 
 ## Who tells
 

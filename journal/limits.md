@@ -61,7 +61,7 @@ Majorities are of hashes, not of shards, so that a split changes none. The recor
 
 - A horizon names the hashes that it left out. Otherwise renewals in healthy shards would keep pushing it on, and each later count would wait a whole lease again.
 - A dispatcher may extend a lease whose recorded end has passed. That is refused if the shard's horizon has lapsed since, as the slot may be another job's.
-- A lease of 12 hours makes the horizon 12 hours. [Lowering it](bug-horizon-outlasts-its-lease.md) needs every shard's word.
+- A lease of 12 hours makes the horizon 12 hours. [Lowering it](bugs/horizon-outlasts-its-lease.md) needs every shard's word.
 - Starts leave no record that a stand-in could fence, so for a rate the horizon serves as the issuer's own lease. A home shard that has never been stood in for does not wait for a silent one, which cannot have issued.
 
 ## Wrong guesses

@@ -43,7 +43,7 @@ names them and the end of the best log that is left. The poll goes on, so puttin
 If no voter has any log left, the replica with the longest founds the group anew.
 
 The control group needed one thing more. Its best log may be older than the map that other nodes have cached, and a leader behind its own cache does nothing, so it would have stayed idle for good.
-After an accepted loss the leader commits the latest cached map whole, [under a version that jumps too](bug-returning-disk-rolls-back-map.md).
+After an accepted loss the leader commits the latest cached map whole, [under a version that jumps too](bugs/returning-disk-rolls-back-map.md).
 
 ## The model
 

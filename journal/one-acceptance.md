@@ -4,7 +4,7 @@
 
 In an independent, model-run test with one node dead, one killed and one catching up, three of four runs needed three rounds. A seeded test on simulated nodes then failed for all six mixes of faults that it tries.
 
-A survivor that was catching up [sets its replicas aside](bug-survivor-ahead-of-its-log.md) when it learns of the loss. That undid the acceptance in three ways.
+A survivor that was catching up [sets its replicas aside](bugs/survivor-ahead-of-its-log.md) when it learns of the loss. That undid the acceptance in three ways.
 
 - Its peers had settled with its log as their floor, and that log was now gone.
 - Its node began a new life, in which every replica must hear from all its peers again, the dead one too.

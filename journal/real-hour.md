@@ -59,4 +59,4 @@ On 9e8b4cca, `bench workloads/hour.json --scale 0.5 --kill 2=1800s --restart 2=1
 | Peaks, for all three nodes | 10.2 GB resident, 173 of 256 MB of dispatch memory, 33.8 of 72 GB of disk |
 
 Every rule held. **It failed on latency:** enqueue p99 was 31 to 997 ms by window, against 25. The node's return held up some healthy jobs for 12 s.
-Healthy types also waited up to 118 s after a stall early on, and 54 s as the recovery began. The first was [a bug](bug-stall-limits-healthy-types.md). The second looks the same, but has not been run on the mended code.
+Healthy types also waited up to 118 s after a stall early on, and 54 s as the recovery began. The first was [a bug](bugs/stall-limits-healthy-types.md). The second looks the same, but has not been run on the mended code.

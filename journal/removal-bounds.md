@@ -2,7 +2,7 @@
 
 ## The problem
 
-A purge that a proxy had held up deleted 100 of 100 jobs that were saved after its retry had succeeded. [No node can tell such a copy from a new request](bug-delayed-http-copy-looks-new.md), and the guards that tried to [refused good requests](bug-abandoned-request-guards-refuse-too-much.md).
+A purge that a proxy had held up deleted 100 of 100 jobs that were saved after its retry had succeeded. [No node can tell such a copy from a new request](bugs/delayed-http-copy-looks-new.md), and the guards that tried to [refused good requests](bugs/abandoned-request-guards-refuse-too-much.md).
 
 So a purge or deletion must name keys or an end, `to_ms`. The end that we supply must cover every job so far, and none that is saved after the purge is confirmed. But each leader gives jobs their times by its own clock, and two may differ by 500 ms.
 

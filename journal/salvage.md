@@ -28,7 +28,7 @@ The node therefore [makes room as it catches up](#making-room-without-giving-up-
 **Which jobs had finished.** Spill files keep finished jobs until they are trimmed. Finishing is final, so any readable row or log entry that says so can be believed, however stale the rest is. The absence of a row is never believed, since the index may have a hole.
 A remembered ID is stored as a job with no payload. If its state is unreadable it becomes a dead letter, so that no worker gets an empty job.
 
-**One job for an ID.** The first idea was to send the newest first, and let the usual check drop the rest. That drops the wrong job when the surviving copy still has an ID's earlier one. So the leader compares enqueue times, and the later job wins. The other [becomes a dead letter](bug-merge-drops-earlier-job.md).
+**One job for an ID.** The first idea was to send the newest first, and let the usual check drop the rest. That drops the wrong job when the surviving copy still has an ID's earlier one. So the leader compares enqueue times, and the later job wins. The other [becomes a dead letter](bugs/merge-drops-earlier-job.md).
 
 **Files are read in no useful order.** Kept segments and copied spill files alternate, so a job's later payload may be met before the job. It then came back as a fresh job, without its attempts, delay or death.
 Sorting the files by number would not have been enough, as a spill file groups its records by type. A payload now takes its job's status from the old index, whichever comes first.

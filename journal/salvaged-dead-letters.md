@@ -5,7 +5,7 @@
 After `accept-risk`, a salvage ran every job that the shard did not have. But a shard forgets a job when it finishes, so it cannot tell one that was lost from one that has run since.
 
 Two rounds of bookkeeping tried to settle that. A `Survival` recorded the numbers that a survivor had kept, then those that a split had moved, then those that each salvage had covered, and salvages took turns so that each saw the last one's record.
-Each round left a case: [a second loss](bug-old-replica-reruns-finished-jobs.md), [a split](bug-split-defeats-survival.md), [a child's copies](bug-salvage-reruns-a-childs-copies.md), [a second disk or a restart](bug-second-disk-reruns-salvaged-jobs.md).
+Each round left a case: [a second loss](bugs/old-replica-reruns-finished-jobs.md), [a split](bugs/split-defeats-survival.md), [a child's copies](bugs/salvage-reruns-a-childs-copies.md), [a second disk or a restart](bugs/second-disk-reruns-salvaged-jobs.md).
 At 18101d19 an independent, model-run test lost two disks while the third node was catching up. When one turned up, 15,507 of the 16,045 jobs completed since ran again. The survivor's record covered its log, and not what it had fetched.
 
 Every such record must err towards running a job again, since a wrong one loses a job. So no round could be the last.
@@ -26,7 +26,7 @@ Only the last was built. In the same test none of 16,390 completed jobs then ran
 **The sender decides.** Only the node that reads the files knows whether they were an only copy. The first plan was to go by the cluster's number of copies. But with one copy a split's parent and child also hold the same jobs for a while, and `Survival`s had covered those too.
 A job now carries on only if its node is still the shard's only replica, the old replica had opened, and both its range and the map's hold the job.
 
-**A parent's leftovers are letters too.** A parent that [has forgotten its handover](bug-parent-forgets-handover.md) cannot tell the jobs that its child took from those that it has saved since. Making letters of them all caught jobs that had only just been confirmed, so those that its present leader had saved were let through.
+**A parent's leftovers are letters too.** A parent that [has forgotten its handover](bugs/parent-forgets-handover.md) cannot tell the jobs that its child took from those that it has saved since. Making letters of them all caught jobs that had only just been confirmed, so those that its present leader had saved were let through.
 That passed `SplitAndLossTest` only on its one seed: in seed 2 the leader changed before the map listed the child, and jobs that were confirmed after the loss became letters. So the first leader after a loss now logs the number at which the shard resumed.
 
 **A dead letter stays what it was.** Marking it as salvaged would make `dead redrive --salvaged` run jobs that had failed for good.

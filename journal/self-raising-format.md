@@ -3,7 +3,7 @@
 ## The problem
 
 A fix that stores something needs a new cluster format, and only `node raise-format` gave one. So an upgraded cluster ran without those fixes by default. One that 5226a23d had founded and 18101d19 ran
-lost 199 of 199 jobs that it had confirmed after an `accept-risk` ([the bug](bug-restart-forgets-fetch.md)). Some forty checks of the format each kept a second, worse path alive, and most of the log's tests ran on that path without saying so.
+lost 199 of 199 jobs that it had confirmed after an `accept-risk` ([the bug](bugs/restart-forgets-fetch.md)). Some forty checks of the format each kept a second, worse path alive, and most of the log's tests ran on that path without saying so.
 
 ## Serving below format 4 is gone
 

@@ -3,7 +3,7 @@
 ## The problem
 
 An SDK's retry is known by a random number. A sender's serials can be forgotten below a floor, but these only by age, and five minutes at 45,000 a second are 13.5 million.
-The ring that held them [lasted four seconds](bug-sqs-retry-makes-second-message.md).
+The ring that held them [lasted four seconds](bugs/sqs-retry-makes-second-message.md).
 
 ## Options
 

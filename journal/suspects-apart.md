@@ -19,5 +19,5 @@ A suspect's lease that has company is recorded with fewer losses, so that a shar
 ## What remains
 
 - A good job that is lost nine times running is charged. That takes a stream of new culprits or, at an HTTP poller, a culprit from another dispatcher that crashes the process more often than the job can finish.
-- An HTTP poller's jobs from two dispatchers are seen together only if it [says so](bug-poller-of-two-dispatchers.md).
+- An HTTP poller's jobs from two dispatchers are seen together only if it [says so](bugs/poller-of-two-dispatchers.md).
 - At an address, a job that hangs beside a long one is spared eight times. Until the long one ends, that looks just like a crash of both, and waiting for it could hold a retry for 12 hours.

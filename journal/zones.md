@@ -1,6 +1,6 @@
 # One check of zones
 
-**The problem.** On 27 machines, four splits began 1.9 s into a zone's outage. They failed to form, and started again with two of three copies in one zone. [An earlier fix](bug-split-ignores-zones.md) had put a check into `ShardPlan.split`,
+**The problem.** On 27 machines, four splits began 1.9 s into a zone's outage. They failed to form, and started again with two of three copies in one zone. [An earlier fix](bugs/split-ignores-zones.md) had put a check into `ShardPlan.split`,
 but five other places also chose voters, and each only *preferred* the emptiest zone among the nodes that answered just then. A test of the planner showed the same fault in repairs: a dead node's copies went to another zone if its one neighbour was restarting.
 
 | Rule | Outcome |

@@ -1,9 +1,0 @@
-# Open: a cut link uses up the start of a slow rate
-
-**Found by** an independent, model-run attempt to break 025a3f52. Its parent does not have it.
-
-**How it shows.** One link was cut for 6 s. Of 720 first jobs of hourly types, 32 at a Java worker and 45 at HTTP pollers had not started 40 s after it was back. They ran once the rate was raised.
-
-**Cause, from reading.** The claim to a start goes round the cut, but the lease's record does not. `Leases.stop` then counts the start as used, because an extension is pending.
-
-Nothing has been tried, and there is no test yet. [The bug that 025a3f52 fixed](bug-slow-rate-counts-unused-start.md) had the same effect after a plain restart.

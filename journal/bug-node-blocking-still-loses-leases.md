@@ -1,3 +1,0 @@
-# Node.js handlers that blocked for a quarter of the lease still lost leases
-
-The first fix of [node-batch-starves-renewals](bug-node-batch-starves-renewals.md) was too weak.

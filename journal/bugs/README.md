@@ -1,0 +1,340 @@
+# Bugs
+
+Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../../README.md#known-issues).
+
+- [A purge that was hung up on ran later, and deleted newer jobs](abandoned-purge-deletes-later-jobs.md)
+- [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
+- [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
+- [A backup missed messages that moved to their dead-letter queue](backup-misses-moved-messages.md)
+- [A backup of grown payloads killed two nodes](backup-of-replaced-payloads.md)
+- [A backup took its policies from a cut-off node](backup-takes-stale-policies.md)
+- [Most mistakes in a node's settings exited 1, which systemd retries for ever](bad-settings-restart-for-ever.md)
+- [On an ext4 with no free block, a node with a damaged log did not start](ballast-pays-for-no-folder.md)
+- [One sender's enqueues of an ID swapped at a split](batch-out-of-order-after-split.md)
+- [Slow senders' files took the descriptors that were kept for the log](body-files-use-descriptors.md)
+- [A good job waits behind the held jobs of a failing type](breaker-holds-good-jobs.md)
+- [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
+- [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)
+- [A good job was charged for a crash that a cancelled job caused](cancelled-culprit-kills-good-job.md)
+- [A good job was charged for a crash by a cancelled job that had outlasted its lease](cancelled-culprit-outlasts-its-lease.md)
+- [A job that was cancelled while it ran freed its slot at once](cancelled-job-frees-its-slot.md)
+- [A cancelled payload started after a later request had been answered](cancelled-payload-starts-after-next-answer.md)
+- [A cancelled payload could start after a plain enqueue had taken its ID](cancelled-payload-starts-after-plain-enqueue.md)
+- [A replica that was catching up as a loss was accepted lacked later jobs](catch-up-misses-jobs-after-loss.md)
+- [A returning node ran out of heap as it caught up](catch-up-out-of-memory.md)
+- [A returning node fetched every status when a few had changed](catch-up-with-retries.md)
+- [`certs` used only the first authority in `ca.pem`](certs-drops-second-authority.md)
+- [`chaos` expected a long lease to spare a job again and again](chaos-expects-every-loss-spared.md)
+- [`chaos` could refuse sound histories of lost leases](chaos-miscounts-losses.md)
+- [`chaos` refused the late rerun of a job that had begun](chaos-refuses-rerun-of-begun-job.md)
+- [After a failed sync and a power cut, a whole log passed for damaged](cleared-segment-returns.md)
+- [The Node.js and Python clients hid why an enqueue timed out](client-timeout-hides-cause.md)
+- [Two collapsing downstreams share one limit](collapses-share-a-limit.md)
+- [Room that was kept for a compaction stopped the log for good](compaction-claim-stops-log.md)
+- [A completed job started at a dispatcher that had been written off](completed-job-starts-at-lost-dispatcher.md)
+- [A concurrency that was lifted and set again did not count the jobs that started meanwhile](concurrency-set-again-forgets-leases.md)
+- [Concurrent listings ran the node out of heap](concurrent-listings.md)
+- [Hundreds of different writes of one policy at once timed out](contended-policy-writes-time-out.md)
+- [A copy of a data directory could take its node's place](copy-takes-its-nodes-place.md)
+- [A job was charged, and died, for another job's crash](crash-kills-innocent-job.md)
+- [A step beside a weekday ticks on days that Vixie cron would not](cron-unlike-unix.md)
+- [A range of days could not start with `SUN`](cron-week-from-sunday.md)
+- [After a crowd of new clients, an older payload overwrote a newer one](crowd-reorders-one-id.md)
+- [A crowd at the HTTP port used up the descriptors, and the node exited](crowd-uses-up-descriptors.md)
+- [Over HTTP/1.0, a backup that was cut short looked whole](cut-backup-looks-whole.md)
+- [One cut link in a split's last pass stopped the child's range](cut-link-in-split-stops-range.md)
+- [One cut link kept jobs from the pollers at both its ends](cut-link-starves-pollers.md)
+- [One cut link stopped limited jobs, and failed the statistics](cut-link-stops-limited-jobs.md)
+- [Open: a cut link uses up the start of a slow rate](cut-link-uses-up-slow-start.md)
+- [A cut-off dispatcher handed out cancelled jobs](cut-off-dispatcher-runs-finished-job.md)
+- [Renewals waited 15 s at a cut-off node](cut-off-node-ends-leases.md)
+- [A cut-off node gave old policies, and took 15 s to refuse new ones](cut-off-node-serves-policies.md)
+- [A worker that could reach no node never told its handler that the lease was lost](cut-off-worker-not-told.md)
+- [Damage in the last batch, with a power cut, was dropped in silence](damage-taken-for-torn-write.md)
+- [An index that had gone back made the node delete its backlog](damaged-index-deletes-backlog.md)
+- [One damaged job stopped every job of its type](damaged-job-stops-its-type.md)
+- [One damaged job kept its node from being drained](damaged-job-stops-moves.md)
+- [One damaged job kept a shard from going on after `accept-risk`](damaged-job-stops-survivor.md)
+- [The copy of a damaged log could pass the quota](damaged-log-copy-passes-quota.md)
+- [A damaged log on a full disk was cut with no copy](damaged-log-on-full-disk.md)
+- [The dashboard's Cancel deleted a payload that it had not shown](dashboard-cancels-newer-payload.md)
+- [The dashboard's actions hit what the page had not shown](dashboard-hits-other-jobs.md)
+- [Saving a rate in the dashboard undid another operator's concurrency](dashboard-limits-undo-other-change.md)
+- [The dashboard's forecasts were wrong, and parts of it could not be used](dashboard-misleads.md)
+- [After a restore, a move to a dead-letter queue dropped the message](dead-letter-move-drops-message.md)
+- [An HTTP request that is delayed on its way looks like a new one](delayed-http-copy-looks-new.md)
+- [Healthy delayed jobs waited seconds while a mass of others fell due](delayed-jobs-wait-among-pulls.md)
+- [After `node remove`, `dev` could not open its directory again](dev-cannot-reopen-after-remove.md)
+- [One stopped shard ended a worker's leases on the others](down-shard-ends-other-leases.md)
+- [`node drain --wait` never ended on three nodes](drain-waits-for-ever.md)
+- [Jobs waited beside a drained dispatcher when the only other one crashed](drained-dispatcher-stands-by.md)
+- [A clock that went wrong in small steps was followed for good](drifting-clock.md)
+- [An old payload ran long after it was replaced](edit-between-rounds.md)
+- [A job that was edited often never started](edited-job-starves.md)
+- [An embedded node outlived `close()` on an interrupted thread](embedded-node-outlives-close.md)
+- [With `remember_ms`, an empty queue stayed at its quota](empty-queue-at-quota.md)
+- [`enqueue` of one job did not say that it might be saved, nor under which ID](enqueue-hides-unknown-id.md)
+- [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](enqueue-misreads-lines.md)
+- [An extension cut a long lease short once its dispatcher had died](extend-shortens-after-failover.md)
+- [One failed read destroyed intact jobs](failed-read-erases-jobs.md)
+- [After an accepted loss, a replica that was merely far behind is set aside](far-behind-replica-diverges.md)
+- [Requests that were answered 403 had taken effect](forbidden-yet-done.md)
+- [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
+- [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)
+- [A replica on a full disk applied its log without any bound on memory](full-disk-fills-memory.md)
+- [On a disk that another program had filled, jobs that failed again and again stopped all calls](full-index-keeps-old-rows.md)
+- [A shard waits when its majority needs a full replica that lacks jobs](full-majority-lacks-jobs.md)
+- [A full node could not start once its index was damaged](full-node-cannot-start-anew.md)
+- [A handler that was a generator completed its job without running](generator-handler-completes-job.md)
+- [A handler that gave up on a lost lease completed its job](giving-up-completes-job.md)
+- [A drain of grown payloads killed every node](grown-payloads-drain.md)
+- [Grown payloads ran a listing or a backup out of memory](grown-payloads.md)
+- [With tokens, a dispatcher did not hear that a worker has other sources](guard-drops-other-sources.md)
+- [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
+- [Open: a job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
+- [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
+- [A long lease that had ended still held up limited jobs](horizon-outlasts-its-lease.md)
+- [A program that keeps taking room can use up the ballast while the index is written](index-room-is-taken.md)
+- [On a full disk, large writes to the index stalled a node that had ballast left](index-works-in-borrowed-room.md)
+- [After a restore at the same addresses, Java workers stayed idle and said nothing](java-client-outlives-its-cluster.md)
+- [Short-lived Java clients stopped plain HTTP enqueues](java-crowd-stops-http-enqueues.md)
+- [A Java handler that answered an interrupt by returning completed its job](java-cut-short-completes.md)
+- [An interrupted Java enqueue did not name its job](java-interrupted-enqueue-has-no-id.md)
+- [A Java job was saved with another job's bytes](java-unknown-keeps-buffer.md)
+- [A Java worker failed jobs that only waited for a thread](job-waiting-for-thread-is-charged.md)
+- [A purge of very many running limited jobs stalls or stops a node](kept-slots-outgrow-entry.md)
+- [A killed node waits for a peer that is down](killed-node-waits-for-peer.md)
+- [A standing lag holds senders back where only some types are slow](lag-holds-slow-types-senders.md)
+- [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
+- [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
+- [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)
+- [A concurrency that was set later counted running jobs twice](late-concurrency-counts-jobs-twice.md)
+- [An expiry that was set after an outage did not count from the missed ticks](late-expiry-spares-stale-ticks.md)
+- [Jobs that were only late drained one to a poll](late-jobs-drain-singly.md)
+- [A concurrency that was set later missed running jobs](late-limit-misses-leases.md)
+- [A late edit undid a pause, and brought back a schedule](late-policy-undoes-newer.md)
+- [A late purge removed jobs that were saved after it had returned](late-purge-deletes-new-jobs.md)
+- [A late copy of a resume undid a later, confirmed pause](late-resume-undoes-pause.md)
+- [The launcher changed variables of the commands that `work` ran](launcher-changes-variables.md)
+- [A concurrency that is set while a shard is silent did not count that shard's leases](limit-set-while-a-shard-is-silent.md)
+- [Thousands of leases under a concurrency stop other queues](limited-leases-fill-dispatcher.md)
+- [Limited jobs stop while half of the hashes have no majority](limits-need-most-shards.md)
+- [Past 50,000 types, a listed type could count too few jobs](listed-type-counts-too-few.md)
+- [Listings that ran at the same time ran the node out of heap](listings-kill-node.md)
+- [Listings each waited 15 s, one after another](listings-wait-in-turn.md)
+- [Damage in the only log undid every later completion](log-damage-undoes-completions.md)
+- [A graceful restart of a lone node started its running jobs again](lone-node-restart-reruns-jobs.md)
+- [A long job was charged for the crashes of another dispatcher's job](long-job-beside-other-dispatchers-culprit.md)
+- [One shard's long lease made limited jobs wait for another shard](long-lease-holds-up-silent-shard.md)
+- [An open receive moved messages by a `RedrivePolicy` that had been removed](long-poll-keeps-old-redrive-policy.md)
+- [A look-up missed a job that was being redriven](lookup-during-redrive.md)
+- [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
+- [A Java worker began jobs that it knew it had lost](lost-job-starts-when-thread-frees.md)
+- [The slots of many removed jobs stayed taken after their workers had reported](many-cancels-hold-slots.md)
+- [Huge batches still ran the smallest node out of heap](many-large-batches-kill-node.md)
+- [Many jobs that expired together ran a small node out of heap](mass-expiry-fills-memory.md)
+- [A purge of 10,000 running limited jobs ran a node out of heap](mass-purge-of-limited-jobs.md)
+- [A merge or a salvage dropped the earlier of two jobs with one ID](merge-drops-earlier-job.md)
+- [A merge lifted a queue's pause for one of its types](merge-lifts-queue-pause.md)
+- [A merge stopped halfway through its policies](merge-refused-halfway.md)
+- [A merge deleted a waiting job for a remembered ID](merge-remembered-id-drops-job.md)
+- [Finishing a restore that was cut short ran finished jobs again](merge-reruns-finished-jobs.md)
+- [A merge ran a finished job again if its payload had been replaced](merge-reruns-replaced-job.md)
+- [A merge brings back a redriven job that has finished](merge-returns-redriven-job.md)
+- [A merge skipped jobs that were purged before the format was raised](merge-skips-jobs-purged-before-format-4.md)
+- [A merge left out purged jobs that had been redriven or moved](merge-skips-moved-then-purged.md)
+- [A merge skipped jobs that had been purged after a partial restore](merge-skips-purged-jobs.md)
+- [A merge undid a pause](merge-undoes-pause.md)
+- [`/metrics` said `no_workers` for every healthy queue that had a job](metrics-false-no-workers.md)
+- [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](metrics-forget-running-jobs.md)
+- [A downstream that is mildly overloaded from the start passes for normal](mild-overload-passes-for-normal.md)
+- [Two nodes that moved at one restart never found each other](moved-together.md)
+- [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](new-leader-forgets-write-off.md)
+- [A file system with no inodes left stopped enqueues and completions](no-inodes-stops-draining.md)
+- [The Node.js client's batches could be three times their limit](node-batch-counts-characters.md)
+- [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](node-batch-starves-renewals.md)
+- [A job whose handler blocked or crashed from its start expired half done](node-blocking-handler-expires.md)
+- [Node.js handlers that blocked for a quarter of the lease still lost leases](node-blocking-still-loses-leases.md)
+- [A Node.js enqueue was `NotDone`, and saved](node-not-done-yet-saved.md)
+- [A Node.js job with `id: null` was made anew by each try](node-null-id.md)
+- [A tokens file that held `null` stopped every node](null-tokens-file-kills-nodes.md)
+- [`ok-to-stop` counted on a peer whose disk was hung or full](ok-to-stop-hung-disk.md)
+- [A lease of a lost cluster completed another job of the restored one](old-lease-completes-new-job.md)
+- [After two accepted losses, a returning disk brought back finished jobs](old-replica-reruns-finished-jobs.md)
+- [One slow signed SQS sender got a burst of fast ones refused](one-slow-sqs-sender-refuses-others.md)
+- [In a lasting overload, workers dialled their witnesses again and again](overload-redials-witnesses.md)
+- [Under lasting overload, jobs were saved after their callers gave up](overload-saves-given-up-jobs.md)
+- [After `accept-risk`, a parent kept the range that its child had taken over](parent-forgets-handover.md)
+- [A pause applied late if a link was cut](pause-late-in-link-cut.md)
+- [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
+- [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
+- [A paused type's job shows as leased after its lease has ended](paused-orphan-lease-never-ends.md)
+- [Policies within their limit ran small nodes out of heap](policies-fill-the-heap.md)
+- [A poller's job was charged for a crash that another dispatcher's job caused](poller-of-two-dispatchers.md)
+- [A poller that did not name its queues was charged for another dispatcher's job](poller-without-header.md)
+- [After a graceful restart, polls waited at the wrong dispatcher](polls-stranded-after-restart.md)
+- [A purge by time removed a payload that came after the cutoff](purge-by-time-takes-newer.md)
+- [A purge left an ID held by an older dead letter](purge-leaves-id-held.md)
+- [A job that was removed while it had no concurrency kept no slot](purge-then-concurrency-frees-slots.md)
+- [On a slow link, a full batch never got through](python-batch-too-large-for-link.md)
+- [A Python callback that enqueued stopped the client](python-callback-stops-client.md)
+- [A Python handler's forked children survived SIGTERM, and the worker hung](python-children-ignore-sigterm.md)
+- [A proxy's JSON error ended the Python client's threads](python-dies-of-proxy-error.md)
+- [A Python enqueue after `fork()` hung](python-enqueue-after-fork.md)
+- [One oversized job stopped a Python client's enqueues for a minute](python-oversized-job-stops-client.md)
+- [A busy Python worker sometimes ignored SIGTERM](python-worker-misses-sigterm.md)
+- [One batch passed a queue's quota several times over](queue-quota-passed-by-batch.md)
+- [A queue was refused for its quota while it held a quarter of it](queue-quota-refuses-early.md)
+- [Under a rate and a concurrency, a short stall let too many jobs start in a second](rate-bunches-behind-concurrency.md)
+- [More jobs started in a second than their rate](rate-is-passed.md)
+- [Types with low rates filled the dispatcher, and other queues stopped](rate-limit-pins-types.md)
+- [A rate that was lowered during a failover stopped its type](rate-lowered-in-failover-stops-type.md)
+- [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
+- [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
+- [An enqueue was refused for its token, and saved](refused-after-token-change.md)
+- [Jobs were refused while a compaction was making room for them](refused-amid-a-compaction.md)
+- [On a file system smaller than the quota, jobs were refused before the log had shrunk](refused-before-the-log-shrinks.md)
+- [A type on trial that had to wait held up all those behind it](refused-trial-blocks-others.md)
+- [A plain restore deleted a waiting job for a remembered ID](remembered-id-drops-job-in-restore.md)
+- [`node remove` let a node go in the middle of its salvage](remove-abandons-salvage.md)
+- [A removed replica's log was reused under its last checkpoint](removed-replica-frees-log.md)
+- [A poll whose token was removed waited, and was then told to try again](removed-token-gets-late-503.md)
+- [A repeated completion was confirmed before its job was dropped](repeated-late-completion-confirms-early.md)
+- [A purge's count was low across a failover](repeated-step-counts-too-few.md)
+- [An old payload started after its replacement was confirmed](replaced-payload-still-starts.md)
+- [A replica that was replaying its log said that it lacked records in it](replaying-peer-disowns-records.md)
+- [The end of an older run restarted a new payload's expiry](rerun-restarts-expiry.md)
+- [Three fixes need cluster format 4](reruns-below-format-4.md)
+- [A late first try brought back a cancelled job](resend-revives-cancelled-job.md)
+- [A Node.js or Python resend put an old payload back](resend-undoes-newer-payload.md)
+- [An expiry that was sent again took effect again](resent-expiry.md)
+- [A resent replacement was answered `saved`](resent-run-again.md)
+- [On an ext4 with blocks kept for root, a full disk stopped all completions](reserved-blocks-stop-draining.md)
+- [A restarted replica could lack jobs that were saved after `accept-risk`](restart-forgets-fetch.md)
+- [After a restart, a hung type took the reserved slots](restart-gives-reserve-to-hung-type.md)
+- [A node could not start on a full disk that also held its temporary folder](restart-on-full-disk.md)
+- [A restart ran out of heap as it replayed many failures](restart-replays-errors.md)
+- [A restore at the quota answered `unknown`](restore-at-quota-is-unknown.md)
+- [A restore buried a replaced job under an old dead letter](restore-buries-replaced-job.md)
+- [A restore confused a snooze with a delay](restore-confuses-snooze-and-delay.md)
+- [A restore stored expiries in a cluster of format 2](restore-ignores-format.md)
+- [A backup whose policies were at their limit could not be restored](restore-refuses-full-policies.md)
+- [The backup of an upgraded cluster could not be restored](restore-refuses-upgraded-policy.md)
+- [A restore restarted the expiry of a job](restore-restarts-expiry.md)
+- [A restored rerun started an hour early](restore-runs-rerun-early.md)
+- [A restore left out deleted dead letters whose IDs were remembered](restore-skips-deleted-dead-letters.md)
+- [After a restore, a begun job's newer payload did not expire](restored-begun-job-never-expires.md)
+- [A purge that started from a dry run's cursor left no audit line](resumed-purge-not-audited.md)
+- [Retries stopped all calls on a file system that only the node's own jobs had filled](retries-fill-small-file-system.md)
+- [A dry run of `retry-now` counted too many](retry-now-dry-run-counts-too-many.md)
+- [`retry-now` ended the snooze of a job that had once failed](retry-now-ends-snooze.md)
+- [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)
+- [A due retry waited behind a delayed job that the breaker held](retry-waits-behind-held-job.md)
+- [A disk that turned up deleted the last whole copies of jobs that a split had moved](returning-disk-after-split-loses-jobs.md)
+- [A lost disk that turned up was erased if its replicas had moved](returning-disk-is-erased.md)
+- [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
+- [A lost disk that turned up replaced the cluster's map](returning-disk-rolls-back-map.md)
+- [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
+- [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
+- [Salvage dropped a later payload whose status it could not read](salvage-drops-later-payload.md)
+- [A salvage dropped the last whole copy of a job whose damage the leader had forgotten](salvage-drops-whole-copy.md)
+- [A moment of failed reads made a salvage give up an intact index](salvage-gives-up-on-index.md)
+- [Salvage could make a job out of a payload's bytes](salvage-invents-jobs.md)
+- [A salvage runs a finished job again if every record of its finish is lost](salvage-lacks-every-finish.md)
+- [After a loss in a split's child, its old disk brought back finished jobs](salvage-reruns-a-childs-copies.md)
+- [Below cluster format 4, a disk that turns up brings back finished jobs](salvage-reruns-below-format-4.md)
+- [Salvage ran jobs again whose completion had been confirmed](salvage-reruns-completed-jobs.md)
+- [One failed read in a salvage destroyed intact jobs](salvage-skips-failed-read.md)
+- [The second lost disk salvaged the same jobs again, though they had finished since](second-disk-reruns-salvaged-jobs.md)
+- [The locale changed the IDs and payloads that `enqueue` saved](shell-changes-non-ascii.md)
+- [Short-lived Node.js or Python clients ran the nodes out of heap](short-lived-clients-kill-nodes.md)
+- [A log that had shrunk for a full disk waited for ever for a commit](shrunken-log-keeps-its-tail.md)
+- [A good job was charged when its worker died with its connection open](silent-crash-kills-good-job.md)
+- [A lease that began before its concurrency was not counted once its shard was silent](silent-shard-forgets-late-limited-lease.md)
+- [A slot was lost if its job ended while the subscription was connecting](slot-leaks-while-connecting.md)
+- [A slow answer set a right clock back, and a retry ran early](slow-answer-sets-clock-back.md)
+- [One slow HTTP producer stopped every other enqueue at its node](slow-producer-stops-http.md)
+- [A slow rate charged a start that no job used](slow-rate-counts-unused-start.md)
+- [A few slow workers got other queues' replies refused](slow-readers-refuse-other-pollers.md)
+- [Slow types delay healthy ones where they outnumber the slots](slow-types-outnumber-slots.md)
+- [A valid 1 MiB job stopped a node whose file system was small](small-disk-large-job.md)
+- [As root on a small, full ext4, a node that had lost its index did not start](small-ext4-seems-to-have-room.md)
+- [A small temporary folder refused a large batch for ever](small-temp-folder-refuses-bodies.md)
+- [A node crashed at every start after its memory was lowered](smaller-memory-crash-loop.md)
+- [A node over a lowered quota gave up its ballast, and a full disk then stopped the drain](smaller-quota-drops-ballast.md)
+- [After the quota was lowered, enqueues never resumed](smaller-quota-never-resumes.md)
+- [A restart with a smaller quota stopped all draining](smaller-quota-stops-draining.md)
+- [A few snoozes backed a healthy type off](snoozes-back-off-type.md)
+- [Two new nodes that died during a split could not be removed](split-child-lost-blocks-removal.md)
+- [After `accept-risk` and a split, a node that returned brought back finished jobs](split-defeats-survival.md)
+- [A split put two of three copies in one zone](split-ignores-zones.md)
+- [Jobs saved after `accept-risk` were lost if their shard was splitting](split-misses-jobs-after-loss.md)
+- [Under a control leader of 5226a23d, a split can leave its range unserved](split-stuck-under-old-controller.md)
+- [A split never ended while a few delayed jobs failed](split-with-retries.md)
+- [A split that ended without a control majority stopped its range](split-without-control.md)
+- [A burst of signed SQS sends was refused on a healthy cluster](sqs-burst-refused-for-memory.md)
+- [SQS's counts left out most of a queue with many message groups](sqs-count-omits-many-groups.md)
+- [SQS went by the machine's clock](sqs-goes-by-machine-clock.md)
+- [One queue's messages in flight filled every dispatcher](sqs-in-flight-stops-other-queues.md)
+- [SQS `ListQueues` listed no queues at a node that was cut off](sqs-list-omits-queues.md)
+- [Waiting `ReceiveMessage` calls kept their whole bodies](sqs-long-polls-kill-node.md)
+- [Moving a backlog to an SQS dead-letter queue ran the node out of heap](sqs-mass-move-kills-node.md)
+- [An SQS message reached its dead-letter queue twice](sqs-message-moved-twice.md)
+- [An SQS message that always failed never ended](sqs-message-never-ends.md)
+- [An SQS receive of ten large messages got no reply](sqs-reply-too-large.md)
+- [`MessageRetentionPeriod` took any text](sqs-retention-unchecked.md)
+- [An SQS SDK's retry made a second message](sqs-retry-makes-second-message.md)
+- [A token's first SQS call used queue attributes of any age](sqs-stale-queue-delay.md)
+- [SQS messages that timed out halved their queue's limit on messages in flight](sqs-timeouts-cap-in-flight.md)
+- [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
+- [After an outage, a schedule's stale ticks ran though they had an expiry](stale-ticks-run.md)
+- [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)
+- [Small signed requests kept a stalled line of SQS bodies alive](stalled-line-kept-alive.md)
+- [Expiry: late starts of limited jobs, and a begun job that expired](started-job-expires.md)
+- [A node that woke from a pause counted its shards' jobs twice](stats-count-a-shard-twice.md)
+- [After a split, statistics counted the child's jobs twice for a while](stats-count-strays.md)
+- [After a restart, running jobs counted as waiting](stats-forget-running-jobs.md)
+- [Above six nodes, statistics left out a live node that was marked down](stats-omit-node-marked-down.md)
+- [`status` gave a full count, and said that it left out every shard](status-misnames-what-it-lacks.md)
+- [`status` exited 0 while hashes had no owner](status-misses-unowned-hashes.md)
+- [On a disk that another program had filled, many failures stopped all calls](statuses-need-free-room.md)
+- [A backup that was read steadily at 80 KB/s was cut off](steady-reader-is-cut-off.md)
+- [Enqueues that were not awaited swapped order](submit-swaps-order.md)
+- [A schedule with `SUN-THU` crashed every node of the last release](sunday-cron-kills-old-nodes.md)
+- [A survivor that was catching up lost jobs that were saved after `accept-risk`](survivor-ahead-of-its-log.md)
+- [A crash suspect stopped its worker's other queues](suspect-stops-other-queues.md)
+- [A dispatcher that held only crash suspects called for no worker](suspects-call-no-worker.md)
+- [Two suspects were both charged when their queue changed dispatcher](suspects-charged-across-a-drain.md)
+- [Some flipped bits of the index's tables were not mended](table-bit-not-mended.md)
+- [A follower's shrunken log can be too small for what a new leader must commit](tail-outgrows-shrunken-log.md)
+- [After a salvage, every past tick made its job again](ticks-after-salvage.md)
+- [Thousands of ticks a second fell ever further behind](ticks-fall-behind.md)
+- [The simulator wanted a schedule's ticks while dead letters filled the disks](ticks-wait-for-room.md)
+- [An enqueue that timed out unsent was a refusal](timeout-is-a-refusal.md)
+- [Clients with TLS settings sent their token in clear](tls-option-ignored.md)
+- [Each token kept its own copies of the cluster map](tokens-copy-the-map.md)
+- [A sender that trickled held up every other large frame on the native port](trickler-holds-large-frames.md)
+- [Two nodes that start cold may take the wrong one of their clocks](two-clocks-at-a-cold-start.md)
+- [A large batch of jobs beside a large batch of outcomes ran the smallest node out of heap](two-large-batches-kill-node.md)
+- [Two old disks, or one old and one lost, go unnoticed](two-old-disks.md)
+- [A shard that never had a job made nodes give up all their replicas](unformed-shard-sets-nodes-aside.md)
+- [One unreadable sector kept a node from starting](unreadable-sector-keeps-node-down.md)
+- [A job that no worker saw was charged after a link cut](unseen-job-dies-after-link-cut.md)
+- [A caller with no token stopped every enqueue, poll and outcome at a secure node](unsigned-request-stops-http.md)
+- [A job that is given back unstarted, once its lease is on record, uses its slow rate's start](unstarted-job-uses-slow-start.md)
+- [`work --until-idle` took an outage for an empty queue](until-idle-hides-outage.md)
+- [Valid items were refused for what came with them](valid-items-refused.md)
+- [A weight did almost nothing among as many backlogged types as slots](weight-ignored-among-many-types.md)
+- [Wide damage to the index could be "mended" as one flipped bit](wide-damage-mended-as-one-bit.md)
+- [`work` could not kill a command's children while its payload was unread](work-cannot-kill-large-payload.md)
+- [`work` failed a job whose command had exited 0](work-fails-command-that-exited-0.md)
+- [`work --json` failed good jobs once it could not write its report](work-json-fails-good-jobs.md)
+- [`work` exited on `wrong_cluster` and left its commands running](work-leaves-commands-running.md)
+- [Closing one Python or Node.js worker waited for the client's other workers](worker-close-waits-for-other-worker.md)
+- [A worker that fails only one of its types keeps getting that type](worker-fails-one-type.md)
+- [Workers that do not fit in dispatch memory take turns of seconds](workers-beyond-memory-take-turns.md)
+- [Workers stayed with a cut-off node](workers-stay-at-cut-off-node.md)
+- [An interrupted Java handler completed its job behind a plain `Executor`](wrapped-executor-completes-interrupted-job.md)
+- [Some wrong command lines exited 1](wrong-command-line-exits-1.md)
+- [A full node with young shards stopped on a damaged log, though it had peers](young-shard-seems-alone.md)
+- [Losing a zone stopped a shard that was moving within it](zone-lost-in-a-move.md)

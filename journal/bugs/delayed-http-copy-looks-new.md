@@ -1,0 +1,14 @@
+# An HTTP request that is delayed on its way looks like a new one
+
+**Fixed for removals.** It is what the fix of [abandoned purges](abandoned-purge-deletes-later-jobs.md) left, and was found by reading that.
+
+**How it showed.** A proxy held a purge. Its caller gave up, repeated it with success, and saved 100 jobs. The first copy then arrived, with no hang-up right behind it, and removed them all.
+
+**Why no node can fix it alone.** Take two histories. In one the caller sends a purge, gives up, purges again and saves a job, and then the first copy arrives. In the other it purges, saves a job, and purges again on purpose.
+The nodes get the same bytes at the same times in both. The job must stay in the first and go in the second, so any rule is wrong in one.
+
+**Fix.** The caller tells them apart: [a removal names what it saw](../removal-bounds.md).
+
+**The limit that stays.** By the same argument, a late copy looks new if it is a cancel with no key, a redrive with no `to_ms`, a `retry-now`, an edit, a shortening of a lease, a `run_again` with no `Tidewater-Sender`, or a `PurgeQueue` with no SDK's headers.
+
+**Tests.** `AbandonedRequestsTest.aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob`, `BoundTest` and `HttpRemovalsTest`.
