@@ -3,6 +3,8 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.log.store.index.LaneRows;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobKey;
@@ -13,11 +15,13 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +69,21 @@ class SplitStatsTest {
     }
     assertThat(cluster.node(1).topology().shards()).hasSizeGreaterThan(3);
     assertThat(whole).isGreaterThan(1_200);
+  }
+
+  @Test
+  void anIdleShardForgetsWhereItWasCut() throws IOException {
+    cluster.world.runFor(5_000);
+    cluster.start(4);
+    cluster.world.runFor(60_000);
+
+    assertThat(cluster.node(1).topology().shards()).hasSizeGreaterThan(3);
+    for (ClusterMap.Shard shard : cluster.node(1).topology().shards()) {
+      for (int node : shard.replicas()) {
+        var rows = new LaneRows(cluster.host(node).drive().index(), new Keys(shard.id()));
+        assertThat(rows.readCut()).isNull();
+      }
+    }
   }
 
   private void fill(ClusterMap.Shard shard) {

@@ -197,6 +197,7 @@ public final class Checkpointer {
         || !rewrite.isEmpty()
         || !store.cold().dirty().isEmpty()
         || store.cold().lanes().wantsStep()
+        || store.strays().hasNeedlessCut()
         || !slots.isEmpty()
         || !ids.isEmpty()
         || !due.isEmpty()

@@ -128,6 +128,11 @@ public final class Strays {
     return wantedHash != NO_CUT && !areCountedAbove(wantedHash);
   }
 
+  /** The next checkpoint drops such a cut. */
+  public boolean hasNeedlessCut() {
+    return wantedHash == NO_CUT && cold.lanes().cut() != null;
+  }
+
   public Step nextStep() {
     return new Step();
   }
