@@ -153,6 +153,10 @@ final class QueueAccount {
     if (dropSilentHolders(now) || lostTrack || isOvertaken() || census.isOutdated()) {
       recount();
     }
+    if (census.isComplete()) {
+      // Even with no rate yet, as a later count finds this issuer's own horizons.
+      takeOverRates(platform.clock().wallMillis());
+    }
     // What a dispatcher says that it holds of another epoch is in the census.
     boolean current = census.epoch.equals(wanted.epoch());
     holder.shares = new HashMap<>();
@@ -404,8 +408,8 @@ final class QueueAccount {
     return Math.clamp(free, 0, part + left / claims.size());
   }
 
-  private int startsFor(Holder holder, Want want, double rate, List<Holder> turns, long now) {
-    long wallMillis = platform.clock().wallMillis();
+  /** Until when the last issuer's starts count, or 0. The first call under a mandate decides. */
+  private long takeOverRates(long wallMillis) {
     if (fullUntilMillis == null) {
       // No issuer hands out starts past the horizons of most shards.
       boolean wasIssuing =
@@ -414,14 +418,20 @@ final class QueueAccount {
       fullUntilMillis = wasIssuing ? endMillis + StartBucket.SAVINGS_MILLIS : 0;
       buckets.clear();
     }
+    return fullUntilMillis;
+  }
+
+  private int startsFor(Holder holder, Want want, double rate, List<Holder> turns, long now) {
+    long wallMillis = platform.clock().wallMillis();
+    long freeAtMillis = takeOverRates(wallMillis);
     StartBucket bucket = buckets.get(want.limit());
     if (bucket == null) {
       if (!admitsBucket.test(rate)) {
         return 0;
       }
-      long waitMillis = fullUntilMillis - wallMillis;
+      long waitMillis = freeAtMillis - wallMillis;
       bucket =
-          rate < 1 || fullUntilMillis == 0
+          rate < 1 || freeAtMillis == 0
               ? new StartBucket(1, now)
               : new StartBucket(
                   Math.clamp(rate * -waitMillis / 1_000, 0, 1), now + Math.max(0, waitMillis));

@@ -69,6 +69,22 @@ final class ChangedLimitTest {
   }
 
   @Test
+  void aRateThatJoinsAConcurrencyWaitsForNoEarlierIssuer() {
+    rules.setPolicy("a", ONE_AT_A_TIME);
+    cluster.enqueue("first");
+    cluster.tellDispatcher(Outcome.of(start(20_000), Outcome.Action.COMPLETE));
+    // This makes the issuer count again, and so meet the horizon that it raised itself.
+    rules.setPolicy("b", ONE_AT_A_TIME);
+    cluster.world.runFor(3_000);
+    rules.setPolicy("a", ONE_AT_A_TIME.withRate(1.0));
+    cluster.enqueue("second");
+
+    long before = cluster.world.nowMillis();
+    assertThat(cluster.lease(0)).hasSize(1);
+    assertThat(cluster.world.nowMillis() - before).isLessThan(500);
+  }
+
+  @Test
   void aConcurrencyThatIsSetAgainCountsTheJobsThatStartedMeanwhile() {
     rules.setPolicy("a", ONE_AT_A_TIME);
     cluster.enqueue("first");
@@ -110,7 +126,11 @@ final class ChangedLimitTest {
   }
 
   private LeaseToken start() {
-    LeaseToken lease = cluster.lease(60_000).getFirst();
+    return start(60_000);
+  }
+
+  private LeaseToken start(long leaseMillis) {
+    LeaseToken lease = cluster.lease(leaseMillis).getFirst();
     assertThat(cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.EXTEND)))
         .isEqualTo(Outcome.Status.OK);
     return lease;
