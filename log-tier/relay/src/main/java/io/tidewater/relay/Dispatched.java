@@ -9,6 +9,7 @@ final class Dispatched {
   private final QueueLanes queue;
   private final String type;
   private @Nullable JobRef job;
+  private @Nullable JobRef found;
   private boolean completing;
   private boolean recalled;
 
@@ -34,6 +35,15 @@ final class Dispatched {
   /** Null for a job taken over from an earlier leader, until its status changes. */
   @Nullable JobRef job() {
     return job;
+  }
+
+  /** Like {@link #job}, but a look-up since it was taken over will do. */
+  @Nullable JobRef lastSeen() {
+    return job != null ? job : found;
+  }
+
+  void foundAs(JobRef stored) {
+    found = stored;
   }
 
   void changedTo(JobRef changed) {

@@ -2,6 +2,7 @@ package io.tidewater.relay;
 
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
@@ -21,6 +22,7 @@ final class InFlight {
   private final Lanes lanes;
   private final LeftLeases leftLeases;
   private final Long2ObjectHashMap<Dispatched> bySequence = new Long2ObjectHashMap<>();
+  private boolean lookingUp;
 
   InFlight(ShardStore store, Lanes lanes, LeftLeases leftLeases) {
     this.store = store;
@@ -65,6 +67,22 @@ final class InFlight {
     TypeName name = held.name();
     add(sequence, new Dispatched(session, lanes.queue(name.queue()), name.type(), resident));
     return true;
+  }
+
+  /** Of a cold job that was taken over, only the index has the hash and the lease. */
+  void lookUpInherited(StoreReads reads) {
+    if (lookingUp) {
+      return;
+    }
+    lookingUp = true;
+    reads.find(
+        select(out -> out.lastSeen() == null),
+        found -> {
+          lookingUp = false;
+          for (JobRef job : found.values()) {
+            Optional.ofNullable(get(job.sequence())).ifPresent(out -> out.foundAs(job));
+          }
+        });
   }
 
   /** The job has left the shard. Returns whether it was here. */

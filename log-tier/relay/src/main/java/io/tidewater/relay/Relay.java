@@ -216,11 +216,12 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public boolean hasShortLeasesFrom(long hash) {
+    inFlight.lookUpInherited(leader.reads().promptly());
     return sessions.hasUnknownJobs()
         || sessions.isAnyLapsing()
         || inFlight.select(
                     out -> {
-                      JobRef job = out.job();
+                      JobRef job = out.lastSeen();
                       return job == null || (job.hash() >= hash && !job.isLeased());
                     })
                 .length
@@ -229,7 +230,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public void revokeFrom(long hash) {
-    inFlight.revoke(out -> out.job() != null && out.job().hash() >= hash);
+    inFlight.revoke(out -> out.lastSeen() != null && out.lastSeen().hash() >= hash);
   }
 
   @Override

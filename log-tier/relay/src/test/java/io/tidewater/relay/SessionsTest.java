@@ -2,6 +2,7 @@ package io.tidewater.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import java.util.List;
@@ -87,6 +88,25 @@ class SessionsTest {
 
     rig.world.runFor(1_000);
     assertThat(rig.node.program().attached).noneMatch(relay -> relay.hasShortLeasesFrom(0));
+  }
+
+  @Test
+  void aSplitWaitsForAnInheritedColdJobOnlyIfItGivesThatAway() {
+    rig.enqueue(MAIL, 0);
+    IntStream.range(0, 1_000).forEach(i -> rig.enqueue(new TypeName("spills", "type" + i), 0));
+    rig.world.runFor(3_000);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    assertThat(first.jobIds).containsExactly(RelayRig.idOf(MAIL));
+    rig.restartNode();
+    rig.world.runFor(2_000);
+
+    var relays = rig.node.program().attached;
+    long hash = JobKey.hashOf(RelayRig.idOf(MAIL));
+    assertThat(relays).anyMatch(relay -> relay.hasShortLeasesFrom(hash));
+    rig.world.runFor(100);
+
+    assertThat(relays).anyMatch(relay -> relay.hasShortLeasesFrom(hash));
+    assertThat(relays).noneMatch(relay -> relay.hasShortLeasesFrom(hash + 1));
   }
 
   @Test
