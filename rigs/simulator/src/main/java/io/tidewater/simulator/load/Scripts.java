@@ -1,5 +1,6 @@
 package io.tidewater.simulator.load;
 
+import io.tidewater.client.core.Failure;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Call.Upset;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scripts implements Door {
   private static final int AT_ONCE = 3;
+  private static final long ASK_AGAIN_MILLIS = 100;
   private static final long TIDY_MILLIS = 200;
 
   private final World world;
@@ -95,15 +97,34 @@ final class Scripts implements Door {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     open.removeIf(CompletableFuture::isDone);
     open.add(answer);
-    Client client = Objects.requireNonNull(life);
+    send(Objects.requireNonNull(life), call, 0, answer);
+    return answer;
+  }
+
+  private void send(Client client, Call call, long afterMillis, CompletableFuture<Answer> answer) {
     client.after(
-        0,
+        afterMillis,
         () -> {
           CompletableFuture<Answer> sent =
               NativeCalls.send(client.core(), call, () -> upset() != null);
-          client.when(sent, _ -> answer.complete(sent.join()));
+          client.when(
+              sent,
+              _ -> {
+                if (call instanceof Call.Poll && hadNoTurn(sent)) {
+                  send(client, call, ASK_AGAIN_MILLIS, answer);
+                } else {
+                  answer.complete(sent.join());
+                }
+              });
         });
-    return answer;
+  }
+
+  /** The workers of all queues together can fill the smallest dispatchers. */
+  private boolean hadNoTurn(CompletableFuture<Answer> poll) {
+    Failure failure = poll.isCompletedExceptionally() ? Failure.of(poll.exceptionNow()) : null;
+    return scenario.dispatchMemoryBytes() <= 64 << 10
+        && failure != null
+        && failure.code().equals("dispatch_memory_full");
   }
 
   @Override
