@@ -1,9 +1,12 @@
 # A paused type's job shows as leased after its lease has ended
 
-**Open.** **Found by** the [reference model](../reference-model.md), at seed 232737112604 of 889dcb7c.
+Fixed. **Found by** the [reference model](../reference-model.md), at seed 232737112604 of 889dcb7c.
 
-**Cause,** from reading. A lease that outlives its dispatcher is ended only when its type is pulled, or a limit watches it. Nothing pulls a paused type.
+**Cause.** A lease that outlived its dispatcher was ended only when a read of its lane came to it, or a limit watched it. The pause was the first suspect, but a lane that nobody pulls is still peeked at.
+A peek stops at the first free job, so any older job that waited hid the lease.
 
-**Not tried.** Such leases could get a time in `Deadlines`.
+**Fix.** The relay already notes the leases that no dispatcher has, in `LeftLeases`. It now gives their ends to `Expiry`. Giving every lease a time in `Deadlines` was not built, as healthy leases would then cost reads too.
 
-**Test.** `ScriptsTest.aLeaseThatOutlivesItsDispatcherEndsThoughItsTypeIsPaused`, which is expected to fail.
+**What it leaves,** from reading. A new leader looks for spilled leases only as far as the budget of `LeftLeases` goes. Any beyond that still wait for their lane.
+
+**Test.** `ScriptsTest` plays `rigs/model/scripts/paused-orphan-lease-never-ends.txt`.

@@ -13,11 +13,13 @@ import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * The open leases that were left behind when their dispatcher was lost or their queue moved. Each
- * queue's present dispatcher is told of them, as they still fill its workers' slots.
+ * queue's present dispatcher is told of them, as they still fill its workers' slots. So is
+ * the shard, which ends them: a pull would come to them only after the backlog, or never.
  */
 final class LeftLeases {
   private static final long REVIEW_MILLIS = 250;
@@ -32,16 +34,21 @@ final class LeftLeases {
 
   private final Clock clock;
   private final LongSupplier budgetBytes;
+  private final Consumer<JobRef> watchEnd;
   private final Map<Long, Left> bySequence = new LinkedHashMap<>();
   private long reviewAtMillis = Long.MAX_VALUE;
 
-  LeftLeases(Clock clock, LongSupplier budgetBytes) {
+  LeftLeases(Clock clock, LongSupplier budgetBytes, Consumer<JobRef> watchEnd) {
     this.clock = clock;
     this.budgetBytes = budgetBytes;
+    this.watchEnd = watchEnd;
   }
 
   /** For a job that may not be at its queue's dispatcher. */
   void note(JobRef job) {
+    if (job.isLeased()) {
+      watchEnd.accept(job);
+    }
     if (!(job.isLeased() && job.state() instanceof JobState.Leased leased)
         || LeaseToken.isVisibilityTimeout(leased.lease().id())) {
       forget(job.sequence());

@@ -64,7 +64,11 @@ final class Relay implements ShardLeader.Listener {
             (holder, inherited) -> new Session(this, context.detector(), holder, inherited));
     peeks = new Peeks(platform.clock(), (lane, done) -> Puller.peek(this, lane, done));
     lanes = new Lanes(leader.store(), platform.clock(), sessions, peeks, context.laneBytes());
-    leftLeases = new LeftLeases(platform.clock(), () -> context.laneBytes().getAsLong() / 4);
+    leftLeases =
+        new LeftLeases(
+            platform.clock(),
+            () -> context.laneBytes().getAsLong() / 4,
+            leader.expiry()::watchLease);
     inFlight = new InFlight(leader.store(), lanes, leftLeases);
     lister = new Lister(lanes, new LaneReads(leader.store()), platform.clock());
     sessions.inherit();

@@ -51,7 +51,7 @@ final class Deadlines implements Proposals.Watcher {
           Objects.requireNonNullElse(waiting.expiresAtMillis(policyMillis), NEVER);
       case Ending ending -> ending.overAtMillis();
       case Dead _ when job.fillsSlot() -> job.leaseOverAtMillis();
-      // A lane finds the first, and a janitor the stand-ins.
+      // The relay finds the first, and a janitor the stand-ins.
       case Leased _, Dead _, StandIn _, LaterPayload _ -> NEVER;
     };
   }

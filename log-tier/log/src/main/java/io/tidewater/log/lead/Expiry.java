@@ -91,6 +91,11 @@ public final class Expiry {
     }
   }
 
+  /** Ends the job's lease in time, though no dispatcher has it and no pull comes to it. */
+  public void watchLease(JobRef job) {
+    deadlines.note(job.sequence(), job.leaseOverAtMillis());
+  }
+
   void tick() {
     if (reading || !proposals.hasRoomForJobs() || outrunsCheckpoints()) {
       return;
@@ -172,13 +177,20 @@ public final class Expiry {
               long revisitAt = clock.wallMillis() + REVISIT_MILLIS;
               for (JobRef applied : found.values()) {
                 JobRef job = proposals.current(applied);
-                if (job != null
-                    && hashRange.serves(job.hash())
-                    && !(isOverdue(job) && tryExpire(job))) {
-                  deadlines.note(job.sequence(), Math.max(deadlines.of(job), revisitAt));
+                if (job != null && hashRange.serves(job.hash())) {
+                  expireOrRevisit(job, revisitAt);
                 }
               }
             });
+  }
+
+  private void expireOrRevisit(JobRef job, long revisitAtMillis) {
+    // The relay reports a lease that it knows of when that leaves its dispatcher.
+    boolean isLeftLease = job.isLeased() && relay.get().dispatched(job.sequence()) == null;
+    long deadline = isLeftLease ? job.leaseOverAtMillis() : deadlines.of(job);
+    if (deadline > clock.wallMillis() || !tryExpire(job)) {
+      deadlines.note(job.sequence(), Math.max(deadline, revisitAtMillis));
+    }
   }
 
   private static long[] blockFrom(long first, Sequences sequences) {

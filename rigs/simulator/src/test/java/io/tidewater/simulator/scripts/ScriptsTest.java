@@ -39,12 +39,6 @@ class ScriptsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "paused-orphan-lease-never-ends", withExceptions = AssertionError.class)
-  void aLeaseThatOutlivesItsDispatcherEndsThoughItsTypeIsPaused() throws IOException {
-    aScriptThatOnceFailedPasses(Path.of("../model/open/paused-orphan-lease-never-ends.txt"));
-  }
-
-  @Test
   void drawnScriptsPassAndEveryPairOfFeaturesMeets() {
     assertThat(new CommandLine(new ScriptsMain()).execute("--seed", "0", "--quick")).isZero();
   }
