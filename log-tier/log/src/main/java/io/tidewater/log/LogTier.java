@@ -409,12 +409,12 @@ public final class LogTier implements Component {
 
   /** A list from each shard that this node leads. See {@link ShardLeader#readTypes}. */
   public void readTypes(String queue, Consumer<List<TypeList>> done) {
-    List<ShardLeader> leaders = openLeaders();
+    List<Replica> leaders = replicas.values().stream().filter(Replica::leadsOpenShard).toList();
     List<TypeList> lists = new ArrayList<>();
     if (leaders.isEmpty()) {
       done.accept(lists);
     }
-    for (ShardLeader leader : leaders) {
+    for (Replica leader : leaders) {
       leader.readTypes(
           queue,
           list -> {

@@ -24,11 +24,13 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -149,12 +151,14 @@ final class Replica implements StateMachine {
             context.enqueueTimes(),
             lastFollowed);
     lastFollowed = 0;
+    checkpointer.refreshCounts();
     leader.attachIfOpen(context.relays());
   }
 
   @Override
   public void stoppedLeading() {
     if (leader != null) {
+      checkpointer.releaseCountReaders();
       leader.stop(pending::addInterrupted);
     }
     leader = null;
@@ -337,6 +341,11 @@ final class Replica implements StateMachine {
 
   List<NodeStats.LogType> typeStats() {
     return openLeader().map(ShardLeader::typeStats).orElse(List.of());
+  }
+
+  void readTypes(String queue, Consumer<TypeList> done) {
+    ShardLeader open = openLeader().orElseThrow();
+    checkpointer.afterFreshCounts(() -> open.readTypes(queue, done));
   }
 
   private Topology topology() {

@@ -18,8 +18,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The open leases that were left behind when their dispatcher was lost or their queue moved. Each
- * queue's present dispatcher is told of them, as they still fill its workers' slots. So is
- * the shard, which ends them: a pull would come to them only after the backlog, or never.
+ * queue's present dispatcher is told of them, as they still fill its workers' slots. So is the
+ * shard, which ends them: a pull would come to them only after the backlog, or never.
  */
 final class LeftLeases {
   private static final long REVIEW_MILLIS = 250;

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class ScriptsTest {
@@ -30,12 +29,6 @@ class ScriptsTest {
       Trial trial = WorldDoor.play(new Script(script.seed() + i, script.steps()), null);
       assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "stale-counts-after-handover", withExceptions = AssertionError.class)
-  void countsAreFreshAfterAHandover() throws IOException {
-    aScriptThatOnceFailedPasses(Path.of("../model/open/stale-counts-after-handover.txt"));
   }
 
   @Test

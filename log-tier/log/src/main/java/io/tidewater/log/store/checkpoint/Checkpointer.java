@@ -22,6 +22,7 @@ import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class Checkpointer {
   private final Trimmer trimmer;
   private final SpillChooser chooser;
   private final CheckpointPace pace;
+  private final ArrayDeque<Runnable> countReaders = new ArrayDeque<>();
   private long releasedIndex;
   private @Nullable Checkpoint toInstall;
   private boolean running;
@@ -54,6 +56,8 @@ public final class Checkpointer {
   private boolean failing;
   private boolean indexRefuses;
   private boolean statusesWanted;
+  private boolean countsWanted;
+  private long readersWaitUntilMillis = Long.MIN_VALUE;
   private long notBeforeMillis;
   private long routineAtMillis = Long.MIN_VALUE / 2;
   private boolean hurried;
@@ -81,6 +85,30 @@ public final class Checkpointer {
   public void spillAll() {
     chooser.wantAll();
     statusesWanted = !store.cold().unflushed().isEmpty();
+  }
+
+  /** For a new leader, whose counts by type are as old as a follower's. */
+  public void refreshCounts() {
+    countsWanted = !store.cold().dirty().isEmpty();
+    if (countsWanted || running) {
+      readersWaitUntilMillis = store.nowMillis() + INTERVAL_MILLIS;
+    }
+  }
+
+  /** Waits for {@link #refreshCounts}, but not for long: statistics must outlast a bad disk. */
+  public void afterFreshCounts(Runnable reader) {
+    if (store.nowMillis() < readersWaitUntilMillis) {
+      countReaders.add(reader);
+    } else {
+      reader.run();
+    }
+  }
+
+  public void releaseCountReaders() {
+    readersWaitUntilMillis = Long.MIN_VALUE;
+    while (!countReaders.isEmpty()) {
+      countReaders.remove().run();
+    }
   }
 
   /** The memory that {@link #spillAll} would free, if the disk had room. */
@@ -133,6 +161,9 @@ public final class Checkpointer {
 
   public void tick() {
     long now = store.nowMillis();
+    if (now >= readersWaitUntilMillis) {
+      releaseCountReaders();
+    }
     Runnable again = now < notBeforeMillis ? null : retry;
     if (again != null) {
       retry = null;
@@ -144,7 +175,11 @@ public final class Checkpointer {
     if (store.hasHotPlaceholder()) {
       spillAll();
     }
-    if (!pace.isResting() || chooser.isPressed() || statusesWanted || toInstall != null) {
+    if (!pace.isResting()
+        || chooser.isPressed()
+        || statusesWanted
+        || countsWanted
+        || toInstall != null) {
       startIfDue(now);
     }
   }
@@ -169,6 +204,7 @@ public final class Checkpointer {
     boolean wanted =
         !spill.isEmpty()
             || statusesWanted
+            || countsWanted
             || store.fillsAWrite()
             || store.sqsCalls().wantsWrite()
             || store.strays().wantsStep()
@@ -273,6 +309,7 @@ public final class Checkpointer {
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     statusesWanted = false;
+    countsWanted = false;
     platform
         .background()
         .run(
@@ -326,6 +363,9 @@ public final class Checkpointer {
     long startNanos = platform.clock().monotonicNanos();
     failing = false;
     adoption.adopt(written);
+    if (!countsWanted) {
+      readersWaitUntilMillis = Long.MIN_VALUE;
+    }
     pace.workedSince(startNanos);
     store.storage().kept().endCheckpoint(store.shard());
     trimmer.start();
