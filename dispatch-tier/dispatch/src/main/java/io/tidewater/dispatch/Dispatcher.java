@@ -257,12 +257,17 @@ public final class Dispatcher implements Component {
     long now = now();
     List<NodeStats.DispatchType> stats = new ArrayList<>();
     Map<JobType, Integer> recorded = new HashMap<>();
+    // A shard that has lost touch does not say when such a job goes. Its leader counts it till
+    // then.
+    Map<JobType, Integer> unheardOf = new HashMap<>();
     leases.forEachRunning(lease -> {
       if (lease.recorded()) {
-        recorded.merge(lease.type(), 1, Integer::sum);
+        (lease.session().isOutOfTouch(now) ? unheardOf : recorded)
+            .merge(lease.type(), 1, Integer::sum);
       }
     });
-    catalog.forEachType(type -> stats.add(TypeStats.of(type, recorded.get(type), now)));
+    catalog.forEachType(type ->
+        stats.add(TypeStats.of(type, recorded.get(type), unheardOf.getOrDefault(type, 0), now)));
     return stats;
   }
 

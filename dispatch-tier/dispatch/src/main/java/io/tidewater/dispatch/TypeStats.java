@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class TypeStats {
   private TypeStats() {}
 
-  static DispatchType of(JobType type, @Nullable Integer recorded, long now) {
+  static DispatchType of(JobType type, @Nullable Integer recorded, int unheardOf, long now) {
     double runTime = 0;
     for (Claim claim : type.claims()) {
       runTime = Math.max(runTime, claim.flow().meanRun());
@@ -22,7 +22,7 @@ final class TypeStats {
     return new DispatchType(
         new TypeName(type.queue().name(), type.name()),
         type.buffered(),
-        type.running(),
+        type.running() - unheardOf,
         (long) (runTime / 1_000),
         oldest == null ? 0 : oldest.relayed().dueAtMillis(),
         causeOf(type, now),
