@@ -10,6 +10,7 @@ final class Dispatched {
   private final String type;
   private @Nullable JobRef job;
   private @Nullable JobRef found;
+  private boolean loading;
   private boolean completing;
   private boolean recalled;
 
@@ -48,6 +49,15 @@ final class Dispatched {
 
   void changedTo(JobRef changed) {
     job = changed;
+  }
+
+  void setLoading(boolean isLoading) {
+    loading = isLoading;
+  }
+
+  /** A pull has chosen it, and will send it only if it is unchanged when it has been read. */
+  boolean isLoading() {
+    return loading;
   }
 
   /** The dispatcher reported the completion itself, so it need not be told to drop the job. */

@@ -214,7 +214,7 @@ final class Puller {
         }
         bytesLeft -= bytes;
         chosen.add(job);
-        inFlight.add(Objects.requireNonNull(session), lane.queue(), job);
+        inFlight.add(Objects.requireNonNull(session), lane.queue(), job).setLoading(true);
       }
       oldest.advance();
     }
@@ -346,7 +346,9 @@ final class Puller {
     long bytesLeft = pull.bytesMax();
     for (JobRef ref : chosen) {
       Job job = loaded.get(ref.newestSequence());
-      if (job != null && job.weightBytes() <= bytesLeft && isUnchanged(to, ref)) {
+      Dispatched out = ifUnchanged(to, ref);
+      if (job != null && job.weightBytes() <= bytesLeft && out != null) {
+        out.setLoading(false);
         bytesLeft -= job.weightBytes();
         jobs.add(relayed(ref, job));
       } else {
@@ -358,9 +360,9 @@ final class Puller {
   }
 
   @SuppressWarnings("ReferenceEquality") // A changed job has a new JobRef.
-  private boolean isUnchanged(Session to, JobRef job) {
+  private @Nullable Dispatched ifUnchanged(Session to, JobRef job) {
     Dispatched out = inFlight.heldBy(to, job.sequence());
-    return out != null && out.job() == job;
+    return out != null && out.job() == job ? out : null;
   }
 
   /** The answer also settles whether the dispatcher knows of waiting jobs. */

@@ -171,6 +171,12 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
+  public boolean hasBeenSent(long sequence) {
+    Dispatched out = inFlight.get(sequence);
+    return out != null && !out.isLoading();
+  }
+
+  @Override
   public @Nullable JobRef dispatched(long sequence) {
     Dispatched out = inFlight.get(sequence);
     return out == null ? null : out.job();

@@ -244,6 +244,6 @@ final class Lookups {
   private boolean mayBeRunning(JobRef job) {
     return job.isDue(clock.wallMillis())
         ? relay.get().mayBeDispatched(job.sequence())
-        : relay.get().isDispatched(job.sequence());
+        : relay.get().hasBeenSent(job.sequence());
   }
 }

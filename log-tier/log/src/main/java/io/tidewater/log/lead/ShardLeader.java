@@ -49,6 +49,11 @@ public final class ShardLeader implements Issuer.Host {
   public interface Listener extends StoreListener {
     boolean isDispatched(long sequence);
 
+    /** Not yet while it is being read for its dispatcher. */
+    default boolean hasBeenSent(long sequence) {
+      return isDispatched(sequence);
+    }
+
     /** A dispatched job as the log has it, if that is known. It may not be loaded. */
     default @Nullable JobRef dispatched(long sequence) {
       return null;
