@@ -151,14 +151,13 @@ final class Replica implements StateMachine {
             context.enqueueTimes(),
             lastFollowed);
     lastFollowed = 0;
-    checkpointer.refreshCounts();
     leader.attachIfOpen(context.relays());
   }
 
   @Override
   public void stoppedLeading() {
     if (leader != null) {
-      checkpointer.releaseCountReaders();
+      checkpointer.countReaders().release();
       leader.stop(pending::addInterrupted);
     }
     leader = null;
@@ -345,7 +344,7 @@ final class Replica implements StateMachine {
 
   void readTypes(String queue, Consumer<TypeList> done) {
     ShardLeader open = openLeader().orElseThrow();
-    checkpointer.afterFreshCounts(() -> open.readTypes(queue, done));
+    checkpointer.countReaders().add(() -> open.readTypes(queue, done));
   }
 
   private Topology topology() {

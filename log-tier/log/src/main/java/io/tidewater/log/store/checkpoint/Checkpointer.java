@@ -22,7 +22,6 @@ import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,7 @@ public final class Checkpointer {
   private final Trimmer trimmer;
   private final SpillChooser chooser;
   private final CheckpointPace pace;
-  private final ArrayDeque<Runnable> countReaders = new ArrayDeque<>();
+  private final CountReaders countReaders;
   private long releasedIndex;
   private @Nullable Checkpoint toInstall;
   private boolean running;
@@ -56,8 +55,7 @@ public final class Checkpointer {
   private boolean failing;
   private boolean indexRefuses;
   private boolean statusesWanted;
-  private boolean countsWanted;
-  private long readersWaitUntilMillis = Long.MIN_VALUE;
+  private long startedAtMillis;
   private long notBeforeMillis;
   private long routineAtMillis = Long.MIN_VALUE / 2;
   private boolean hurried;
@@ -72,6 +70,7 @@ public final class Checkpointer {
     trimmer = new Trimmer(store);
     chooser = new SpillChooser(store);
     pace = store.storage().pace();
+    countReaders = new CountReaders(platform.clock());
     releasedIndex = store.checkpoint().index();
     store.storage().kept().watch(store.hot());
   }
@@ -87,28 +86,8 @@ public final class Checkpointer {
     statusesWanted = !store.cold().unflushed().isEmpty();
   }
 
-  /** For a new leader, whose counts by type are as old as a follower's. */
-  public void refreshCounts() {
-    countsWanted = !store.cold().dirty().isEmpty();
-    if (countsWanted || running) {
-      readersWaitUntilMillis = store.nowMillis() + INTERVAL_MILLIS;
-    }
-  }
-
-  /** Waits for {@link #refreshCounts}, but not for long: statistics must outlast a bad disk. */
-  public void afterFreshCounts(Runnable reader) {
-    if (store.nowMillis() < readersWaitUntilMillis) {
-      countReaders.add(reader);
-    } else {
-      reader.run();
-    }
-  }
-
-  public void releaseCountReaders() {
-    readersWaitUntilMillis = Long.MIN_VALUE;
-    while (!countReaders.isEmpty()) {
-      countReaders.remove().run();
-    }
+  public CountReaders countReaders() {
+    return countReaders;
   }
 
   /** The memory that {@link #spillAll} would free, if the disk had room. */
@@ -161,9 +140,10 @@ public final class Checkpointer {
 
   public void tick() {
     long now = store.nowMillis();
-    if (now >= readersWaitUntilMillis) {
-      releaseCountReaders();
+    if (!running && store.cold().dirty().isEmpty()) {
+      countReaders.countedAsOf(platform.clock().monotonicMillis());
     }
+    countReaders.tick();
     Runnable again = now < notBeforeMillis ? null : retry;
     if (again != null) {
       retry = null;
@@ -178,7 +158,7 @@ public final class Checkpointer {
     if (!pace.isResting()
         || chooser.isPressed()
         || statusesWanted
-        || countsWanted
+        || countReaders.areWaiting()
         || toInstall != null) {
       startIfDue(now);
     }
@@ -204,7 +184,7 @@ public final class Checkpointer {
     boolean wanted =
         !spill.isEmpty()
             || statusesWanted
-            || countsWanted
+            || countReaders.areWaiting()
             || store.fillsAWrite()
             || store.sqsCalls().wantsWrite()
             || store.strays().wantsStep()
@@ -309,7 +289,7 @@ public final class Checkpointer {
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     statusesWanted = false;
-    countsWanted = false;
+    startedAtMillis = platform.clock().monotonicMillis();
     platform
         .background()
         .run(
@@ -363,9 +343,7 @@ public final class Checkpointer {
     long startNanos = platform.clock().monotonicNanos();
     failing = false;
     adoption.adopt(written);
-    if (!countsWanted) {
-      readersWaitUntilMillis = Long.MIN_VALUE;
-    }
+    countReaders.countedAsOf(startedAtMillis);
     pace.workedSince(startNanos);
     store.storage().kept().endCheckpoint(store.shard());
     trimmer.start();
