@@ -47,6 +47,7 @@
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.21.Final</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>org.junit</groupId><artifactId>junit-bom</artifactId><version>6.1.3</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId><version>0.31.0</version></dependency>
+      <dependency><groupId>org.ow2.asm</groupId><artifactId>asm</artifactId><version>9.10.1</version></dependency>
       <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId><version>2.6.0</version></dependency>
       <dependency><groupId>org.roaringbitmap</groupId><artifactId>RoaringBitmap</artifactId><version>1.6.30</version></dependency>
       <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
@@ -71,7 +72,7 @@
   <build>
     <pluginManagement>
       <plugins>
-        <!-- What an application depends on carries its own Netty, whichever version the application has. -->
+        <!-- What an application depends on carries its own Netty and ASM, whichever versions the application has. -->
         <plugin>
           <artifactId>maven-shade-plugin</artifactId>
           <version>3.6.2</version>
@@ -80,10 +81,12 @@
             <promoteTransitiveDependencies>true</promoteTransitiveDependencies>
             <relocations>
               <relocation><pattern>io.netty</pattern><shadedPattern>io.tidewater.shaded.io.netty</shadedPattern></relocation>
+              <relocation><pattern>org.objectweb.asm</pattern><shadedPattern>io.tidewater.shaded.org.objectweb.asm</shadedPattern></relocation>
               <relocation><pattern>META-INF/native/libnetty</pattern><shadedPattern>META-INF/native/libio_tidewater_shaded_netty</shadedPattern><rawString>true</rawString></relocation>
             </relocations>
             <filters>
               <filter><artifact>io.netty:*</artifact><excludes><exclude>META-INF/*.*</exclude><exclude>META-INF/native-image/**</exclude><exclude>META-INF/services/**</exclude><exclude>**/module-info.class</exclude></excludes></filter>
+              <filter><artifact>org.ow2.asm:*</artifact><excludes><exclude>META-INF/*.*</exclude><exclude>module-info.class</exclude></excludes></filter>
             </filters>
           </configuration>
         </plugin>

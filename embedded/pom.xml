@@ -22,7 +22,7 @@
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <configuration>
-          <artifactSet><includes><include>io.tidewater:*</include><include>io.netty:*</include></includes><excludes><exclude>io.tidewater:tidewater-client</exclude></excludes></artifactSet>
+          <artifactSet><includes><include>io.tidewater:*</include><include>io.netty:*</include><include>org.ow2.asm:*</include></includes><excludes><exclude>io.tidewater:tidewater-client</exclude></excludes></artifactSet>
         </configuration>
       </plugin>
     </plugins>

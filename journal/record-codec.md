@@ -14,3 +14,34 @@ the stored half of that.
 
 The first version called one method handle a field, which the JIT compiler cannot see through. Joining a record's steps into one handle took a
 microbenchmark of encoding and decoding from 1.4 to 0.9 µs.
+
+## Generated classes
+
+Inside a busy node the codec cost far more than that microbenchmark said: 11 µs a job when calm and 20 in a recovery, summed over three nodes (async-profiler, 27,000 jobs/s on 12 cores). Four causes:
+
+- A message with a trailer was decoded twice, and every lease token has one. So a worker copied each payload twice.
+- Each field went through a boxed value, an interface call and a lambda that all records shared. In a cache that is cold at every message, each step is a miss.
+- Each byte was a call on one of four kinds of `ByteBuf`.
+- Each record's method handle became dozens of small classes, for the compiler to inline again.
+
+| Option | Why, or why not |
+|---|---|
+| Hand-written codecs for the hot messages | Each format would be written twice |
+| An annotation processor | The same code as below, but every module's build would depend on it |
+| Unboxed method handles in a constant | Fast once compiled, but slowest in a cold node |
+| **A class for each record, generated with ASM as it is first used** | Chosen. The JDK's own class-file API is not in Java 17, which the client supports |
+
+The class has one call for each component. Small fields go through an array, and payloads go straight to and from the buffer. A first pass finds the trailer without making anything.
+The price is that an encoded record cannot be private, and 125 KB of ASM in the client.
+
+One encoding and decoding through a direct buffer, with payloads of 2,500 bytes, in two JVMs each on busy cores. Times are of each JVM's best round.
+
+| | Before | After |
+|---|---|---|
+| `Enqueue` | 830 and 980 ns, 3,184 bytes allocated | 590 and 590 ns, 3,352 bytes |
+| `Report` | 490 and 780 ns, 1,848 bytes | 300 and 350 ns, 656 bytes |
+| `Deliveries` | 1,500 and 1,560 ns, 7,880 bytes | 910 and 920 ns, 3,712 bytes |
+| The compiler's time in the whole run | 3.3 and 4.2 s | 1.5 and 1.8 s |
+
+On 200,000 random messages of every family, both codecs wrote the same bytes. With one byte of each damaged, they read the same value or both refused it, except for 153 that only the new one refused:
+trailers out of order, or with a number past 32 bits. No release writes either.

@@ -14,7 +14,7 @@
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <configuration>
-          <artifactSet><includes><include>io.tidewater:*</include><include>io.netty:*</include></includes></artifactSet>
+          <artifactSet><includes><include>io.tidewater:*</include><include>io.netty:*</include><include>org.ow2.asm:*</include></includes></artifactSet>
         </configuration>
       </plugin>
     </plugins>

@@ -37,7 +37,7 @@ final class Sweeps {
    * From {@code hash} up to the next position's, jobs are done as far as a shard's own {@code
    * cursor}. Jobs keep their numbers in a split, so a child goes on where its parent had got to.
    */
-  private record Position(long hash, byte[] cursor) {}
+  record Position(long hash, byte[] cursor) {}
 
   private final ArrayDeque<CallName> freeNames = new ArrayDeque<>();
   private final Cluster cluster;

@@ -35,7 +35,7 @@ public record PolicyChange(
 
   private static final Codec<NamedPolicy> POLICIES = Codec.of(NamedPolicy.class);
 
-  private record NamedPolicy(TypeName name, Policy policy) {}
+  record NamedPolicy(TypeName name, Policy policy) {}
 
   /** The fields of a {@link Policy}. */
   public enum Field {

@@ -1,8 +1,6 @@
 package io.tidewater.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Encodes a record, or any record of some sealed families, by its declaration alone. Components may
  * be {@code long}, {@code int}, {@code double}, {@code boolean}, their boxes, {@code String},
  * {@code byte[]}, {@code long[]}, enums, lists, maps, records, and sealed interfaces of {@link
- * Tag}ged records. Changing a declaration changes the format, unless it adds an {@link Extension}.
- * Thread-safe.
+ * Tag}ged records. No record may be private. Changing a declaration changes the format, unless it
+ * adds an {@link Extension}. Thread-safe.
  */
 public final class Codec<T> {
   /** Sees each value that is encoded. */
@@ -22,6 +20,8 @@ public final class Codec<T> {
 
   /** Heeded only while assertions are on, as in tests. */
   public static final ThreadLocal<@Nullable Watcher> WATCHER = new ThreadLocal<>();
+
+  private static final ThreadLocal<Output> OUTPUT = ThreadLocal.withInitial(Output::new);
 
   private final Class<T> type;
   private final Layout layout;
@@ -40,12 +40,17 @@ public final class Codec<T> {
 
   /** For messages, in which an unknown advisory extension is skipped. */
   public static <T> Codec<T> ofFamilies(Class<T> type, List<Class<? extends T>> families) {
-    return new Codec<>(type, Layouts.alternatives(families), true);
+    return new Codec<>(type, Alternatives.of(families), true);
   }
 
   public void write(ByteBuf out, T value) {
     assert show(value);
-    Trailer.write(out, layout, Objects.requireNonNull(value));
+    OUTPUT.get().writeWhole(layout, Objects.requireNonNull(value), out);
+  }
+
+  public byte[] encode(T value) {
+    assert show(value);
+    return OUTPUT.get().encode(layout, Objects.requireNonNull(value));
   }
 
   private boolean show(T value) {
@@ -61,33 +66,38 @@ public final class Codec<T> {
    * shares no memory with it.
    */
   public T read(ByteBuf in) {
-    return read(in, true);
+    T value = read(new Input(in), true);
+    in.readerIndex(in.writerIndex());
+    return value;
   }
 
   /** Reads a value that other bytes may follow, and so without its extensions. */
   public T readPrefix(ByteBuf in) {
-    return read(in, false);
-  }
-
-  private T read(ByteBuf in, boolean whole) {
-    try {
-      return type.cast(whole ? Trailer.read(in, layout, skipsAdvisory) : layout.read(in));
-    } catch (IndexOutOfBoundsException | ArithmeticException | IllegalArgumentException e) {
-      throw new MalformedException("malformed " + type.getSimpleName() + ": " + e.getMessage(), e);
-    }
-  }
-
-  public byte[] encode(T value) {
-    ByteBuf out = Unpooled.buffer();
-    try {
-      write(out, value);
-      return ByteBufUtil.getBytes(out);
-    } finally {
-      out.release();
-    }
+    Input input = new Input(in);
+    T value = read(input, false);
+    in.readerIndex(input.position());
+    return value;
   }
 
   public T decode(byte[] bytes) {
-    return read(Unpooled.wrappedBuffer(bytes));
+    return decode(bytes, 0, bytes.length);
+  }
+
+  /** As {@link #read(ByteBuf)}, from a range of an array. */
+  public T decode(byte[] bytes, int from, int to) {
+    return read(new Input(bytes, from, to), true);
+  }
+
+  /** As {@link #readPrefix}, from a range of an array. */
+  public T decodePrefix(byte[] bytes, int from, int to) {
+    return read(new Input(bytes, from, to), false);
+  }
+
+  private T read(Input in, boolean whole) {
+    try {
+      return type.cast(whole ? in.readWhole(layout, skipsAdvisory) : layout.read(in));
+    } catch (IndexOutOfBoundsException | ArithmeticException | IllegalArgumentException e) {
+      throw new MalformedException("malformed " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
   }
 }

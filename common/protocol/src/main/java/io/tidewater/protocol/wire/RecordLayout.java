@@ -1,132 +1,272 @@
 package io.tidewater.protocol.wire;
 
-import static java.lang.invoke.MethodType.genericMethodType;
-import static java.lang.invoke.MethodType.methodType;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 
-import io.netty.buffer.ByteBuf;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /**
- * A record is its components in order. A {@code @Nullable} one follows a presence byte. The steps
- * are joined into one method handle each way, which the JVM compiles like code written for it.
+ * A record is its components in order. A {@code @Nullable} one follows a presence byte. This
+ * generates the class that one would write by hand, with a call for each component and no branch.
  */
 final class RecordLayout {
-  /** {@code extension} is an {@link Extension}'s number, negated if it is advisory, or else 0. */
-  private record Field(Layout layout, boolean optional, int extension) {
-    @SuppressWarnings("UnusedMethod") // Called through a method handle.
-    void write(ByteBuf out, @Nullable Object value) {
-      if (extension != 0) {
-        if (value != null) {
-          Trailer.defer(out, extension, layout, value);
-        }
-        return;
-      }
-      if (optional) {
-        out.writeBoolean(value != null);
-      }
-      if (value != null || !optional) {
-        layout.write(out, Objects.requireNonNull(value));
-      }
-    }
+  private enum Kind {
+    PRIMITIVE,
+    REQUIRED,
+    OPTIONAL,
+    EXTENSION
+  }
 
-    @SuppressWarnings("UnusedMethod")
-    @Nullable Object read(ByteBuf in) {
-      if (extension != 0) {
-        return Trailer.take(in, extension, layout);
-      }
-      return !optional || in.readBoolean() ? layout.read(in) : null;
+  /** {@code extension} is an {@link Extension}'s number, negated if it is advisory. */
+  private record Field(String name, Class<?> type, Kind kind, Layout layout, int extension) {
+    /** As in {@link Input#readLong}. */
+    String primitiveName() {
+      return Character.toUpperCase(type.getName().charAt(0)) + type.getName().substring(1);
     }
   }
 
-  private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+  private static final int THIS = 0;
+  private static final int STREAM = 1;
+  private static final int RECORD = 2;
+  private static final String LAYOUT = Type.getDescriptor(Layout.class);
 
-  private RecordLayout() {}
+  /** Where a record's layout is kept, since its class can be defined only once. */
+  private static final ClassValue<RecordLayout> OF_TYPE =
+      new ClassValue<>() {
+        @Override
+        protected RecordLayout computeValue(Class<?> type) {
+          return new RecordLayout(type);
+        }
+      };
+
+  private final Class<?> type;
+  private final String className;
+  private final List<Field> fields = new ArrayList<>();
+  private @Nullable Layout generated;
+
+  private RecordLayout(Class<?> type) {
+    if (Modifier.isPrivate(type.getModifiers())) {
+      throw new IllegalArgumentException(type + " must not be private if it is to be encoded");
+    }
+    this.type = type;
+    className = Type.getInternalName(type) + "$$Layout";
+    for (RecordComponent component : type.getRecordComponents()) {
+      fields.add(fieldOf(component));
+    }
+  }
 
   static Layout of(Class<?> type) {
-    RecordComponent[] components = type.getRecordComponents();
-    Field[] fields = Arrays.stream(components).map(RecordLayout::fieldOf).toArray(Field[]::new);
-    try {
-      MethodHandle writer = writerOf(components, fields);
-      MethodHandle reader = readerOf(type, components, fields);
-      return new Layout((out, record) -> write(writer, out, record), in -> read(reader, in));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("cannot encode " + type, e);
-    }
+    return OF_TYPE.get(type).layout();
   }
 
   private static Field fieldOf(RecordComponent component) {
-    Layout layout = Layouts.of(component.getGenericType());
     boolean optional = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
     Extension extension = component.getAnnotation(Extension.class);
-    if (extension == null) {
-      return new Field(layout, optional, 0);
+    Kind kind =
+        component.getType().isPrimitive()
+            ? Kind.PRIMITIVE
+            : optional ? Kind.OPTIONAL : Kind.REQUIRED;
+    int number = 0;
+    if (extension != null) {
+      if (kind != Kind.OPTIONAL || extension.value() <= 0) {
+        throw new IllegalArgumentException(
+            component + " must be @Nullable, with a positive number");
+      }
+      kind = Kind.EXTENSION;
+      number = extension.advisory() ? -extension.value() : extension.value();
     }
-    if (!optional || extension.value() <= 0) {
-      throw new IllegalArgumentException(component + " must be @Nullable, with a positive number");
-    }
-    return new Field(layout, true, extension.advisory() ? -extension.value() : extension.value());
+    Layout layout = Layouts.of(component.getGenericType());
+    return new Field(component.getName(), component.getType(), kind, layout, number);
   }
 
-  private static MethodHandle writerOf(RecordComponent[] components, Field[] fields)
-      throws ReflectiveOperationException {
-    var shape = methodType(void.class, ByteBuf.class, Object.class);
-    MethodHandle writeField = LOOKUP.findVirtual(Field.class, "write", shape);
-    MethodHandle rest = MethodHandles.empty(shape);
-    for (int i = fields.length - 1; i >= 0; i--) {
-      Method accessor = components[i].getAccessor();
-      accessor.setAccessible(true);
-      MethodHandle getter = LOOKUP.unreflect(accessor).asType(genericMethodType(1));
-      rest =
-          MethodHandles.foldArguments(
-              rest, MethodHandles.filterArguments(writeField.bindTo(fields[i]), 1, getter));
+  private synchronized Layout layout() {
+    if (generated == null) {
+      boolean extensible = false;
+      Layout[] layouts = new Layout[fields.size()];
+      for (int i = 0; i < layouts.length; i++) {
+        layouts[i] = fields.get(i).layout();
+        extensible |= fields.get(i).kind() == Kind.EXTENSION || layouts[i].isExtensible();
+      }
+      try {
+        generated =
+            (Layout)
+                MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                    .defineClass(generate())
+                    .getConstructor(boolean.class, Layout[].class)
+                    .newInstance(extensible, layouts);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException("cannot encode " + type, e);
+      }
     }
-    return rest;
+    return generated;
   }
 
-  private static MethodHandle readerOf(Class<?> type, RecordComponent[] components, Field[] fields)
-      throws ReflectiveOperationException {
-    var shape = methodType(Object.class, ByteBuf.class);
-    MethodHandle readField = LOOKUP.findVirtual(Field.class, "read", shape);
-    Constructor<?> canonical =
-        type.getDeclaredConstructor(
-            Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    canonical.setAccessible(true);
-    // Filters run from left to right, and each is given the one buffer.
-    MethodHandle fromBuffers =
-        MethodHandles.filterArguments(
-            LOOKUP.unreflectConstructor(canonical).asType(genericMethodType(fields.length)),
-            0,
-            Arrays.stream(fields).map(readField::bindTo).toArray(MethodHandle[]::new));
-    return MethodHandles.permuteArguments(fromBuffers, shape, new int[fields.length]);
+  private byte[] generate() {
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    int access = ACC_PUBLIC | ACC_FINAL | ACC_SYNTHETIC;
+    writer.visit(Opcodes.V17, access, className, null, Type.getInternalName(Layout.class), null);
+    for (Field field : fields) {
+      writer.visitField(ACC_PRIVATE | ACC_FINAL, field.name(), LAYOUT, null, null).visitEnd();
+    }
+    generateConstructor(begin(writer, "<init>", void.class, boolean.class, Layout[].class));
+    generateWrite(begin(writer, "write", void.class, Output.class, Object.class));
+    generateRead(begin(writer, "read", Object.class, Input.class));
+    generateSkip(begin(writer, "skip", void.class, Input.class));
+    writer.visitEnd();
+    return writer.toByteArray();
   }
 
-  private static void write(MethodHandle writer, ByteBuf out, Object record) {
-    try {
-      writer.invokeExact(out, record);
-    } catch (Throwable e) {
-      throw unchecked(e);
+  private void generateConstructor(MethodVisitor code) {
+    code.visitVarInsn(ALOAD, THIS);
+    code.visitVarInsn(Opcodes.ILOAD, 1);
+    call(code, Layout.class, "<init>", void.class, boolean.class);
+    for (int i = 0; i < fields.size(); i++) {
+      code.visitVarInsn(ALOAD, THIS);
+      code.visitVarInsn(ALOAD, 2);
+      code.visitLdcInsn(i);
+      code.visitInsn(Opcodes.AALOAD);
+      code.visitFieldInsn(Opcodes.PUTFIELD, className, fields.get(i).name(), LAYOUT);
     }
+    end(code, Opcodes.RETURN);
   }
 
-  private static Object read(MethodHandle reader, ByteBuf in) {
-    try {
-      return (Object) reader.invokeExact(in);
-    } catch (Throwable e) {
-      throw unchecked(e);
+  private void generateWrite(MethodVisitor code) {
+    code.visitVarInsn(ALOAD, RECORD);
+    code.visitTypeInsn(CHECKCAST, Type.getInternalName(type));
+    code.visitVarInsn(ASTORE, RECORD);
+    for (Field field : fields) {
+      loadReceiver(code, field);
+      code.visitVarInsn(ALOAD, RECORD);
+      call(code, type, field.name(), field.type());
+      switch (field.kind()) {
+        case PRIMITIVE ->
+            call(code, Output.class, "write" + field.primitiveName(), void.class, field.type());
+        case REQUIRED -> call(code, Layout.class, "write", void.class, Output.class, Object.class);
+        case OPTIONAL -> {
+          loadLayout(code, field);
+          call(code, Output.class, "writeOptional", void.class, Object.class, Layout.class);
+        }
+        case EXTENSION -> {
+          loadLayout(code, field);
+          code.visitLdcInsn(field.extension());
+          call(
+              code,
+              Output.class,
+              "writeExtension",
+              void.class,
+              Object.class,
+              Layout.class,
+              int.class);
+        }
+      }
     }
+    end(code, Opcodes.RETURN);
   }
 
-  private static RuntimeException unchecked(Throwable thrown) {
-    if (thrown instanceof Error error) {
-      throw error;
+  private void generateRead(MethodVisitor code) {
+    code.visitTypeInsn(Opcodes.NEW, Type.getInternalName(type));
+    code.visitInsn(Opcodes.DUP);
+    Class<?>[] types = new Class<?>[fields.size()];
+    for (int i = 0; i < types.length; i++) {
+      Field field = fields.get(i);
+      types[i] = field.type();
+      loadReceiver(code, field);
+      switch (field.kind()) {
+        case PRIMITIVE -> call(code, Input.class, "read" + field.primitiveName(), field.type());
+        case REQUIRED -> call(code, Layout.class, "read", Object.class, Input.class);
+        case OPTIONAL -> {
+          loadLayout(code, field);
+          call(code, Input.class, "readOptional", Object.class, Layout.class);
+        }
+        case EXTENSION -> {
+          loadLayout(code, field);
+          code.visitLdcInsn(field.extension());
+          call(code, Input.class, "readExtension", Object.class, Layout.class, int.class);
+        }
+      }
+      if (field.kind() != Kind.PRIMITIVE) {
+        code.visitTypeInsn(CHECKCAST, Type.getInternalName(field.type()));
+      }
     }
-    return thrown instanceof RuntimeException e ? e : new IllegalStateException(thrown);
+    call(code, type, "<init>", void.class, types);
+    end(code, Opcodes.ARETURN);
+  }
+
+  private void generateSkip(MethodVisitor code) {
+    for (Field field : fields) {
+      switch (field.kind()) {
+        case PRIMITIVE -> {
+          loadReceiver(code, field);
+          call(code, Input.class, "read" + field.primitiveName(), field.type());
+          code.visitInsn(Type.getType(field.type()).getSize() == 2 ? Opcodes.POP2 : Opcodes.POP);
+        }
+        case REQUIRED -> {
+          loadReceiver(code, field);
+          call(code, Layout.class, "skip", void.class, Input.class);
+        }
+        case OPTIONAL -> {
+          loadReceiver(code, field);
+          loadLayout(code, field);
+          call(code, Input.class, "skipOptional", void.class, Layout.class);
+        }
+        case EXTENSION -> {}
+      }
+    }
+    end(code, Opcodes.RETURN);
+  }
+
+  /** A required field's layout is called with the stream. For the rest the stream is called. */
+  private void loadReceiver(MethodVisitor code, Field field) {
+    if (field.kind() == Kind.REQUIRED) {
+      loadLayout(code, field);
+    }
+    code.visitVarInsn(ALOAD, STREAM);
+  }
+
+  private void loadLayout(MethodVisitor code, Field field) {
+    code.visitVarInsn(ALOAD, THIS);
+    code.visitFieldInsn(Opcodes.GETFIELD, className, field.name(), LAYOUT);
+  }
+
+  private static MethodVisitor begin(
+      ClassWriter writer, String name, Class<?> result, Class<?>... parameters) {
+    MethodVisitor code =
+        writer.visitMethod(ACC_PUBLIC, name, descriptor(result, parameters), null, null);
+    code.visitCode();
+    return code;
+  }
+
+  private static void end(MethodVisitor code, int returnOpcode) {
+    code.visitInsn(returnOpcode);
+    code.visitMaxs(0, 0);
+    code.visitEnd();
+  }
+
+  private static void call(
+      MethodVisitor code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
+    int opcode = name.equals("<init>") ? INVOKESPECIAL : INVOKEVIRTUAL;
+    code.visitMethodInsn(
+        opcode, Type.getInternalName(owner), name, descriptor(result, parameters), false);
+  }
+
+  private static String descriptor(Class<?> result, Class<?>... parameters) {
+    return MethodType.methodType(result, parameters).toMethodDescriptorString();
   }
 }

@@ -1,101 +1,73 @@
 package io.tidewater.protocol.wire;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Extension}s that follow a value. Each is its number (negated if it is advisory), the
- * offset in the value at which its component stands, and its own encoding after a length.
- *
- * <p>Layouts see only a buffer, so the trailer in progress belongs to the thread.
+ * The {@link Extension}s that follow a value, in the order of their offsets. Each is its number
+ * (negated if it is advisory), the offset in the value at which its component stands, and its own
+ * encoding after a length.
  */
 final class Trailer {
-  private record Place(long number, long index) {}
+  private static final int NUMBER = 0;
+  private static final int POSITION = 1;
+  private static final int FROM = 2;
+  private static final int TO = 3;
+  private static final int COLUMNS = 4;
+  private static final int TAKEN = -1;
 
-  private record Pending(Place place, Layout layout, Object value) {}
+  private final byte[] bytes;
+  private final boolean skipsAdvisory;
+  private int[] rows = new int[COLUMNS];
+  private int end;
 
-  private static final ThreadLocal<Trailer> OF_THREAD = ThreadLocal.withInitial(Trailer::new);
+  /** The first row whose position the reader has not passed. */
+  private int next;
 
-  private final List<Pending> unwritten = new ArrayList<>();
-  private @Nullable Map<Place, ByteBuf> unread;
-  private boolean skipsAdvisory;
-
-  private Trailer() {}
-
-  /** Keeps an extension, which stands where {@code out} has been written to, for the trailer. */
-  static void defer(ByteBuf out, int number, Layout layout, Object value) {
-    OF_THREAD.get().unwritten.add(new Pending(new Place(number, out.writerIndex()), layout, value));
-  }
-
-  /** The extension that stands where {@code in} has been read to, if the trailer has one. */
-  static @Nullable Object take(ByteBuf in, int number, Layout layout) {
-    Trailer trailer = OF_THREAD.get();
-    Map<Place, ByteBuf> unread = trailer.unread;
-    ByteBuf bytes = unread == null ? null : unread.remove(new Place(number, in.readerIndex()));
-    if (bytes == null) {
-      return null;
-    }
-    trailer.unread = null;
-    Object value = read(bytes, layout, trailer.skipsAdvisory);
-    trailer.unread = unread;
-    return value;
-  }
-
-  /** Writes a value and then its trailer. */
-  static void write(ByteBuf out, Layout layout, Object value) {
-    List<Pending> unwritten = OF_THREAD.get().unwritten;
-    // A write that failed may have left some.
-    unwritten.clear();
-    int start = out.writerIndex();
-    layout.write(out, value);
-    if (unwritten.isEmpty()) {
-      return;
-    }
-    for (Pending extension : List.copyOf(unwritten)) {
-      ByteBuf bytes = Unpooled.buffer();
-      write(bytes, extension.layout(), extension.value());
-      Varints.write(out, extension.place().number());
-      Varints.write(out, extension.place().index() - start);
-      Varints.write(out, bytes.readableBytes());
-      out.writeBytes(bytes);
+  Trailer(byte[] bytes, int valueStart, boolean skipsAdvisory) {
+    this.bytes = bytes;
+    this.skipsAdvisory = skipsAdvisory;
+    Input in = new Input(bytes, 0, bytes.length);
+    for (int least = valueStart; in.remaining() > 0; end += COLUMNS) {
+      if (end == rows.length) {
+        rows = Arrays.copyOf(rows, 4 * end);
+      }
+      rows[end + NUMBER] = in.readInt();
+      int position = Math.addExact(valueStart, in.readInt());
+      if (position < least) {
+        throw new MalformedException("extensions are out of order");
+      }
+      least = position;
+      int length = in.readCount();
+      rows[end + POSITION] = position;
+      rows[end + FROM] = in.position();
+      rows[end + TO] = in.position() + length;
+      in.seek(in.position() + length);
     }
   }
 
-  /**
-   * Reads a value and its trailer, to the end of {@code in}. Only reading the value shows where it
-   * ends, and records cannot change, so one that has a trailer is read a second time.
-   */
-  static Object read(ByteBuf in, Layout layout, boolean skipsAdvisory) {
-    int start = in.readerIndex();
-    Object plain = layout.read(in);
-    if (!in.isReadable()) {
-      return plain;
+  /** Positions must be asked for in order. */
+  @Nullable Object take(int position, int number, Layout layout) {
+    while (next < end && rows[next + POSITION] < position) {
+      next += COLUMNS;
     }
-    Map<Place, ByteBuf> unread = new LinkedHashMap<>();
-    while (in.isReadable()) {
-      Place place = new Place(Varints.read(in), start + Varints.read(in));
-      unread.put(place, in.readSlice(Varints.readCount(in)));
-    }
-    Trailer trailer = OF_THREAD.get();
-    trailer.unread = unread;
-    trailer.skipsAdvisory = skipsAdvisory;
-    Object extended;
-    try {
-      extended = layout.read(in.readerIndex(start));
-    } finally {
-      trailer.unread = null;
-    }
-    in.readerIndex(in.writerIndex());
-    for (Place unknown : unread.keySet()) {
-      if (unknown.number() >= 0 || !skipsAdvisory) {
-        throw new UnsupportedException("field " + Math.abs(unknown.number()));
+    for (int row = next; row < end && rows[row + POSITION] == position; row += COLUMNS) {
+      if (rows[row + NUMBER] == number && rows[row + FROM] != TAKEN) {
+        Input in = new Input(bytes, rows[row + FROM], rows[row + TO]);
+        rows[row + FROM] = TAKEN;
+        return in.readWhole(layout, skipsAdvisory);
       }
     }
-    return extended;
+    return null;
+  }
+
+  /** For when the value has been read. */
+  void checkAllKnown() {
+    for (int row = 0; row < end; row += COLUMNS) {
+      long number = rows[row + NUMBER];
+      if (rows[row + FROM] != TAKEN && (number >= 0 || !skipsAdvisory)) {
+        throw new UnsupportedException("field " + Math.abs(number));
+      }
+    }
   }
 }

@@ -4,10 +4,24 @@ import io.netty.buffer.ByteBuf;
 
 /** Variable-length integers: zigzag, seven bits a byte, low bits first. */
 public final class Varints {
+  static final int BYTES_MAX = 10;
+
   private Varints() {}
 
+  static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
+
+  static long unzigzag(long bits) {
+    return (bits >>> 1) ^ -(bits & 1);
+  }
+
+  static MalformedException tooLong() {
+    return new MalformedException("an integer is longer than " + BYTES_MAX + " bytes");
+  }
+
   public static void write(ByteBuf out, long value) {
-    long rest = (value << 1) ^ (value >> 63);
+    long rest = zigzag(value);
     while ((rest & ~0x7FL) != 0) {
       out.writeByte((int) rest | 0x80);
       rest >>>= 7;
@@ -21,18 +35,22 @@ public final class Varints {
       byte next = in.readByte();
       bits |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
-        return (bits >>> 1) ^ -(bits & 1);
+        return unzigzag(bits);
       }
     }
-    throw new MalformedException("an integer is longer than 10 bytes");
+    throw tooLong();
   }
 
   /** Reads a count of things that each take a byte or more, so that it cannot inflate memory. */
   public static int readCount(ByteBuf in) {
     long count = read(in);
-    if (count < 0 || count > in.readableBytes()) {
+    return checkCount(count, in.readableBytes());
+  }
+
+  static int checkCount(long count, int remainingBytes) {
+    if (count < 0 || count > remainingBytes) {
       throw new MalformedException(
-          "a length of " + count + " exceeds the " + in.readableBytes() + " bytes that remain");
+          "a length of " + count + " exceeds the " + remainingBytes + " bytes that remain");
     }
     return (int) count;
   }

@@ -28,7 +28,7 @@ final class Sweeps {
   private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
 
   /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
-  private record Cursor(long from, long to) {}
+  record Cursor(long from, long to) {}
 
   private final ShardStore store;
   private final Proposals proposals;

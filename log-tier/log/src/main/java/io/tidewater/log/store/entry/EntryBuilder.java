@@ -74,6 +74,6 @@ public final class EntryBuilder {
   }
 
   public static Changes changesOf(byte[] entry) {
-    return CHANGES.read(Unpooled.wrappedBuffer(entry).readerIndex(recordsEnd(entry)));
+    return CHANGES.decode(entry, recordsEnd(entry), entry.length);
   }
 }

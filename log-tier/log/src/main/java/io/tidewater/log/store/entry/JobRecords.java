@@ -106,16 +106,15 @@ public final class JobRecords {
   }
 
   public static Head headAt(byte[] bytes, int offset) {
-    return HEAD.readPrefix(body(bytes, offset));
+    return HEAD.decodePrefix(bytes, bodyAt(bytes, offset), offset + lengthAt(bytes, offset));
   }
 
   public static Job jobAt(byte[] bytes, int offset) {
-    return JOB.read(body(bytes, offset));
+    return JOB.decode(bytes, bodyAt(bytes, offset), offset + lengthAt(bytes, offset));
   }
 
-  private static ByteBuf body(byte[] bytes, int offset) {
-    int jobAt = JOB_AT + (isSealed(bytes, offset) ? Long.BYTES : 0);
-    return Unpooled.wrappedBuffer(bytes).setIndex(offset + jobAt, offset + lengthAt(bytes, offset));
+  private static int bodyAt(byte[] bytes, int offset) {
+    return offset + JOB_AT + (isSealed(bytes, offset) ? Long.BYTES : 0);
   }
 
   public static boolean anyIn(byte[] entry) {
