@@ -101,6 +101,7 @@ final class BenchCommand implements Callable<Integer> {
   @Mixin private ReportOptions report = new ReportOptions();
   @Mixin private Sandbox.Options local = new Sandbox.Options();
   @Mixin private ClusterOptions remote = new ClusterOptions();
+  @Mixin private DoorOptions doors = new DoorOptions();
   @Mixin private PoolOption pool = new PoolOption();
 
   static final class Share {
@@ -178,7 +179,12 @@ final class BenchCommand implements Callable<Integer> {
     try {
       long run =
           share != null ? share.startSeconds : ThreadLocalRandom.current().nextLong(1L << 48);
-      return new Trial(json, scale, WorkloadParser.parse(json, scale, seed).seed(), run);
+      return new Trial(
+          json,
+          scale,
+          WorkloadParser.parse(json, scale, seed).seed(),
+          run,
+          doors.door(pool.isGiven()));
     } catch (WorkloadException e) {
       throw new UserError(workloadFile + ": " + e.getMessage());
     }

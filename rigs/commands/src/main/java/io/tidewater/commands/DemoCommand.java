@@ -4,6 +4,7 @@ import io.tidewater.bench.check.Verdict;
 import io.tidewater.bench.report.TextReport;
 import io.tidewater.bench.run.Bench;
 import io.tidewater.bench.run.Trial;
+import io.tidewater.bench.web.Door;
 import io.tidewater.bench.workload.WorkloadParser;
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
@@ -66,7 +67,7 @@ final class DemoCommand implements Callable<Integer> {
         Objects.requireNonNull(DemoCommand.class.getResourceAsStream("demo.json"))) {
       byte[] json = file.readAllBytes();
       double scale = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 10);
-      return new Trial(json, scale, WorkloadParser.parse(json, scale, null).seed(), 1);
+      return new Trial(json, scale, WorkloadParser.parse(json, scale, null).seed(), 1, Door.JAVA);
     }
   }
 }

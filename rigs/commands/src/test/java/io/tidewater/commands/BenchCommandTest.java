@@ -73,6 +73,30 @@ class BenchCommandTest {
     assertThat(data).doesNotExist();
   }
 
+  @ParameterizedTest
+  @CsvSource({"http, kept", "sqs, resumed"})
+  void aWebTiersJobsAreCheckedLikeAnyOthers(String door, String connections, @TempDir Path dir)
+      throws IOException {
+    Path workload = Files.writeString(dir.resolve("w.json"), WORKLOAD);
+    Path report = dir.resolve("report.json");
+    bench(
+        workload.toString(),
+        "--nodes=1",
+        "--secure",
+        "--door=" + door,
+        "--connections=" + connections,
+        "--report=" + report,
+        "--dir=" + dir.resolve("data"));
+
+    assertThat(report).as(output.toString()).exists();
+    JsonNode result = JsonMapper.shared().readTree(report);
+    assertThat(result.get("rules"))
+        .as(output.toString())
+        .allMatch(rule -> rule.get("ok").asBoolean());
+    assertThat(result.get("dead").asInt()).isPositive();
+    assertThat(result.get("saved").asInt()).isGreaterThan(600);
+  }
+
   @Test
   void aDeepBacklogIsCheckedOnARunningClusterWithoutGuessingItsCosts(@TempDir Path dir)
       throws Exception {
@@ -102,6 +126,7 @@ class BenchCommandTest {
           --dir=target                | is not empty
           --kill=4=1s                | --kill must name a node from 1 to 3
           --servers=127.0.0.1:1 --nodes=5 | cannot go with --servers
+          --connections=new          | --connections needs --door http or sqs
           --part=1/2                 | --start-at
           """)
   void aMistakeIsNamedBeforeAnythingStarts(String options, String message) {

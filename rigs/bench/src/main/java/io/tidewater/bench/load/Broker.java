@@ -22,6 +22,11 @@ public interface Broker {
     return this;
   }
 
+  /** Whether it carries only text. */
+  default boolean needsText() {
+    return false;
+  }
+
   /** An independent client. */
   interface Client {
     CompletableFuture<?> connected();

@@ -48,8 +48,8 @@ public final class Generator {
     this.workload = workload;
     this.broker = broker;
     this.downstreams = downstreams;
-    queue = queueOf(run);
-    payloads = new Payloads(workload.seed(), run, workload.typeCount());
+    queue = Payloads.queueOf(run);
+    payloads = new Payloads(workload.seed(), run, workload.typeCount(), broker.needsText());
     catalog = new Catalog(workload);
     typesOfPool = workload.pools().stream().map(this::typesOf).toList();
     steps = Roster.of(workload).stream().filter(step -> part.owns(step.worker())).toList();
@@ -66,11 +66,6 @@ public final class Generator {
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException("the workload's clients could not all connect: " + e, e);
     }
-  }
-
-  /** Each run has a queue of its own, so it can share a cluster. */
-  public static String queueOf(long run) {
-    return "bench-" + Long.toHexString(run);
   }
 
   private List<String> typesOf(Workload.Pool pool) {

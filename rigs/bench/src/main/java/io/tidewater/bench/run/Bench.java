@@ -137,7 +137,7 @@ public final class Bench implements AutoCloseable {
   public Verdict judge(Recording recording, double skewMillis) {
     out.printf("%nChecking off %,d sends%n", recording.records().sends.rows());
     out.flush();
-    Payloads payloads = new Payloads(trial.seed(), trial.run(), workload.typeCount());
+    Payloads payloads = trial.payloads(workload);
     return Verdict.of(
         new Ledger(workload, recording.records()),
         payloads,

@@ -6,16 +6,20 @@ import io.tidewater.bench.load.Generator;
 import io.tidewater.bench.load.Part;
 import io.tidewater.bench.load.Progress;
 import io.tidewater.bench.load.RunClock;
+import io.tidewater.bench.web.Door;
+import io.tidewater.bench.web.WebTier;
 import io.tidewater.bench.workload.Distribution;
 import io.tidewater.bench.workload.Distribution.Constant;
 import io.tidewater.bench.workload.Schedule;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.Workload.Group;
 import io.tidewater.bench.workload.Workload.Pool;
+import io.tidewater.client.Tidewater;
 import java.io.BufferedReader;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +67,7 @@ public final class GeneratorMain {
     Assignment assignment = JsonMapper.shared().readValue(orders.readLine(), Assignment.class);
     Workload workload = assignment.trial().workload();
     Part part = assignment.part();
-    Broker broker = TidewaterBroker.of(assignment.endpoint(), assignment.threads());
+    Broker broker = brokerOf(assignment);
     warmUp(workload, part.machines() * part.processes(), broker);
     Downstreams lines = Downstreams.sharedThrough(Path.of(assignment.linesFile()), workload, part);
     Generator generator = new Generator(workload, assignment.trial().run(), part, broker, lines);
@@ -83,6 +87,24 @@ public final class GeneratorMain {
         }
         default -> generator.start(new RunClock(Long.parseLong(order)));
       }
+    }
+  }
+
+  private static Broker brokerOf(Assignment assignment) throws IOException {
+    Endpoint endpoint = assignment.endpoint();
+    Door door = assignment.trial().door();
+    Broker java = TidewaterBroker.of(endpoint, assignment.threads());
+    if (!door.overHttp()) {
+      return java;
+    }
+    try (Tidewater client = endpoint.client().connect()) {
+      List<URI> nodes =
+          client.admin().topology().map().members().stream()
+              .map(member -> URI.create(member.http()))
+              .toList();
+      // A handshake costs the generator as much as it costs a node.
+      int threads = assignment.threads() * (door.connections() == Door.Connections.KEPT ? 1 : 3);
+      return new WebTier(door, nodes, endpoint.token(), endpoint.authorityFile(), threads, java);
     }
   }
 

@@ -41,6 +41,7 @@ public record Recording(Header header, Records records) {
           || header.trial().run() != other.trial().run()
           || header.trial().scale() != other.trial().scale()
           || header.trial().seed() != other.trial().seed()
+          || !header.trial().door().equals(other.trial().door())
           || header.machines() != other.machines()) {
         throw new IOException(file + " is not from the same run as " + files.getFirst());
       }

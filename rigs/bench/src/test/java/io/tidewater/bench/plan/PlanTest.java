@@ -18,6 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanTest {
   private static List<Send> sendsOf(Workload workload) {
@@ -95,9 +97,10 @@ class PlanTest {
     assertThat(draws[199_999]).isEqualTo(200);
   }
 
-  @Test
-  void aPayloadIsRecognisedOnlyIntactAndUnderItsOwnName() {
-    Payloads payloads = new Payloads(1, 2, 3);
+  @ParameterizedTest(name = "text {0}")
+  @ValueSource(booleans = {false, true})
+  void aPayloadIsRecognisedOnlyIntactAndUnderItsOwnName(boolean text) {
+    Payloads payloads = new Payloads(1, 2, 3, text);
     Stamp stamp = new Stamp(11, 10, 2, 500, 40, true);
     byte[] payload = payloads.make(stamp, 67, 0.3);
     assertThat(payloads.verify(payloads.id(10), payloads.typeName(2), payload)).isEqualTo(stamp);

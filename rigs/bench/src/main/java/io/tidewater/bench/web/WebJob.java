@@ -1,0 +1,24 @@
+package io.tidewater.bench.web;
+
+import io.tidewater.bench.log.Records.Answer;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/**
+ * One send. Its names need no escaping, and its payload is printable ASCII.
+ *
+ * @param call the same in each try
+ */
+record WebJob(
+    String queue,
+    String id,
+    String type,
+    byte[] payload,
+    long dueAtMillis,
+    UUID call,
+    Consumer<Answer> answered) {
+  static UUID newCall() {
+    return new UUID(ThreadLocalRandom.current().nextLong(), ThreadLocalRandom.current().nextLong());
+  }
+}
