@@ -187,6 +187,10 @@ record Charges(History history, Verdict verdict, Faults faults) {
     boolean unseenCompany = !faults.isCalm(start - 1_000 * Kind.LEASE_MILLIS, start);
     return unseenCompany
             || history.company.near(run).stream().anyMatch(other -> mayShareLoss(run, other))
+            || history
+                .company
+                .nearInOtherQueues(run)
+                .anyMatch(other -> mayShareLoss(run, other) && mayRunOutSoonAfter(other, run))
         ? Set.of(0, 1)
         : Set.of(1);
   }
@@ -203,6 +207,18 @@ record Charges(History history, Verdict verdict, Faults faults) {
     return other.delivery().start() <= run.endsBy() + NOTICED_WITHIN
         && endedBy >= Math.max(expiry, run.delivery().start())
         && endedBy >= other.delivery().start() + silence;
+  }
+
+  /** Another queue's lease counts only if it would run out within the length of the lost one. */
+  private boolean mayRunOutSoonAfter(Run other, Run run) {
+    long lostAfter = faults.deadline(run, false);
+    long deadline =
+        other
+            .confirmed(Action.EXTEND)
+            .filter(report -> report.end() < lostAfter)
+            .mapToLong(report -> report.start() + 1_000 * report.millis())
+            .reduce(other.delivery().start() + 1_000 * other.delivery().leaseMillis(), Math::max);
+    return deadline <= run.endsBy() + 1_000 * run.delivery().leaseMillis();
   }
 
   /** Its holder said nothing that ended it. */

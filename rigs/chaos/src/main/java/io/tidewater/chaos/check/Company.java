@@ -8,41 +8,63 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Which leases the cluster can tell to have gone to the same place, and so to crash together. */
 final class Company {
   /** Longer than any lease of the load is held, extensions included. */
   private static final long REACH = 45 * Faults.SECOND;
 
-  private record Place(String queue, boolean java, int worker) {}
+  private record Place(boolean java, int worker) {}
 
   private final Map<Place, NavigableMap<Long, List<Run>>> byPlace = new HashMap<>();
-  private final Map<Long, Place> placeOfDelivery = new HashMap<>();
+  private final Map<Long, String> queueOfDelivery = new HashMap<>();
 
   void add(String queue, Run run) {
     Delivery delivery = run.delivery();
     if (delivery.via() != Via.WORKER) {
-      Place place = new Place(queue, delivery.via() == Via.JAVA, delivery.worker());
-      placeOfDelivery.put(delivery.delivery(), place);
+      queueOfDelivery.put(delivery.delivery(), queue);
       byPlace
-          .computeIfAbsent(place, any -> new TreeMap<>())
+          .computeIfAbsent(placeOf(delivery), any -> new TreeMap<>())
           .computeIfAbsent(delivery.end(), any -> new ArrayList<>())
           .add(run);
     }
   }
 
-  /** The other leases of about that time at its named worker, its Java process or its address. */
+  private static Place placeOf(Delivery delivery) {
+    return new Place(delivery.via() == Via.JAVA, delivery.worker());
+  }
+
+  /** Its queue's other leases of about that time at its named worker, Java process or address. */
   List<Run> near(Run run) {
+    return atPlaceOf(run).filter(other -> isSameQueue(run, other)).toList();
+  }
+
+  /** The same for all other queues. */
+  Stream<Run> nearInOtherQueues(Run run) {
+    return atPlaceOf(run).filter(other -> !isSameQueue(run, other));
+  }
+
+  private boolean isSameQueue(Run run, Run other) {
+    return Objects.equals(
+        queueOfDelivery.get(run.delivery().delivery()),
+        queueOfDelivery.get(other.delivery().delivery()));
+  }
+
+  private Stream<Run> atPlaceOf(Run run) {
     Delivery held = run.delivery();
+    if (!queueOfDelivery.containsKey(held.delivery())) {
+      return Stream.empty();
+    }
     return byPlace
-        .getOrDefault(placeOfDelivery.get(held.delivery()), new TreeMap<>())
+        .getOrDefault(placeOf(held), new TreeMap<>())
         .subMap(held.end() - REACH, held.end() + REACH)
         .values()
         .stream()
         .flatMap(List::stream)
-        .filter(other -> other.delivery().delivery() != held.delivery())
-        .toList();
+        .filter(other -> other.delivery().delivery() != held.delivery());
   }
 
   /**

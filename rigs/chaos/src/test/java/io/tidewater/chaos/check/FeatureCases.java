@@ -244,6 +244,21 @@ final class FeatureCases {
               s.finish(job, 1, 9_000);
             }),
         new Case(
+            ATTEMPTS,
+            "another queue's lease that is far from running out spares a job that hangs",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.lease(job, 1, 10);
+              s.queue = "other";
+              Copy other = s.saved("b", 0);
+              long length = s.pick(Kind.LEASE_MILLIS, 3 * Kind.LEASE_MILLIS);
+              s.add(
+                  new Delivery(
+                      -1, other, 1, Via.HTTP, 1, 0, length, Story.at(6_000), Story.at(6_001)));
+              s.report(-1, Action.COMPLETE, 8_100, Status.OK);
+              s.finish(job, 1, 9_000);
+            }),
+        new Case(
             CRASH_ISOLATION,
             "a long lease at the same address does not spare a job even once",
             s -> hangBesideLongLeases(s, s.pick(1, 0), List.of(20L))),

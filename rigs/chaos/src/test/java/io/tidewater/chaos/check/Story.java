@@ -24,6 +24,7 @@ final class Story {
 
   final boolean broken;
   final List<Event> events = new ArrayList<>();
+  String queue = "q";
   Kind kind = Kind.PLAIN;
   Via via = Via.HTTP;
   int dispatcher = 1;
@@ -59,7 +60,7 @@ final class Story {
         new Send(
             send,
             id,
-            "q",
+            queue,
             kind,
             via,
             delayMillis,
