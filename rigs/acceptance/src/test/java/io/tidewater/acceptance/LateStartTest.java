@@ -49,6 +49,7 @@ class LateStartTest {
     try (Program worker = work(client)) {
       enqueue("first", "x");
       awaitFinished("first");
+      awaitIdleWorker();
       signal(worker, "STOP");
       enqueue("cancelled", "x");
       enqueue("kept", "x");
@@ -152,6 +153,13 @@ class LateStartTest {
 
   private void awaitFinished(String id) throws InterruptedException {
     Api.eventually(() -> assertThat(api.get(pathOf(id)).status()).isEqualTo(404));
+  }
+
+  /** A poller that holds no job is listed only while its next poll waits at the dispatcher. */
+  private void awaitIdleWorker() throws InterruptedException {
+    Api.eventually(() ->
+        assertThat(api.get("/v1/workers?queue=" + queue).ok().findValuesAsString("running"))
+            .containsOnly("0"));
   }
 
   private String pathOf(String id) {
