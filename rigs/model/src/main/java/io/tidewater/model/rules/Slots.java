@@ -117,8 +117,8 @@ final class Slots {
   }
 
   /**
-   * A rate spaces starts by up to a second, and after a failover or a change of limits the next can
-   * come late.
+   * A rate spaces starts by up to a second, and after a failover the next can come late. A change
+   * of limits starts that second again.
    */
   private boolean mayAwaitTurn(String queue, String type, Span when) {
     long last =
@@ -135,7 +135,7 @@ final class Slots {
         || history.stream()
             .anyMatch(each ->
                 Policies.changesLimit(each.call())
-                    && timeline.of(each).overlaps(new Span(last, when.to())));
+                    && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
   }
 
   /** Once a slow job has ended, the dispatcher may try running fewer at once. */
