@@ -4,11 +4,15 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.OpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.security.Tls;
 import java.io.IOException;
@@ -20,9 +24,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificateRenewalTest {
   @TempDir Path folder;
@@ -35,22 +42,29 @@ class CertificateRenewalTest {
     Files.copy(from.resolve(name), to.resolve(name), REPLACE_EXISTING);
   }
 
-  /** How long the certificate that a client is shown has left, to the day. */
+  /** The days that the certificate which a client is shown has left, and how much it was sent. */
+  private record Handshake(long daysShown, int bytesFromNode) {}
+
   private static long daysShownBy(SslContext port, Path authority) throws IOException {
-    SslHandler dialling =
-        SslContextBuilder.forClient()
-            .trustManager(authority.toFile())
-            .build()
-            .newHandler(ByteBufAllocator.DEFAULT, "localhost", 1);
+    return shakeHands(port, SslContextBuilder.forClient().trustManager(authority.toFile()).build())
+        .daysShown();
+  }
+
+  private static Handshake shakeHands(SslContext port, SslContext clients) throws IOException {
+    SslHandler dialling = clients.newHandler(ByteBufAllocator.DEFAULT, "localhost", 1);
     EmbeddedChannel server = new EmbeddedChannel(port.newHandler(ByteBufAllocator.DEFAULT));
     EmbeddedChannel client = new EmbeddedChannel(dialling);
+    // A ticket for the next connection comes with the first reply.
+    var _ = server.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+    int bytesFromNode = 0;
     while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
       boolean clientSpeaks = !client.outboundMessages().isEmpty();
-      Object bytes = (clientSpeaks ? client : server).readOutbound();
+      ByteBuf bytes = (clientSpeaks ? client : server).readOutbound();
+      bytesFromNode += clientSpeaks ? 0 : bytes.readableBytes();
       (clientSpeaks ? server : client).writeInbound(bytes);
     }
     var shown = (X509Certificate) dialling.engine().getSession().getPeerCertificates()[0];
-    return daysUntil(shown.getNotAfter().toInstant());
+    return new Handshake(daysUntil(shown.getNotAfter().toInstant()), bytesFromNode);
   }
 
   private static long daysUntil(Instant time) {
@@ -73,6 +87,38 @@ class CertificateRenewalTest {
     assertThat(node.resolve(Tls.AUTHORITY)).hasContent(both);
     Tls tls = Objects.requireNonNull(new Security(node, null).tls());
     assertThat(daysShownBy(tls.httpPort(), newAlone)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void aClientResumesItsSessionUntilTheCertificateIsRenewed(String version) throws IOException {
+    Path node = issue("ours", "localhost", 10);
+    Security security = new Security(node, null);
+    SslContext port = Objects.requireNonNull(security.tls()).httpPort();
+    SslContext client =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .protocols(version)
+            .trustManager(node.resolve(Tls.AUTHORITY).toFile())
+            .build();
+
+    int wholeBytes = shakeHands(port, client).bytesFromNode();
+    assertThat(shakeHands(port, client).bytesFromNode())
+        .as("no certificate is sent")
+        .isLessThan(wholeBytes - 400);
+
+    issue("ours", "localhost", 100);
+    security.reloadCertificates();
+    assertThat(shakeHands(port, client).daysShown()).isEqualTo(100);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void handshakesRunInNativeCode() throws IOException {
+    Tls tls = Objects.requireNonNull(new Security(issue("ours", "a", 10), null).tls());
+
+    assertThat(tls.httpPort().newEngine(ByteBufAllocator.DEFAULT))
+        .isInstanceOf(OpenSslEngine.class);
   }
 
   @Test

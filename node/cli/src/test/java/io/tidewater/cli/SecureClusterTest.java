@@ -3,6 +3,9 @@ package io.tidewater.cli;
 import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.LeaseToken;
@@ -152,7 +155,12 @@ class SecureClusterTest {
 
   @Test
   void httpHasTheSameRights() throws Exception {
-    var tls = (io.netty.handler.ssl.JdkSslContext) Objects.requireNonNull(cluster.access().tls());
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(Objects.requireNonNull(cluster.access().authority()).toFile())
+                .build();
     try (HttpClient http = HttpClient.newBuilder().sslContext(tls.context()).build()) {
       assertThat(post(http, "wrong", "mail")).isEqualTo(401);
       assertThat(post(http, mail, "pay")).isEqualTo(403);

@@ -46,9 +46,10 @@ public final class Server implements AutoCloseable {
   }
 
   static Server start(ServerConfig config, Supplier<Clock> clocks) throws IOException {
-    Security security = new Security(config.tlsFolder(), config.tokensFile());
+    // This comes first, as it finds the folder from which the TLS library can run.
     DataDirectory disk = DataDirectory.lock(config.data());
     try {
+      Security security = new Security(config.tlsFolder(), config.tokensFile());
       Server server = new Server(config, security, disk, clocks);
       Thread.ofPlatform().daemon().name("node").start(server::run);
       return server;

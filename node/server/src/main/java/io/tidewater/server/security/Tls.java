@@ -1,5 +1,6 @@
 package io.tidewater.server.security;
 
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,11 @@ public final class Tls {
   Tls(Path folder) throws IOException {
     this.folder = folder;
     loaded = load(folder, TlsFiles.read(folder), false);
+    if (!OpenSsl.isAvailable()) {
+      LOG.warn(
+          "TLS runs on the JDK, whose handshakes cost about ten times as much, as BoringSSL does not load: {}",
+          OpenSsl.unavailabilityCause().toString());
+    }
   }
 
   /** It asks for a certificate, which peers have and clients do not. */
