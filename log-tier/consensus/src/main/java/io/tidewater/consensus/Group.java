@@ -50,6 +50,9 @@ public interface Group {
   /** The last applied place. During {@link StateMachine#apply} that is the entry being applied. */
   Checkpoint applied();
 
+  /** The last applied entry that is on the local disk. No checkpoint may stand later. */
+  long storedIndex();
+
   /** The place of an applied index that is not below the last checkpoint. */
   Checkpoint checkpointAt(long index);
 

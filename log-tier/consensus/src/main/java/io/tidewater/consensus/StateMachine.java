@@ -5,17 +5,30 @@ package io.tidewater.consensus;
  * {@link Group}.
  */
 public interface StateMachine {
+  /** Stands for the position of an entry that the local disk has yet to sync. */
+  long UNWRITTEN = Long.MIN_VALUE / 2;
+
   /** Where the durable state stands at start-up. Entries are applied from the next index. */
   Checkpoint recovered();
 
   /**
-   * Applies a proposal that is committed and on the local disk. Indexes skip the entries that
-   * consensus keeps for itself.
+   * Applies a proposal that is committed. Indexes skip the entries that consensus keeps for itself.
    *
    * @param walPosition where {@code data} starts, for {@link WalReader}; it stays readable until
    *     this index is {@link Group#checkpointed}
    */
   void apply(long index, byte[] data, long walPosition);
+
+  /**
+   * Whether, as leader, it applies an entry that a majority has synced without waiting for its own
+   * disk. The position is then {@link #UNWRITTEN}, and {@link #written} follows.
+   */
+  default boolean appliesUnwritten() {
+    return false;
+  }
+
+  /** An entry that was applied as {@link #UNWRITTEN} has reached the local disk. */
+  default void written(byte[] data, long walPosition) {}
 
   /**
    * Whether the next proposal must wait. It is asked again at every flush, and the wait must end

@@ -28,6 +28,18 @@ class CommitTest {
   }
 
   @Seeds
+  void aMajorityWithoutTheLeaderCommitsAnEntryThatOutlivesIt(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.world.runFor(200);
+    cluster.host(1).drive().setLatencyMicros(20_000_000);
+    cluster.offer(1, 100);
+    cluster.await("the leader applies it", () -> cluster.machine(1, 1).digest != 0, 30);
+    cluster.reboot(1, drive -> drive.setLatencyMicros(300));
+    cluster.awaitHealthy(5_000);
+    assertThat(cluster.history(1).size()).isOne();
+  }
+
+  @Seeds
   void aVoteIsNotCastUntilItIsSynced(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     stallFollowersDisks(cluster);

@@ -83,11 +83,26 @@ public final class DigestMachine implements StateMachine {
     lastIndex = index;
     digest = digest * 1_000_003 + Arrays.hashCode(essenceOf(data)) + index;
     cluster.history(id).applied(platform.self(), index, group.applied().term(), digest);
-    kept.add(new Kept(index, walPosition, data));
+    if (walPosition == UNWRITTEN) {
+      assertThat(leading).as("only a leader runs ahead of its disk").isTrue();
+      cluster.world.count("applied before it was written");
+    } else {
+      written(data, walPosition);
+    }
     byte[] own = proposed.remove(index);
     if (own != null) {
       assertThat(Arrays.equals(data, own)).as("a leader applies what it proposed").isTrue();
     }
+  }
+
+  @Override
+  public boolean appliesUnwritten() {
+    return true;
+  }
+
+  @Override
+  public void written(byte[] data, long walPosition) {
+    kept.add(new Kept(group.storedIndex(), walPosition, data));
   }
 
   @Override
@@ -113,7 +128,7 @@ public final class DigestMachine implements StateMachine {
 
   @Override
   public void checkpointWanted(long index) {
-    assertThat(index).isLessThanOrEqualTo(group.applied().index());
+    assertThat(index).isLessThanOrEqualTo(group.storedIndex());
     if (!busy && checkpointing) {
       State state = new State(group.checkpointAt(index), cluster.history(id).digestAt(index));
       save(

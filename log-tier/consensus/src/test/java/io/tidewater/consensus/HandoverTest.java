@@ -34,6 +34,20 @@ class HandoverTest {
   }
 
   @Seeds
+  void aDiskThatKeepsStallingStopsLeadingUntilItsStallsEnd(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    for (int stall = 0; stall < 5; stall++) {
+      cluster.host(1).drive().setLatencyMicros(1_500_000);
+      assertThat(cluster.longestStallMillis(1, 1_000)).isLessThan(150);
+      cluster.host(1).drive().setLatencyMicros(300);
+      boolean ledAgain = cluster.world.runUntil(() -> cluster.leader(1) == 1, 12_000);
+      assertThat(ledAgain && stall > 1).isFalse();
+      cluster.world.runFor(ledAgain ? 3_000 : 0);
+    }
+    cluster.await("it leads again", () -> cluster.leader(1) == 1, 60_000);
+  }
+
+  @Seeds
   void aNodeThatWasAwayGetsItsGroupBackOnlyAfterSomeSteadySeconds(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.host(1).pause();

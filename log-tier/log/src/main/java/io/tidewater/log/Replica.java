@@ -98,12 +98,25 @@ final class Replica implements StateMachine {
     provenance.checkBeforeApplying(data);
     catchUp.abandon();
     appliedAtMillis = platform.clock().monotonicMillis();
+    if (walPosition == UNWRITTEN) {
+      provenance.runAheadTo(index);
+    }
     store.apply(index, data, walPosition);
     if (leader != null) {
       leader.attachIfOpen(context.relays());
       leader.applied(index);
     }
     context.quota().update();
+  }
+
+  @Override
+  public boolean appliesUnwritten() {
+    return true;
+  }
+
+  @Override
+  public void written(byte[] data, long walPosition) {
+    store.written(data, walPosition);
   }
 
   /**

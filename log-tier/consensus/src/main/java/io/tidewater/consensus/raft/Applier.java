@@ -63,7 +63,7 @@ final class Applier {
   /** Asks for a checkpoint of applied entries before a position, and loads uncommitted ones. */
   void vacate(long position) {
     if (store.oldestPosition() < position) {
-      wantCheckpoint(store.lastLyingBefore(position, store.checkpointed(), store.applied()));
+      wantCheckpoint(store.lastLyingBefore(position, store.checkpointed(), store.stored()));
       long unloaded = store.firstUnloadedBefore(position);
       if (unloaded != 0) {
         load(unloaded);
@@ -74,6 +74,7 @@ final class Applier {
   /** Returns whether anything was done. */
   boolean run() {
     boolean acted = announceRole();
+    acted |= tellPositions();
     acted |= applyBatch();
     acted |= announceRole();
     long wanted = checkpointWanted;
@@ -119,15 +120,42 @@ final class Applier {
     return new Checkpoint(index, log.termAt(index), encodedBytes);
   }
 
+  private boolean tellPositions() {
+    long first = store.stored();
+    while (store.stored() < Math.min(store.applied(), store.durable()) && !replica.isClosed()) {
+      long index = store.stored() + 1;
+      store.markStored(index);
+      if (log.kindAt(index) == Entry.Kind.PROPOSAL) {
+        machine().written(Objects.requireNonNull(log.dataAt(index)), positionOf(index));
+      }
+    }
+    return store.stored() > first;
+  }
+
+  private long positionOf(long index) {
+    return index > store.durable()
+        ? StateMachine.UNWRITTEN
+        : log.walPositionAt(index) + Entry.HEADER_BYTES;
+  }
+
+  private void markApplied(long index) {
+    store.markApplied(index);
+    if (index <= store.durable()) {
+      store.markStored(index);
+    }
+  }
+
   private boolean applyBatch() {
     long first = store.applied();
-    while (store.applied() < Math.min(store.commit(), store.durable())
+    boolean waitsForDisk = announcedTerm == 0 || !machine().appliesUnwritten();
+    while (store.applied() < store.commit()
+        && (!waitsForDisk || store.applied() < store.durable())
         && store.applied() - first < ENTRIES_PER_FLUSH
         && log.bytesBetween(first, store.applied()) < BYTES_PER_FLUSH
         && !replica.isClosed()) {
       long index = store.applied() + 1;
       if (log.kindAt(index) != Entry.Kind.PROPOSAL) {
-        store.markApplied(index);
+        markApplied(index);
         continue;
       }
       if (machine().waitsForMemory()) {
@@ -138,8 +166,8 @@ final class Applier {
         load(index);
         break;
       }
-      store.markApplied(index);
-      machine().apply(index, data, log.walPositionAt(index) + Entry.HEADER_BYTES);
+      markApplied(index);
+      machine().apply(index, data, positionOf(index));
     }
     return store.applied() > first;
   }

@@ -95,7 +95,7 @@ final class Handover {
       start("it is stopping", Handover::isWilling);
     } else if (replica.hasUnmendedDamage()) {
       start("its log is damaged", Handover::isWilling);
-    } else if (slowDiskMillis >= SLOW_DISK_PATIENCE_MILLIS) {
+    } else if (slowDiskMillis > (replica.isCongested() ? 0 : SLOW_DISK_PATIENCE_MILLIS)) {
       start("its disk is slow", peer -> relievesDisk(peer, own));
     } else if (crampedMillis > (own.isOutOfRoom() ? 0 : CRAMPED_PATIENCE_MILLIS)) {
       start(
@@ -109,6 +109,8 @@ final class Handover {
         && !aim.contains(host.self())
         && membership.from().containsAll(aim)) {
       start("it is to be removed", peer -> isWilling(peer) && aim.contains(peer.node()));
+    } else if (stable && leadership.peers().stream().anyMatch(peer -> stallsLess(peer, own))) {
+      start("its disk keeps stalling", peer -> stallsLess(peer, own));
     } else if (stable && host.now() >= preferredTrustedAtMillis) {
       start("that node is preferred", peer -> peer.node() == preferred);
     }
@@ -182,8 +184,14 @@ final class Handover {
     return own.hasMuchSlowerDiskThan(peer.health()) && (drains || isFit(peer, own));
   }
 
+  private static boolean stallsLess(Progress peer, Health own) {
+    return own.stallsMuchMoreThan(peer.health()) && isFit(peer, own);
+  }
+
   private static boolean isFit(Progress peer, Health own) {
-    return isWilling(peer) && !isAiling(peer.health(), own);
+    return isWilling(peer)
+        && !isAiling(peer.health(), own)
+        && !peer.health().stallsMuchMoreThan(own);
   }
 
   private static boolean isWilling(Progress peer) {

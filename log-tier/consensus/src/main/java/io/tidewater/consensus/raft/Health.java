@@ -1,21 +1,37 @@
 package io.tidewater.consensus.raft;
 
 import io.tidewater.consensus.Room;
+import io.tidewater.consensus.wal.Stalls;
+import io.tidewater.protocol.wire.Extension;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a replica is doing, as it tells its leader.
  *
  * @param accepting it has memory and disk for more entries
  * @param ready it could start leading without delay, and is willing to
+ * @param stallMillis how long its disk stalls, if it keeps doing so
  */
-public record Health(Room room, long diskLagMillis, boolean accepting, boolean ready) {
-  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false);
+public record Health(
+    Room room,
+    long diskLagMillis,
+    boolean accepting,
+    boolean ready,
+    @Extension(value = 600, advisory = true) @Nullable Long stallMillis) {
+  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false, null);
 
   private static final long SLOW_DISK_MILLIS = 100;
   private static final int SLOW_DISK_FACTOR = 4;
 
   boolean hasMuchSlowerDiskThan(Health other) {
     return diskLagMillis >= SLOW_DISK_MILLIS + SLOW_DISK_FACTOR * other.diskLagMillis;
+  }
+
+  /** Nodes that share a disk stall alike, and gain nothing by passing the lead around. */
+  boolean stallsMuchMoreThan(Health other) {
+    long otherMillis = Objects.requireNonNullElse(other.stallMillis, Stalls.MILLIS_MIN);
+    return stallMillis != null && stallMillis >= SLOW_DISK_FACTOR * otherMillis;
   }
 
   boolean isOutOfRoom() {

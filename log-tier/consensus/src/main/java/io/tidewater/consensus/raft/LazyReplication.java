@@ -33,6 +33,8 @@ final class LazyReplication {
   private final RaftNode host;
   private final GroupStore store;
   private final ArrayDeque<Applied> recent = new ArrayDeque<>();
+  private final RoundTrip ownWrites;
+  private long timedThrough;
   private long agedIndex;
   private long pausedUntilMillis;
   private boolean holding;
@@ -46,6 +48,7 @@ final class LazyReplication {
     this.leadership = leadership;
     host = replica.host();
     store = replica.store();
+    ownWrites = new RoundTrip(host.platform().clock());
     agedIndex = store.applied();
   }
 
@@ -76,6 +79,11 @@ final class LazyReplication {
 
   /** Tells each follower how far it may be sent the log. */
   void review() {
+    ownWrites.durable(store.durable());
+    if (store.log().last() > Math.max(timedThrough, store.durable())) {
+      timedThrough = store.log().last();
+      ownWrites.sent(timedThrough);
+    }
     holding = isWorthwhile() && host.now() >= pausedUntilMillis;
     if (holding && !neededFollowersKeepUp()) {
       holding = false;
@@ -118,7 +126,7 @@ final class LazyReplication {
         && isSound(replica.health());
   }
 
-  /** A needed follower may take twice as long as a spare one would. */
+  /** A needed follower, or the leader's own disk, may take twice as long as a spare one would. */
   private boolean neededFollowersKeepUp() {
     long limitNanos = LATE_NANOS_MAX;
     for (Progress peer : leadership.peers()) {
@@ -135,7 +143,7 @@ final class LazyReplication {
         return false;
       }
     }
-    return true;
+    return ownWrites.nanos() < limitNanos;
   }
 
   /** Leaders need the voters that come next by number, so every node is spared equally often. */

@@ -173,8 +173,8 @@ final class Leader {
       peer.flush();
       sentToAll = Math.min(sentToAll, peer.needsMemoryAfter());
     }
-    log.forget(sentToAll, 0);
-    log.forget(lazyReplication.agedIndex(), host.windowBytes());
+    store.forget(sentToAll, 0);
+    store.forget(lazyReplication.agedIndex(), host.windowBytes());
     handover.proceed();
   }
 

@@ -293,7 +293,7 @@ public final class Replica implements Group {
       return false;
     }
     if (leadership == null) {
-      log.forget(store.applied(), 0);
+      store.forget(store.applied(), 0);
     }
     markDirty();
     return true;
@@ -360,7 +360,7 @@ public final class Replica implements Group {
   void stepDown() {
     if (leadership != null) {
       leadership = null;
-      log.forget(store.applied(), 0);
+      store.forget(store.applied(), 0);
     }
     election.standDown();
   }
@@ -433,7 +433,8 @@ public final class Replica implements Group {
         room == Room.AVAILABLE && host.wal().ring().isShortOfSpace() ? Room.RECLAIMING : room,
         host.wal().lagMillis(),
         accepting,
-        accepting && !hasMuchToApply() && !host.isLeaving() && !hasUnmendedDamage());
+        accepting && !hasMuchToApply() && !host.isLeaving() && !hasUnmendedDamage(),
+        host.wal().repeatedStallMillis());
   }
 
   private void startFrom(Checkpoint checkpoint) {
@@ -507,13 +508,18 @@ public final class Replica implements Group {
   }
 
   @Override
+  public long storedIndex() {
+    return store.stored();
+  }
+
+  @Override
   public Checkpoint checkpointAt(long index) {
     return applier.checkpointAt(index);
   }
 
   @Override
   public void checkpointed(long index) {
-    Invariant.check(index <= store.applied(), "a checkpoint covers only applied entries", store);
+    Invariant.check(index <= store.stored(), "a checkpoint covers only stored entries", store);
     if (index > store.checkpointed() && !closed) {
       store.markCheckpointed(index);
       host.wal().release();

@@ -10,8 +10,8 @@ import io.tidewater.platform.Invariant;
 
 /**
  * The part of a replica that goes into the write-ahead log, and how much of it has got there. It
- * alone moves the indexes, and keeps {@code applied <= commit <= last} and {@code applied <=
- * durable <= written <= last}. Only a loss of entries, or a checkpoint that replaces the log, moves
+ * alone moves the indexes, and keeps {@code stored <= applied <= commit <= last} and {@code stored
+ * <= durable <= written <= last}. Only a loss of entries, or a checkpoint that replaces the log, moves
  * {@code commit} back.
  */
 public final class GroupStore {
@@ -22,6 +22,10 @@ public final class GroupStore {
 
   private long commit;
   private long applied;
+
+  /** The last applied index whose position the machine knows. */
+  private long stored;
+
   private long checkpointed;
 
   /** The last index that is on disk or in a write under way. */
@@ -60,6 +64,10 @@ public final class GroupStore {
 
   public long applied() {
     return applied;
+  }
+
+  public long stored() {
+    return stored;
   }
 
   public long checkpointed() {
@@ -107,10 +115,23 @@ public final class GroupStore {
 
   public void markApplied(long index) {
     Invariant.check(
-        index == applied + 1 && index <= Math.min(commit, durable),
-        "entries are applied in order, once they are committed and on disk",
+        index == applied + 1 && index <= commit,
+        "entries are applied in order, once they are committed",
         this);
     applied = index;
+  }
+
+  public void markStored(long index) {
+    Invariant.check(
+        index == stored + 1 && index <= Math.min(applied, durable),
+        "the machine learns of positions in order, once they are on disk",
+        this);
+    stored = index;
+  }
+
+  /** Frees the data of stored entries through an index, but for a tail of a given size. */
+  public void forget(long through, long keptBytes) {
+    log.forget(Math.min(through, stored), keptBytes);
   }
 
   public void markDirty() {
@@ -263,6 +284,7 @@ public final class GroupStore {
     }
     commitThrough(index);
     applied = index;
+    stored = index;
     markCheckpointed(index);
     version++;
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ public final class Wal {
   private final BatchWriter writer;
   private final SpaceWatch space;
   private final CacheUse cacheUse = new CacheUse();
+  private final Stalls stalls = new Stalls();
   private final Batcher batcher;
   private final boolean foundDamage;
 
@@ -163,6 +165,11 @@ public final class Wal {
   /** How long the last write took, or the present one has taken if that is longer. */
   public long lagMillis() {
     return Math.max(lastWriteMillis, isBusy() ? time.millis() - busySinceMillis : 0);
+  }
+
+  /** How long the disk stalls, if it keeps doing so. */
+  public @Nullable Long repeatedStallMillis() {
+    return stalls.repeatedMillis(time.millis());
   }
 
   /** Frees the segments that no store needs any longer. */
@@ -307,6 +314,7 @@ public final class Wal {
     bytesUnderWay -= bytes;
     lastWriteMillis = time.millis() - busySinceMillis;
     busySinceMillis = time.millis();
+    stalls.wrote(lastWriteMillis, time.millis());
     if (lastWriteMillis >= SLOW_WRITE_MILLIS) {
       LOG.info("A write to the log took {} ms", lastWriteMillis);
     }

@@ -41,14 +41,16 @@ class GroupStoreTest {
   }
 
   @Test
-  void anEntryIsAppliedInOrderOnceItIsCommittedAndOnDisk() {
-    assertBreaks("applied in order", () -> store.markApplied(1));
+  void anEntryIsAppliedInOrderOnceItIsCommittedAndStoredOnceItIsOnDisk() {
+    assertBreaks("applied in order", () -> store.markApplied(2));
+    store.markApplied(1);
+    assertBreaks("positions in order", () -> store.markStored(1));
     for (int position = 1; position <= 3; position++) {
       store.entryWritten(position);
     }
     store.writeSucceeded(false);
-    assertBreaks("applied in order", () -> store.markApplied(2));
-    store.markApplied(1);
+    store.markStored(1);
+    assertBreaks("positions in order", () -> store.markStored(2));
     store.markApplied(2);
     assertBreaks("applied in order", () -> store.markApplied(3));
     assertBreaks("an applied entry stays", () -> store.loseEntriesAfter(1));

@@ -80,14 +80,19 @@ public final class Provenance {
     if (group.leader() == self) {
       return false;
     }
+    runAheadTo(page.newestIndex());
+    check();
+    return !group.hasDiverged();
+  }
+
+  /** The store takes state through this index, which its own disk's log does not have yet. */
+  public void runAheadTo(long index) {
     Lead before = lead;
     lead =
         before == null
-            ? new Lead(group.epoch(), page.newestIndex())
-            : new Lead(before.epoch(), Math.max(before.index(), page.newestIndex()));
+            ? new Lead(group.epoch(), index)
+            : new Lead(before.epoch(), Math.max(before.index(), index));
     store.setLead(lead);
-    check();
-    return !group.hasDiverged();
   }
 
   private boolean admitsFromParent(Page page, Changes.Range range) {
@@ -134,7 +139,7 @@ public final class Provenance {
     }
     if (ahead.epoch() != group.epoch()) {
       group.diverge();
-    } else if (group.applied().index() >= ahead.index()) {
+    } else if (group.storedIndex() >= ahead.index()) {
       lead = null;
       store.setLead(null);
     }

@@ -3,6 +3,7 @@ package io.tidewater.log.store;
 import static io.tidewater.platform.Invariant.check;
 
 import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.store.cold.ColdJobs;
 import io.tidewater.log.store.cold.ColdLanes;
 import io.tidewater.log.store.cold.DueCounts;
@@ -51,6 +52,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's state, as of the entries applied so far. */
@@ -270,7 +272,7 @@ public final class ShardStore {
       long sequence = JobRecords.sequenceAt(entry, offset);
       if (sequence >= nextSequence) {
         nextSequence = sequence + 1;
-        if (walPosition == NOT_IN_WAL) {
+        if (walPosition == NOT_IN_WAL || walPosition == StateMachine.UNWRITTEN) {
           loose.put(sequence, Arrays.copyOfRange(entry, offset, offset + length));
         }
         JobRecords.Head head = JobRecords.headAt(entry, offset);
@@ -285,6 +287,19 @@ public final class ShardStore {
         }
       }
     }
+  }
+
+  /** The entry's jobs, which were only in memory, can be read from the log. */
+  public void written(byte[] entry, long walPosition) {
+    LongArrayList placed = new LongArrayList();
+    int end = EntryBuilder.recordsEnd(entry);
+    for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
+      long sequence = JobRecords.sequenceAt(entry, at);
+      if (hot.move(sequence, StateMachine.UNWRITTEN + at, walPosition + at)) {
+        placed.addLong(sequence);
+      }
+    }
+    gate.afterReadsInFlight(() -> placed.forEachOrderedLong(loose::remove));
   }
 
   private void applyChanges(Changes changes, long logIndex) {

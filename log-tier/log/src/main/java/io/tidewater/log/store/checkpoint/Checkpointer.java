@@ -241,10 +241,11 @@ public final class Checkpointer {
       SqsCalls.Step sqsCalls) {
     HotJob staysHot = store.hot().firstFrom(spill.isEmpty() ? 0 : spill.lastSequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
+    long beforeHot = staysHot == null ? Long.MAX_VALUE : staysHot.addedIndex() - 1;
     Checkpoint place =
         installing != null
             ? installing
-            : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex() - 1);
+            : group.checkpointAt(Math.min(beforeHot, group.storedIndex()));
     Notes.Stored notes = store.notes().stored();
     Changes resends =
         new Changes(List.of(), new long[0], notes.marks(), List.of(), null, 0)

@@ -1,5 +1,7 @@
 package io.tidewater.log.store.checkpoint;
 
+import io.tidewater.consensus.StateMachine;
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.hot.Spill;
@@ -133,6 +135,9 @@ final class SpillChooser {
     }
 
     boolean admits(long segment) {
+      if (segment == WalSegments.segmentOf(StateMachine.UNWRITTEN)) {
+        return false;
+      }
       boolean keeps = node.wouldKeep(segment, mayTakeMore);
       boolean alike =
           kept.isEmpty() ? !keeps : keeps && node.groupOf(segment) == node.groupOf(lastSegment);

@@ -6,8 +6,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records that came from a peer and are not in a local file yet: fetched in catch-up, or to mend
- * damage. They take the place of whatever the disk holds. Background tasks read them too.
+ * Records that are not in a local file yet: fetched in catch-up or to mend damage, or committed
+ * ahead of the leader's disk. They take the place of whatever the disk holds. Background tasks read them too.
  */
 public final class LooseRecords {
   private final NavigableMap<Long, byte[]> records = new ConcurrentSkipListMap<>();

@@ -119,6 +119,17 @@ public final class HotJobs {
     count(page, row, after, 1);
   }
 
+  /** Returns whether the job is here, and had that position in the log. */
+  public boolean move(long sequence, long from, long to) {
+    int at = pageOf(sequence);
+    int row = at < 0 ? -1 : pages.get(at).rowOf(sequence);
+    if (row < 0 || pages.get(at).get(row, WAL_POSITION) != from) {
+      return false;
+    }
+    pages.get(at).set(row, WAL_POSITION, to);
+    return true;
+  }
+
   /** Returns whether the job was here. */
   public boolean remove(long sequence) {
     int at = pageOf(sequence);
