@@ -19,6 +19,7 @@ import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
+import io.tidewater.log.store.files.ScrubPace;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.kept.KeptSegments;
@@ -118,6 +119,7 @@ public final class LogTier implements Component {
             new PacedWriter(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             kept,
             new CheckpointPace(platform.clock()),
+            new ScrubPace(platform.clock()),
             salvage);
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover(salvage.neededCheckpoints());

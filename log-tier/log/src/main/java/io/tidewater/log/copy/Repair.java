@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 public final class Repair {
   private static final long ASK_EVERY_MILLIS = 100;
   private static final int JOBS_PER_FETCH = 512;
-  private static final long SCRUB_BYTES_PER_MILLI = 2_000;
   private static final long SCRUB_REST_MILLIS = 3_000;
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
@@ -80,10 +79,9 @@ public final class Repair {
       scrubAtMillis = Long.MAX_VALUE;
       damage.scrubNext(bytes ->
           scrubAtMillis =
-              platform.clock().monotonicMillis()
-                  + (bytes == 0
-                      ? SCRUB_REST_MILLIS
-                      : bytes / SCRUB_BYTES_PER_MILLI + ASK_EVERY_MILLIS));
+              bytes == 0
+                  ? platform.clock().monotonicMillis() + SCRUB_REST_MILLIS
+                  : store.storage().scrubPace().nextTurnAfter(bytes));
     }
     if (damage.count() > 0 && now >= askAtMillis) {
       askAtMillis = now + ASK_EVERY_MILLIS;

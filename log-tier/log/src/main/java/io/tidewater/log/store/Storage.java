@@ -3,6 +3,7 @@ package io.tidewater.log.store;
 import io.tidewater.consensus.WalReader;
 import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
+import io.tidewater.log.store.files.ScrubPace;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
@@ -37,6 +38,7 @@ public record Storage(
     PacedWriter writer,
     KeptSegments kept,
     CheckpointPace pace,
+    ScrubPace scrubPace,
     Refill refill) {
 
   /** The memory that a shard's unwritten statuses take when they are worth a checkpoint. */
