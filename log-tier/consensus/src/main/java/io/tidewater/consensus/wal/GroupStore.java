@@ -11,8 +11,8 @@ import io.tidewater.platform.Invariant;
 /**
  * The part of a replica that goes into the write-ahead log, and how much of it has got there. It
  * alone moves the indexes, and keeps {@code stored <= applied <= commit <= last} and {@code stored
- * <= durable <= written <= last}. Only a loss of entries, or a checkpoint that replaces the log, moves
- * {@code commit} back.
+ * <= durable <= written <= last}. Only a loss of entries, or a checkpoint that replaces the log,
+ * moves {@code commit} back.
  */
 public final class GroupStore {
   private static final long STALE = -1;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records that are not in a local file yet: fetched in catch-up or to mend damage, or committed
- * ahead of the leader's disk. They take the place of whatever the disk holds. Background tasks read them too.
+ * ahead of the leader's disk. They take the place of whatever the disk holds. Background tasks read
+ * them too.
  */
 public final class LooseRecords {
   private final NavigableMap<Long, byte[]> records = new ConcurrentSkipListMap<>();
