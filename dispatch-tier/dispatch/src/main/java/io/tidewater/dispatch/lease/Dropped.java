@@ -32,7 +32,7 @@ final class Dropped {
       byId.put(lease.token().leaseId(), lease);
       byDeadline.add(lease);
     } else {
-      lease.taker().countLease(lease, -1);
+      lease.taker().removeLease(lease);
       noteLoss(lease, now);
     }
   }
@@ -85,7 +85,7 @@ final class Dropped {
   private void remove(Lease lease) {
     byId.remove(lease.token().leaseId());
     byDeadline.remove(lease);
-    lease.taker().countLease(lease, -1);
+    lease.taker().removeLease(lease);
     memory.free(Use.LEASES, Lease.BYTES);
   }
 }

@@ -6,6 +6,7 @@ import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.Answer;
 import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.Chain;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.HeldJob;
 import io.tidewater.dispatch.state.JobType;
@@ -58,7 +59,7 @@ public final class Leases {
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
-  private final SequencedSet<Lease> young = new LinkedHashSet<>();
+  private final Chain<Lease> young = new Chain<>();
 
   private final TreeSet<Lease> byDeadline = new TreeSet<>(Lease.BY_DEADLINE);
 
@@ -133,12 +134,16 @@ public final class Leases {
     if (lease.deadline() - now <= RECORD_AFTER) {
       lease.endAt(lease.deadline());
     }
-    (lease.timed() ? byDeadline : young).add(lease);
+    if (lease.timed()) {
+      byDeadline.add(lease);
+    } else {
+      young.add(lease.amongYoung());
+    }
     if (lateJobs.remove(job.key())) {
       lease.markOnlyLate();
     }
     taker.fillSlot();
-    taker.countLease(lease, 1);
+    taker.addLease(lease);
     if (taker.company().size() > 1) {
       noteCompany(lease);
       noteCompany(taker.company().oldestSuspect());
@@ -186,8 +191,8 @@ public final class Leases {
   }
 
   public void tick(long now) {
-    while (!young.isEmpty() && now - young.getFirst().startedAt() >= RECORD_AFTER) {
-      Lease lease = young.getFirst();
+    while (!young.isEmpty() && now - young.first().startedAt() >= RECORD_AFTER) {
+      Lease lease = young.first();
       extend(lease, lease.deadline());
       doubtWorker(lease, Worker.Standing.QUIET);
       if (lease.run().isOverdue(now)) {
@@ -209,7 +214,7 @@ public final class Leases {
       }
       lease.type().acquittals().expired(lease, now);
       abandon(lease, now);
-      lease.taker().countLease(lease, -1);
+      lease.taker().removeLease(lease);
       if (lease.token().epoch() != null && !lease.recorded() && lease.extension() != null) {
         // Its worker still waits to hear that it may start.
         reportLoss(lease, /* shared= */ true);
@@ -425,7 +430,7 @@ public final class Leases {
     }
     stop(lease, outcome.action() == Action.COMPLETE, now);
     uncount(lease, now);
-    lease.taker().countLease(lease, -1);
+    lease.taker().removeLease(lease);
     lease.taker().freeSlot();
     agenda.refresh(lease.taker());
     String error = outcome.error();
@@ -454,10 +459,18 @@ public final class Leases {
   }
 
   private PendingReport extend(Lease lease, long deadline) {
-    (lease.timed() ? byDeadline : young).remove(lease);
+    stopTiming(lease);
     lease.endAt(deadline);
     byDeadline.add(lease);
     return record(lease);
+  }
+
+  private void stopTiming(Lease lease) {
+    if (lease.timed()) {
+      byDeadline.remove(lease);
+    } else {
+      young.remove(lease.amongYoung());
+    }
   }
 
   /** A new extension stands in for an unsettled one, so a lease never has more than one. */
@@ -528,7 +541,7 @@ public final class Leases {
   }
 
   private void stop(Lease lease, boolean completed, long now) {
-    (lease.timed() ? byDeadline : young).remove(lease);
+    stopTiming(lease);
     if (lease.recorded()) {
       onRecord.remove(lease);
     }

@@ -4,6 +4,7 @@ import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.Chain;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Recount;
@@ -29,7 +30,7 @@ public final class Outbox {
   private final Memory memory;
   private final Agenda agenda;
   private final List<Taker> filled = new ArrayList<>();
-  private final Set<Worker> sending = new LinkedHashSet<>();
+  private final Chain<Worker> sending = new Chain<>();
   private final Set<Worker> closing = new LinkedHashSet<>();
 
   public Outbox(Memory memory, Agenda agenda) {
@@ -55,7 +56,7 @@ public final class Outbox {
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
     int jobs = taker.addToOutbox(delivery, bytes, job.type().throttle().isLimited());
     if (worker.unsentBytes() == 0) {
-      sending.add(worker);
+      sending.add(worker.amongSending());
     }
     worker.queued(bytes, now);
     if (worker.isClogged()) {
@@ -93,11 +94,11 @@ public final class Outbox {
     if (memory.bytesOf(Use.UNSENT) < memory.limitBytes() / 4) {
       return;
     }
-    for (Worker worker : List.copyOf(sending)) {
+    for (Worker worker : sending.stream().toList()) {
       if (now - worker.drainedAt() > STUCK_AFTER) {
         LOG.warn(
             "Closing a worker's connection: it has left {} bytes unread", worker.unsentBytes());
-        sending.remove(worker);
+        sending.remove(worker.amongSending());
         closing.add(worker);
         worker.link().close();
       }
@@ -105,7 +106,7 @@ public final class Outbox {
   }
 
   public void recount(Recount recount) {
-    sending.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
+    sending.stream().forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
     closing.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
   }
 
@@ -114,7 +115,7 @@ public final class Outbox {
     memory.free(Use.UNSENT, bytes);
     worker.sent(bytes, sentAt);
     if (worker.unsentBytes() == 0) {
-      sending.remove(worker);
+      sending.remove(worker.amongSending());
       closing.remove(worker);
     }
     if (wasClogged) {

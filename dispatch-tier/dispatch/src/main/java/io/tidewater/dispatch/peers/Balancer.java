@@ -1,6 +1,7 @@
 package io.tidewater.dispatch.peers;
 
 import io.tidewater.dispatch.catalog.Catalog;
+import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
@@ -24,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Brings workers to jobs where a queue has several dispatchers. One whose jobs wait tells the
@@ -172,17 +172,25 @@ public final class Balancer {
   }
 
   private void tell(JobQueue queue, int turn, long now) {
+    boolean noneStranded = queue.pools().values().stream().anyMatch(Pool::takesEveryType);
+    if (noneStranded
+        && queue.pools().values().stream().noneMatch(pool -> pool.controller().hasWaiters())) {
+      return;
+    }
     Map<Integer, List<String>> bySupply = new TreeMap<>();
     List<String> stranded = new ArrayList<>();
     int shards = shardsOf(queue);
     for (JobType type : queue.types().values()) {
-      if (isHungry(type, now)) {
+      if ((!noneStranded || type.hasJobs()) && isHungry(type, now)) {
         queue.askedForWorkers(now);
         if (!type.hasTakers()) {
           stranded.add(type.name());
-        } else if (!type.claims().stream()
-            .allMatch(claim -> claim.pool().controller().isHoldingBack())) {
-          int supply = supplyOf(type.claims().stream().map(claim -> claim.pool()), shards);
+        } else if (!isHeldBack(type)) {
+          long workers = 0;
+          for (Claim claim : type.claims()) {
+            workers += workersOf(claim.pool());
+          }
+          int supply = supplyOf(workers, shards);
           bySupply.computeIfAbsent(supply, _ -> new ArrayList<>()).add(type.name());
         }
       }
@@ -202,9 +210,20 @@ public final class Balancer {
     return List.copyOf(types.subList(from, Math.min(from + TYPES_TOLD_MAX, types.size())));
   }
 
-  private static int supplyOf(Stream<Pool> pools, int shards) {
-    long workers =
-        pools.filter(pool -> !pool.key().polled()).mapToLong(pool -> pool.takers().size()).sum();
+  private static boolean isHeldBack(JobType type) {
+    for (Claim claim : type.claims()) {
+      if (!claim.pool().controller().isHoldingBack()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long workersOf(Pool pool) {
+    return pool.key().polled() ? 0 : pool.takers().size();
+  }
+
+  private static int supplyOf(long workers, int shards) {
     return (int) Math.min(Integer.MAX_VALUE, workers * SUPPLY_SHARDS / shards);
   }
 
@@ -219,9 +238,14 @@ public final class Balancer {
     if (!type.hasTakers()) {
       return true;
     }
-    return type.waitedFor(now) > HUNGRY_AFTER
-        && type.canStart(now)
-        && type.claims().stream().anyMatch(claim -> claim.flow().isWaiting());
+    if (type.waitedFor(now) > HUNGRY_AFTER && type.canStart(now)) {
+      for (Claim claim : type.claims()) {
+        if (claim.flow().isWaiting()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void redirectPolls(Pool pool, int node, long now) {
@@ -254,8 +278,12 @@ public final class Balancer {
   private static List<Taker> beyondShare(Pool pool, String type, Transfer transfer) {
     int theirs = transfer.need().supply();
     int shards = shardsOf(pool.queue());
-    long mine =
-        supplyOf(pool.queue().pools().values().stream().filter(p -> p.handles(type)), shards);
+    long workers =
+        pool.queue().pools().values().stream()
+            .filter(each -> each.handles(type))
+            .mapToLong(Balancer::workersOf)
+            .sum();
+    long mine = supplyOf(workers, shards);
     if (!WorkerPlacer.isWellAbove(mine, theirs)) {
       return List.of();
     }

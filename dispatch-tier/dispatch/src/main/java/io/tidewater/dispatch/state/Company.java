@@ -37,7 +37,7 @@ public final class Company {
   private final boolean mayBeFleet;
 
   /** Both in order of their start. */
-  private final SequencedSet<Lease> leases = new LinkedHashSet<>(0);
+  private final Chain<Lease> leases = new Chain<>();
 
   private final SequencedSet<Lease> suspects = new LinkedHashSet<>(0);
   private int polls;
@@ -59,21 +59,20 @@ public final class Company {
     polls += change;
   }
 
-  void count(Lease lease, int change) {
-    count(leases, lease, change);
-    if (change < 0 && lease.startedAt() < sparedAt && !lease.key().equals(spared)) {
-      spared = null;
-    }
+  void add(Lease lease, Chain.Link<Lease> place) {
+    leases.add(place);
     if (lease.isSuspect()) {
-      count(suspects, lease, change);
+      suspects.add(lease);
     }
   }
 
-  private static void count(SequencedSet<Lease> set, Lease lease, int change) {
-    if (change > 0) {
-      set.add(lease);
-    } else {
-      set.remove(lease);
+  void remove(Lease lease, Chain.Link<Lease> place) {
+    leases.remove(place);
+    if (lease.startedAt() < sparedAt && !lease.key().equals(spared)) {
+      spared = null;
+    }
+    if (lease.isSuspect()) {
+      suspects.remove(lease);
     }
   }
 

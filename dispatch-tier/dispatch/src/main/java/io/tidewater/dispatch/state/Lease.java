@@ -47,6 +47,9 @@ public final class Lease extends HeldJob {
   private boolean wasOnlyLate;
 
   private final Run<Claim> run;
+  private final Chain.Link<Lease> amongYoung = new Chain.Link<>(this);
+  private final Chain.Link<Lease> atWorker = new Chain.Link<>(this);
+  private Chain.@Nullable Link<Lease> atPoller;
 
   private @Nullable StartClaim startClaim;
   private @Nullable PendingReport extension;
@@ -133,6 +136,20 @@ public final class Lease extends HeldJob {
     return run;
   }
 
+  public Chain.Link<Lease> amongYoung() {
+    return amongYoung;
+  }
+
+  /** Its place in the {@link Company} of its connection. */
+  Chain.Link<Lease> atWorker() {
+    return atWorker;
+  }
+
+  Chain.Link<Lease> atPoller() {
+    atPoller = atPoller != null ? atPoller : new Chain.Link<>(this);
+    return atPoller;
+  }
+
   public @Nullable PendingReport extension() {
     return extension;
   }
@@ -148,8 +165,8 @@ public final class Lease extends HeldJob {
   }
 
   public void moveTo(Taker other) {
-    taker.countLease(this, -1);
-    other.countLease(this, 1);
+    taker.removeLease(this);
+    other.addLease(this);
     taker = other;
   }
 

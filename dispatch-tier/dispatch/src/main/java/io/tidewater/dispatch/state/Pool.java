@@ -62,10 +62,10 @@ public final class Pool {
   private final Collection<String> types;
 
   /** Takers with free slots, longest unserved first, but for those in mid-turn. */
-  private final SequencedSet<Taker> ready = new LinkedHashSet<>();
+  private final Chain<Taker> ready = new Chain<>();
 
   /** Likewise, for those whose worker may have frozen. */
-  private final SequencedSet<Taker> doubtful = new LinkedHashSet<>();
+  private final Chain<Taker> doubtful = new Chain<>();
 
   public Pool(JobQueue queue, Key key) {
     this.queue = queue;
@@ -127,6 +127,10 @@ public final class Pool {
 
   public boolean handles(String type) {
     return types.isEmpty() || types.contains(type);
+  }
+
+  public boolean takesEveryType() {
+    return !isSparse() && types.isEmpty() && !takers.isEmpty();
   }
 
   /** For pollers this is an estimate: what they run, and what they are asking for. */
@@ -193,14 +197,14 @@ public final class Pool {
 
   /** Only while there is a free slot. */
   public Taker nextTaker() {
-    return ready.isEmpty() ? doubtful.getFirst() : ready.getFirst();
+    return ready.isEmpty() ? doubtful.first() : ready.first();
   }
 
   /** Those that have been free longest, until their free slots add up to the given number. */
   public List<Taker> freeTakers(int slots) {
     List<Taker> found = new ArrayList<>();
     int lacking = slots;
-    for (var next = ready.iterator(); lacking > 0 && next.hasNext(); ) {
+    for (var next = ready.stream().iterator(); lacking > 0 && next.hasNext(); ) {
       Taker taker = next.next();
       found.add(taker);
       lacking -= taker.slots() - taker.busy();
@@ -209,17 +213,17 @@ public final class Pool {
   }
 
   void list(Taker taker, boolean isDoubtful) {
-    (isDoubtful ? doubtful : ready).add(taker);
+    (isDoubtful ? doubtful : ready).add(taker.inLine());
     lookForTypes();
   }
 
   void listFirst(Taker taker) {
-    ready.addFirst(taker);
+    unlist(taker);
+    ready.addFirst(taker.inLine());
   }
 
   void unlist(Taker taker) {
-    if (!ready.remove(taker)) {
-      doubtful.remove(taker);
-    }
+    ready.remove(taker.inLine());
+    doubtful.remove(taker.inLine());
   }
 }

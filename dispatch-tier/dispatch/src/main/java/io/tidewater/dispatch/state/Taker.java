@@ -23,6 +23,7 @@ public final class Taker {
   private final long id;
   private final Pool pool;
   private final long admittedAt;
+  private final Chain.Link<Taker> inLine = new Chain.Link<>(this);
   private @Nullable Adoptions adoptions;
 
   /** Zero leaves it to each type's policy. */
@@ -181,11 +182,23 @@ public final class Taker {
     return BYTES + (tag == null ? 0 : tag.bytes());
   }
 
-  public void countLease(Lease lease, int change) {
-    worker.company().count(lease, change);
+  public void addLease(Lease lease) {
+    worker.company().add(lease, lease.atWorker());
     if (poller != null) {
-      poller.count(lease, change);
+      poller.add(lease, lease.atPoller());
     }
+  }
+
+  public void removeLease(Lease lease) {
+    worker.company().remove(lease, lease.atWorker());
+    if (poller != null) {
+      poller.remove(lease, lease.atPoller());
+    }
+  }
+
+  /** Its place among those of its pool that have free slots. */
+  Chain.Link<Taker> inLine() {
+    return inLine;
   }
 
   public void identify(@Nullable WorkerTag newTag, @Nullable Company owner) {

@@ -22,6 +22,7 @@ public final class Worker {
 
   private final Link link;
   private final WorkerHealth health;
+  private final Chain.Link<Worker> amongSending = new Chain.Link<>(this);
   private final Map<Long, Taker> takers = new LinkedHashMap<>(2);
 
   /**
@@ -60,6 +61,10 @@ public final class Worker {
 
   public Link link() {
     return link;
+  }
+
+  public Chain.Link<Worker> amongSending() {
+    return amongSending;
   }
 
   public WorkerHealth health() {

@@ -168,12 +168,14 @@ public final class ColdJobs {
 
   /** Returns the job, if memory described it. */
   public @Nullable JobRef finish(SpillFile file, long sequence) {
-    countJob(file, sequence, -1);
-    file.finish(sequence);
     markDirty(file);
     if (!file.withStatus().contains(file.bit(sequence))) {
+      unfinishedCount--;
+      file.finish(sequence);
       return null;
     }
+    countJob(file, sequence, -1);
+    file.finish(sequence);
     finishedWithStatus++;
     return removeUnflushed(sequence);
   }

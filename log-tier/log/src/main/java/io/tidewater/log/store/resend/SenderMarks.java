@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,14 @@ public final class SenderMarks {
   /** Well past the time for which a client resends. */
   static final long KEEP_MILLIS = 300_000;
 
-  /** It is its serials, and does not hold them, which saves each job several cache misses. */
+  /**
+   * Most senders have one serial open, which is a field here. It is its older serials, and does not
+   * hold them. Each saves every job a cache miss on every replica.
+   */
   private static final class Sender extends SortedLongs {
+    /** Open unless it is below the floor. */
+    long newest = -1;
+
     long floor;
     long fence;
     long seenMillis;
@@ -28,12 +35,31 @@ public final class SenderMarks {
     void raiseFloor(long to) {
       if (to > floor) {
         floor = to;
-        removeThrough(to - 1);
+        if (!isEmpty()) {
+          removeThrough(to - 1);
+        }
         if (answers != null) {
           answers.values().forEach(serials -> serials.removeThrough(to - 1));
           answers.values().removeIf(SortedLongs::isEmpty);
         }
       }
+    }
+
+    void open(long serial) {
+      long older = Math.min(serial, newest);
+      if (serial != newest && older >= floor) {
+        add(older);
+      }
+      newest = Math.max(serial, newest);
+    }
+
+    boolean isOpen(long serial) {
+      return serial == newest ? serial >= floor : contains(serial);
+    }
+
+    long[] listOpen() {
+      return LongStream.concat(LongStream.of(toArray()), LongStream.of(newest).filter(this::isOpen))
+          .toArray();
     }
 
     void addOpen(SortedLongs to, long[] serials) {
@@ -69,7 +95,9 @@ public final class SenderMarks {
 
     sender.fence = Math.max(sender.fence, mark.fence());
     sender.raiseFloor(mark.floor());
-    sender.addOpen(sender, mark.serials());
+    for (long serial : mark.serials()) {
+      sender.open(serial);
+    }
     if (mark.answers() != null) {
       mark.answers()
           .forEach(each -> sender.addOpen(sender.answered(each.result()), each.serials()));
@@ -101,7 +129,7 @@ public final class SenderMarks {
   /** What a copy of this job was told, if that is recorded. */
   public @Nullable EnqueueResult answerTo(long senderId, long serial) {
     Sender sender = senders.get(senderId);
-    if (sender == null || !sender.contains(serial)) {
+    if (sender == null || !sender.isOpen(serial)) {
       return null;
     }
     if (sender.answers != null) {
@@ -136,7 +164,7 @@ public final class SenderMarks {
     senders.forEachLong((id, sender) ->
         marks.add(
             new Changes.Mark(
-                id, sender.floor, sender.fence, sender.toArray(), sender.listAnswers())));
+                id, sender.floor, sender.fence, sender.listOpen(), sender.listAnswers())));
 
     return marks;
   }

@@ -1,0 +1,33 @@
+package io.tidewater.log.store.resend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.log.store.entry.Changes;
+import java.util.Random;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class SenderMarksTest {
+  @Test
+  void aMarkHoldsTheSavedSerialsFromItsFloorOnInWhateverOrderTheyCome() {
+    Random random = new Random(1);
+    SenderMarks marks = new SenderMarks();
+    TreeSet<Long> saved = new TreeSet<>();
+    long floor = 0;
+    for (int step = 0; step < 5_000; step++) {
+      long told = Math.max(0, floor + random.nextInt(-6, 5));
+      long[] serials = random.longs(random.nextInt(3), floor - 2, floor + 8).toArray();
+      marks.apply(new Changes.Mark(7, told, 0, serials, null), 0);
+      floor = Math.max(floor, told);
+      for (long serial : serials) {
+        saved.add(serial);
+      }
+      saved.headSet(floor).clear();
+      assertThat(marks.all().getFirst().serials())
+          .containsExactly(saved.stream().mapToLong(Long::longValue).toArray());
+      for (long serial = floor - 4; serial < floor + 10; serial++) {
+        assertThat(marks.isSaved(7, serial)).isEqualTo(saved.contains(serial));
+      }
+    }
+  }
+}
