@@ -37,6 +37,19 @@ public interface Background {
   /** Asks for another flush sooner than the next tick. It may still come only with that tick. */
   default void flushWithin(long nanos) {}
 
+  /**
+   * Whether the node is between two beats. Its clients are read at the next, within 9 ms, and a
+   * flush follows. What waits for that shares an entry, a sync or a packet with what they bring.
+   */
+  default boolean isGathering() {
+    return false;
+  }
+
+  /** The present time between two beats, or 0 while clients are read at once. */
+  default long beatNanos() {
+    return 0;
+  }
+
   /** For work whose failure stops the node. */
   default <T> void run(Pool pool, Task<T> task, Consumer<T> done) {
     run(

@@ -2,7 +2,6 @@ package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -38,8 +37,8 @@ public final class Connection implements Link {
   private final ReadSizes readSizes = new ReadSizes();
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable Channel channel;
-  private volatile IoThreads.@Nullable Place place;
-  private boolean moveIsDue;
+  private boolean isPeer;
+  private int paceMark;
   private volatile boolean writeScheduled;
   private volatile boolean open;
   private volatile boolean ended;
@@ -47,8 +46,8 @@ public final class Connection implements Link {
   private volatile int frameBytesMax;
   private volatile Handshake.@Nullable Welcome welcome;
 
-  Connection(EventLoop loop, Settings settings, Opening opening, @Nullable Receiver receiver) {
-    home = new Home(loop);
+  Connection(IoThread thread, Settings settings, Opening opening, @Nullable Receiver receiver) {
+    home = new Home(thread);
     this.settings = settings;
     this.opening = opening;
     this.receiver = receiver;
@@ -173,31 +172,35 @@ public final class Connection implements Link {
     onLoop(() -> end(cause));
   }
 
-  void moveTo(IoThreads.Place newPlace) {
-    place = newPlace;
-    if (open) {
-      onLoop(this::moveIfMisplaced);
-    }
-  }
-
-  private void moveIfMisplaced() {
-    IoThreads.Place belongs = place;
-    if (belongs != null && !moveIsDue && !home.is(belongs.loop())) {
-      moveIsDue = true;
-      onLoop(this::moveOnceWritten);
-    }
+  void moveTo(IoThread target, boolean asPeer) {
+    onLoop(() -> moveOnceWritten(target, asPeer));
   }
 
   /** Netty forgets a write that waits for room when its channel changes threads. */
-  private void moveOnceWritten() {
+  private void moveOnceWritten(IoThread target, boolean asPeer) {
     if (open && outbound.unsentBytes() > 0) {
-      home.schedule(this::moveOnceWritten, MOVE_RETRY_NANOS);
+      home.schedule(() -> moveOnceWritten(target, asPeer), MOVE_RETRY_NANOS);
     } else if (open) {
-      moveIsDue = false;
       home.move(
           Objects.requireNonNull(channel),
-          Objects.requireNonNull(place).loop(),
-          cause -> end(TransportException.of(cause)));
+          target,
+          failure -> {
+            if (failure != null) {
+              end(TransportException.of(failure));
+            } else if (asPeer) {
+              hasten();
+            }
+          });
+    }
+  }
+
+  /** From now on it waits for no beat. */
+  void hasten() {
+    isPeer = true;
+    try {
+      home.thread().rounds().hasten(Objects.requireNonNull(channel));
+    } catch (Exception e) {
+      end(TransportException.of(e));
     }
   }
 
@@ -233,8 +236,10 @@ public final class Connection implements Link {
   }
 
   void deliver(List<Message> messages, int bytes) {
+    if (!isPeer) {
+      paceMark = home.thread().pace().heard(paceMark);
+    }
     Objects.requireNonNull(receiver).received(this, messages, bytes);
-    moveIfMisplaced();
   }
 
   void incomplete(int frameBytes, int arrivedBytes, long tag) {
@@ -326,7 +331,6 @@ public final class Connection implements Link {
         outbound.discard();
       } else if (open && outbound.writeTo(Objects.requireNonNull(channel))) {
         keepalive.wrote();
-        moveIfMisplaced();
       }
     } catch (IOException e) {
       end(TransportException.of(e));

@@ -1,57 +1,57 @@
 package io.tidewater.transport;
 
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The I/O thread of one connection. It can change, and the connection's tasks then follow it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for these tasks.
 final class Home {
-  private volatile EventLoop loop;
+  private volatile IoThread thread;
   private volatile boolean moving;
 
-  Home(EventLoop loop) {
-    this.loop = loop;
+  Home(IoThread thread) {
+    this.thread = thread;
   }
 
-  boolean is(EventLoop thread) {
-    return loop.equals(thread);
+  IoThread thread() {
+    return thread;
   }
 
   boolean isCurrent() {
-    return loop.inEventLoop() && !moving;
+    return thread.loop().inEventLoop() && !moving;
   }
 
   void execute(Runnable task) {
-    loop.execute(() -> runOrFollow(task));
+    thread.loop().execute(() -> runOrFollow(task));
   }
 
   /** Does nothing once the thread is shutting down. */
   void schedule(Runnable task, long nanos) {
-    if (!loop.isShuttingDown()) {
-      loop.schedule(() -> runOrFollow(task), nanos, TimeUnit.NANOSECONDS);
+    if (!thread.loop().isShuttingDown()) {
+      thread.loop().schedule(() -> runOrFollow(task), nanos, TimeUnit.NANOSECONDS);
     }
   }
 
-  /** Only from the current thread. */
-  void move(Channel channel, EventLoop target, Consumer<Throwable> failed) {
-    if (target.equals(loop)) {
+  /** Only from the current thread. {@code moved} is given the cause if it failed. */
+  void move(Channel channel, IoThread target, Consumer<@Nullable Throwable> moved) {
+    if (target.equals(thread)) {
+      moved.accept(null);
       return;
     }
     moving = true;
     channel
         .deregister()
         .addListener(left -> {
-          loop = target;
+          thread = target;
           target
+              .loop()
               .register(channel)
               .addListener(registered -> {
                 moving = false;
                 channel.flush();
-                if (!registered.isSuccess()) {
-                  failed.accept(registered.cause());
-                }
+                moved.accept(registered.cause());
               });
         });
   }

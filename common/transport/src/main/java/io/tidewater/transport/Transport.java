@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -25,19 +26,29 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** I/O threads, and the connections that they carry. Thread-safe. */
 public final class Transport implements AutoCloseable {
   private static final int UNSENT_BYTES_MAX = 128 << 10;
-  private static final boolean EPOLL = Epoll.isAvailable();
+  static final boolean EPOLL = Epoll.isAvailable();
+  static final IoHandlerFactory SETS =
+      EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
 
   /** A listening socket. Closing it leaves its connections open. */
   public static final class Port implements AutoCloseable {
@@ -57,32 +68,55 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  private final IoThreads threads;
+  private final Map<EventLoop, IoThread> threads = new HashMap<>();
   private final EventLoopGroup group;
   private final Resolver resolver;
 
   /** Its threads are daemons, and each starts when first used. */
   public Transport(int threads) {
-    this("tidewater-io", threads, null);
+    this(threads, Resolver.SYSTEM);
   }
 
-  /**
-   * The threads follow the given pace, for an owner that knows their load better than each does.
-   */
-  public Transport(String threadName, int threads, @Nullable Pace pace) {
-    this(threadName, threads, pace, Resolver.SYSTEM);
+  Transport(int count, Resolver resolver) {
+    this("tidewater-io", count, Rounds::ofClient, resolver);
   }
 
-  Transport(String threadName, int threads, @Nullable Pace pace, Resolver resolver) {
+  private Transport(
+      String name, int count, Function<ThreadAwareExecutor, Rounds> rounds, Resolver resolver) {
     this.resolver = resolver;
-    Pace kept = pace != null ? pace : new Pace(Pace.CLIENT_ROUND_NANOS);
-    IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    this.threads = new IoThreads(threadName, threads, plain, kept, pace == null);
-    group = this.threads.group();
+    group =
+        new MultiThreadIoEventLoopGroup(
+            count,
+            new DefaultThreadFactory(name, true),
+            thread -> {
+              Rounds made = rounds.apply(thread);
+              threads.put((EventLoop) thread, new IoThread((EventLoop) thread, made));
+              return made;
+            });
   }
 
-  public IoThreads threads() {
-    return threads;
+  /** Threads that read peers at once, and clients at a pace, which each has for itself. */
+  public static Transport ofNode(String threadName, int threads, Supplier<Pace> paces) {
+    return new Transport(
+        threadName, threads, thread -> Rounds.ofNode(thread, paces.get()), Resolver.SYSTEM);
+  }
+
+  public List<IoThread> threads() {
+    return List.copyOf(threads.values());
+  }
+
+  /** Takes over a client's open connection. */
+  public void adopt(Connection connection) {
+    connection.moveTo(threadOf(group.next()), false);
+  }
+
+  /** Takes over an open connection, which then waits for no beat. */
+  public void adoptPeer(Connection connection) {
+    connection.moveTo(threadOf(group.next()), true);
+  }
+
+  private IoThread threadOf(EventLoop loop) {
+    return Objects.requireNonNull(threads.get(loop), "the thread is another transport's");
   }
 
   /** For other servers, such as HTTP, that share these threads. */
@@ -113,10 +147,7 @@ public final class Transport implements AutoCloseable {
   /** Returns at once. A failure to connect reaches {@link Receiver#closed}. */
   public Connection connect(
       String address, Handshake.Hello hello, Settings settings, Receiver receiver) {
-    IoThreads.Place place = threads.nextPlace();
-    Connection connection = connect(place.loop(), address, hello, settings, receiver);
-    connection.moveTo(place);
-    return connection;
+    return connect(group.next(), address, hello, settings, receiver);
   }
 
   /** Connects on one of {@link #group}'s threads. The receiver hears nothing within the call. */
@@ -124,7 +155,8 @@ public final class Transport implements AutoCloseable {
   public Connection connect(
       EventLoop loop, String address, Handshake.Hello hello, Settings settings, Receiver receiver) {
     InetSocketAddress remote = Addresses.parse(address);
-    Connection connection = new Connection(loop, settings, new Opening.Dialling(hello), receiver);
+    Connection connection =
+        new Connection(threadOf(loop), settings, new Opening.Dialling(hello), receiver);
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
@@ -145,6 +177,7 @@ public final class Transport implements AutoCloseable {
                           .addLast(tls.newHandler(channel.alloc(), host, remote.getPort()));
                     }
                     connection.attach(channel);
+                    connection.hasten();
                   }
                 });
     resolver
@@ -185,11 +218,6 @@ public final class Transport implements AutoCloseable {
         });
   }
 
-  /** Moves an open connection to one of this transport's threads. */
-  public void adopt(Connection connection) {
-    connection.moveTo(threads.nextPlace());
-  }
-
   /** Blocks until the socket is bound. Port 0 picks a free one. */
   public Port listen(InetSocketAddress address, Settings settings, Acceptor acceptor)
       throws IOException {
@@ -225,9 +253,9 @@ public final class Transport implements AutoCloseable {
     tune(channel);
     SslContext tls = settings.tls();
     Connection connection =
-        new Connection(channel.eventLoop(), settings, new Opening.Accepting(acceptor), null);
+        new Connection(
+            threadOf(channel.eventLoop()), settings, new Opening.Accepting(acceptor), null);
     connection.attach(channel);
-    connection.moveTo(threads.placeOn(channel.eventLoop()));
     int socketsMax = acceptor.connectionsMax();
     if (sockets > socketsMax) {
       TransportException busy =

@@ -25,7 +25,7 @@ final class NamesTest {
 
   private final CompletableFuture<Void> testOver = new CompletableFuture<>();
   private final AtomicInteger hangingLookUps = new AtomicInteger();
-  private final Transport transport = new Transport("test", 1, null, new Resolver(this::lookUp));
+  private final Transport transport = new Transport(1, new Resolver(this::lookUp));
   private volatile String answer = "127.0.0.1";
 
   @AfterEach

@@ -63,8 +63,8 @@ final class TransportTest {
   record Order() implements Newer {}
 
   private final Transport transport = new Transport(2);
-  private final Recorder server = new Recorder();
   private final Recorder client = new Recorder();
+  private volatile Recorder server = new Recorder();
   private int connectionsMax = 100;
   private int port;
 
@@ -103,8 +103,9 @@ final class TransportTest {
     var hasDialled = new Semaphore(0);
     try (var busy = new Transport(1)) {
       busy.threads()
+          .get(0)
           .host(
-              new IoThreads.Guest() {
+              new IoThread.Guest() {
                 @Override
                 public void work() {
                   rounds.incrementAndGet();
@@ -113,6 +114,11 @@ final class TransportTest {
                 @Override
                 public boolean hasWork() {
                   return false;
+                }
+
+                @Override
+                public long dueNanos() {
+                  return System.nanoTime() + 1_000_000_000;
                 }
               });
       Acceptor counting =
@@ -184,6 +190,62 @@ final class TransportTest {
           assertThat(((ShardReply.Page) side.messages.take()).count()).isEqualTo(i);
         }
       }
+    }
+  }
+
+  @Test
+  void betweenBeatsAPeerIsReadAndAClientIsNot() throws Exception {
+    listen(PLAIN);
+    Connection peer = dial(HELLO, PLAIN);
+    Connection peersEnd = server.opened.get();
+    server = new Recorder();
+    Connection caller = dial(HELLO, PLAIN);
+    Connection callersEnd = server.opened.get();
+    var pace = new HeldPace();
+    try (Transport node = Transport.ofNode("node", 1, () -> pace)) {
+      node.adoptPeer(peersEnd);
+      node.adopt(callersEnd);
+      while (pace.heard.get() == 0) {
+        caller.send(page(1, 0, 0));
+        server.messages.take();
+      }
+      pace.held.await();
+
+      caller.send(page(1, 1, 0));
+      // These are more than the sockets hold, so the node must both read and wait for room.
+      for (int i = 0; i < 4; i++) {
+        var gone = new CountDownLatch(2);
+        peer.send(page(2, i, 16 << 20), gone::countDown);
+        peersEnd.send(page(2, i, 16 << 20), gone::countDown);
+        gone.await();
+      }
+
+      assertThat(server.messages).isEmpty();
+      assertThat(pace.heard).as("a peer is no client").hasValue(1);
+    }
+  }
+
+  /** It has no beats until it hears a client, and then one that does not come. */
+  private static final class HeldPace implements Pace {
+    final AtomicInteger heard = new AtomicInteger();
+    final CountDownLatch held = new CountDownLatch(1);
+
+    @Override
+    public long beatNanos() {
+      return heard.get() == 0 ? 0 : TimeUnit.HOURS.toNanos(1);
+    }
+
+    @Override
+    public int heard(int mark) {
+      return heard.incrementAndGet();
+    }
+
+    @Override
+    public long nextBeat(long startNanos, int events, long nowNanos) {
+      if (beatNanos() > 0) {
+        held.countDown();
+      }
+      return nowNanos + beatNanos();
     }
   }
 

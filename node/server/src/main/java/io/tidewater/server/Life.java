@@ -30,7 +30,6 @@ import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.RocksIndex;
 import io.tidewater.transport.Addresses;
 import io.tidewater.transport.Settings;
-import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -82,30 +81,25 @@ final class Life implements AutoCloseable {
     Settings wire = Settings.of(Node.codec()).withFrameMillisMax(20_000);
     Tls tls = security.tls();
     try {
-      // Only as many of these are used as the load needs.
-      int ioThreads = Math.clamp(cores / 3, 1, 4);
-      Transport transport = open(new Transport("log-io", ioThreads, loop.pace()));
-      // A drain, or a crowd that connects at once, must not hold up enqueues or consensus. So every
-      // connection starts on these threads, and only peers and producers move to the others.
-      Transport front =
-          loops.areApart()
-              ? open(new Transport("front-io", ioThreads, loops.dispatch().pace()))
-              : transport;
-      loop.share(transport.threads(), cores);
-      if (loops.areApart()) {
-        loops.dispatch().share(front.threads(), cores);
-      }
+      open(loops);
       Strand log = new Strand(loop, () -> node().logSide());
       Strand dispatch = new Strand(loops.dispatch(), () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
       peers =
           new Peers(
-              log, dispatch, transport, dialling, book, clock, security.clusterSecret(), limits);
+              log,
+              dispatch,
+              loops.peers(),
+              dialling,
+              book,
+              clock,
+              security.clusterSecret(),
+              limits);
 
-      clients = new Clients(log, dispatch, transport, limits);
+      clients = new Clients(log, dispatch, loops.producers(), limits);
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
-      open(front.listen(Addresses.parse(config.listen()), listening, acceptor));
+      open(loops.front().listen(Addresses.parse(config.listen()), listening, acceptor));
       open(new Gateway(gatewayOf(config, memory)));
       open(disk::closeFiles);
       RocksIndex index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
@@ -115,7 +109,7 @@ final class Life implements AutoCloseable {
       node.resume(standings);
       time = node::timeMillis;
       chores = new Chores(platform, index, security, clients);
-      lagProbe = new LagProbe(front.group(), loops, node::lagged);
+      lagProbe = new LagProbe(loops, node::lagged);
       acceptor.startServing();
       LOG.info("Node {} listens on {} and {}", book.self(), config.advertise(), config.httpUrl());
     } catch (IOException | RuntimeException e) {
@@ -172,9 +166,9 @@ final class Life implements AutoCloseable {
     return resource;
   }
 
-  /** Runs the state machines on the calling thread until they have stopped, or one throws. */
+  /** Runs the state machines until they have stopped, or one throws. */
   void run() {
-    loops.run(new MainWork(), new DispatchWork(), this::open);
+    loops.run(new MainWork(), new DispatchWork());
   }
 
   private Node node() {

@@ -1,54 +1,69 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.platform.Component;
+import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.NodeLoop;
-import io.tidewater.transport.Pace;
-import io.tidewater.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class NodeLoopTest {
+  private static class Idle implements Component {
+    @Override
+    public void tick() {}
+
+    @Override
+    public void flush() {}
+  }
+
+  private final Loops loops = new Loops(1);
+  private final NodeLoop loop = loops.main();
+
+  @AfterEach
+  void close() {
+    loops.close();
+  }
+
   @Test
   void anIoThreadRunsTheRoundsMissesNoEventAndHandsAFailureBack() throws Exception {
-    NodeLoop loop = new NodeLoop(new Pace(Pace.SERVER_ROUND_NANOS));
-    try (Transport transport = new Transport("host", 1, loop.pace())) {
-      loop.share(transport.threads(), 1);
-      Component idle =
-          new Component() {
-            @Override
-            public void tick() {}
-
-            @Override
-            public void flush() {}
-          };
-      var ended =
-          CompletableFuture.runAsync(() -> loop.run(idle), task -> new Thread(task).start());
-      String name = "";
-      for (int i = 0; i < 2_000; i++) {
-        name = CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), loop).get();
-      }
-      assertThat(name).startsWith("host");
-
-      loop.execute(() -> {
-        throw new IllegalStateException("planted");
-      });
-      assertThat(ended)
-          .failsWithin(1, TimeUnit.MINUTES)
-          .withThrowableThat()
-          .withMessageContaining("planted");
+    var ended = loop.start(new Idle());
+    String name = "";
+    for (int i = 0; i < 2_000; i++) {
+      name = CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), loop).get();
     }
+    assertThat(name).startsWith("log");
+
+    loop.execute(() -> {
+      throw new IllegalStateException("planted");
+    });
+    assertThat(ended)
+        .failsWithin(1, TimeUnit.MINUTES)
+        .withThrowableThat()
+        .withMessageContaining("planted");
+  }
+
+  @Test
+  void aFailureOfTheDispatcherStopsBothLoops() {
+    var planted = new IllegalStateException("planted");
+    loops
+        .dispatch()
+        .execute(() -> {
+          throw planted;
+        });
+
+    assertThatThrownBy(() -> loops.run(new Idle(), new Idle())).isSameAs(planted);
   }
 
   @Test
   void aRestingNodeIsWokenLessOften() {
-    NodeLoop loop = new NodeLoop(new Pace(Pace.SERVER_ROUND_NANOS));
     long startNanos = System.nanoTime();
 
-    loop.run(
-        new Component() {
+    loops.run(
+        new Idle() {
           private int ticks;
 
           @Override
@@ -59,13 +74,11 @@ class NodeLoopTest {
           }
 
           @Override
-          public void flush() {}
-
-          @Override
           public boolean isAtRest() {
             return true;
           }
-        });
+        },
+        new Idle());
 
     assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
         .isGreaterThan(4 * Component.RESTING_TICK_MILLIS);

@@ -45,9 +45,6 @@ public final class Proposals {
   /** While an entry is in flight the next one gathers, but for no longer than this. */
   private static final long GATHER_NANOS_MAX = 2_000_000;
 
-  /** An entry costs each replica a sync and several wake-ups, so a crowd's come this far apart. */
-  private static final long CROWD_GATHER_NANOS = 4_000_000;
-
   private record Name(String queue, String id) {}
 
   private record Added(long sequence, Job job, int length) {}
@@ -72,6 +69,7 @@ public final class Proposals {
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
     long firstSequence;
+    boolean metBeat;
     long proposedAtNanos;
     int statusBytes;
     long index;
@@ -83,7 +81,6 @@ public final class Proposals {
   private final Group group;
   private final Clock clock;
   private final Background background;
-  private final Crowd crowd;
   private final Watcher watcher;
   private final int entryBytes;
   private final EntryBuilder builder = new EntryBuilder();
@@ -117,7 +114,6 @@ public final class Proposals {
     this.group = group;
     clock = platform.clock();
     background = platform.background();
-    crowd = new Crowd(clock.monotonicNanos());
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
     forgetWhoSucceedsWhom();
@@ -252,7 +248,6 @@ public final class Proposals {
 
   void mark(Changes.Mark mark) {
     open().marks.add(mark);
-    crowd.heard(mark.sender());
     notes.apply(mark, clock.monotonicMillis());
   }
 
@@ -431,14 +426,11 @@ public final class Proposals {
     }
   }
 
+  /** An entry costs each replica a sync and several wake-ups, so a busy node begins one a beat. */
   private boolean hasGathered(Proposal proposal) {
-    long now = clock.monotonicNanos();
-    long leftNanos = sentAtNanos + CROWD_GATHER_NANOS - now;
-    if (crowd.outnumbers(proposal.marks.size(), now) && leftNanos > 0) {
-      background.flushWithin(leftNanos);
-      return false;
-    }
-    return inFlight.isEmpty() || now - sentAtNanos >= GATHER_NANOS_MAX;
+    proposal.metBeat |= !background.isGathering();
+    return proposal.metBeat
+        && (inFlight.isEmpty() || clock.monotonicNanos() - sentAtNanos >= GATHER_NANOS_MAX);
   }
 
   /** A job of the entry that is being applied, which spares the relay a read. */

@@ -166,7 +166,7 @@ final class ClientLink implements Link {
       sendThen(message, this::largeReplyGone);
     } else if (subscribed
         && message instanceof WorkerReply.Settled
-        && desk.strand.loop().pace().isBusy()) {
+        && desk.strand.loop().beatNanos() > 0) {
       // A worker's slots do not wait for this, so several can share one system call.
       connection.sendLater(message);
       if (ticksToFlush == 0) {
@@ -181,9 +181,6 @@ final class ClientLink implements Link {
 
   @Override
   public void send(Message message, Runnable gone) {
-    if (message instanceof WorkerReply.Deliveries deliveries && !deliveries.jobs().isEmpty()) {
-      desk.delivered(deliveries.slackMillis());
-    }
     sendThen(message, gone);
     release(answer(message));
   }
@@ -191,7 +188,7 @@ final class ClientLink implements Link {
   private void sendThen(Message message, Runnable gone) {
     ticksToFlush = 0;
     Strand strand = desk.strand;
-    connection.send(message, () -> strand.loop().execute(true, () -> strand.side().run(gone)));
+    connection.send(message, () -> strand.loop().executeDraining(() -> strand.side().run(gone)));
   }
 
   private long answer(Message message) {

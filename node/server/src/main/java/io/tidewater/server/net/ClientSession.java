@@ -96,12 +96,10 @@ final class ClientSession implements Receiver {
     if (forDispatch == messages.size()) {
       ClientLink link = Objects.requireNonNull(dispatchLink);
       dispatchLoop()
-          .execute(
-              true,
-              () -> {
-                messages.forEach(link::receive);
-                gate.handled(bytes);
-              });
+          .executeDraining(() -> {
+            messages.forEach(link::receive);
+            gate.handled(bytes);
+          });
     } else {
       inTurn(
           link -> receive(link, messages, true),
@@ -140,15 +138,13 @@ final class ClientSession implements Receiver {
     ClientLink link = dispatchLink;
     NodeLoop logLoop = clients.logDesk.strand.loop();
     if (link == null) {
-      logLoop.execute(onLogSide);
+      logLoop.executeOnBeat(onLogSide);
     } else {
       dispatchLoop()
-          .execute(
-              true,
-              () -> {
-                onDispatchSide.accept(link);
-                logLoop.execute(true, onLogSide);
-              });
+          .executeDraining(() -> {
+            onDispatchSide.accept(link);
+            logLoop.executeDraining(onLogSide);
+          });
     }
   }
 

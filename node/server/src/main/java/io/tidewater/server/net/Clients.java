@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Clients {
   private static final int FRAME_BYTES_MAX = 4 << 20;
 
-  /** Both within one review, so this is 2,000 jobs a second. */
-  private static final int CROWD_JOBS_MIN = 100;
-
-  private static final int CROWD_SENDERS_MIN = 40;
-
   private static final long STALL_TICKS_AT_FIRST = 3_000 / Component.TICK_MILLIS;
   private static final long STALL_TICKS_AT_LEAST = 100 / Component.TICK_MILLIS;
 
@@ -42,9 +37,8 @@ public final class Clients {
 
   /** A connection moves to the threads of {@code producerTransport} at its first enqueue. */
   public Clients(Strand log, Strand dispatch, Transport producerTransport, NetLimits limits) {
-    logDesk = new Desk(log, limits.largeReplies(), null);
-    boolean apart = !dispatch.loop().equals(log.loop());
-    dispatchDesk = new Desk(dispatch, 0, apart ? new WorkerPace(dispatch.loop().pace()) : null);
+    logDesk = new Desk(log, limits.largeReplies());
+    dispatchDesk = new Desk(dispatch, 0);
     seats = new Seats(limits.connectionsMax(), () -> System.nanoTime() / 1_000_000);
     this.producerTransport = producerTransport;
     this.limits = limits;
@@ -89,8 +83,6 @@ public final class Clients {
                   saved.queuedNanos(),
                   meter.pulledJobs(),
                   unfinished)));
-      boolean crowded = saved.senders() >= CROWD_SENDERS_MIN && saved.jobs() >= CROWD_JOBS_MIN;
-      logDesk.strand.loop().pace().setCrowded(crowded);
       logDesk.turns.setDrainAhead(governor.hasSurplus());
     }
   }

@@ -4,32 +4,20 @@ import io.tidewater.server.runtime.Strand;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** What the client links of one strand share. For that strand's thread. */
 final class Desk {
   final Strand strand;
   final EnqueueTurns turns = new EnqueueTurns(System::nanoTime);
-  private final @Nullable WorkerPace workerPace;
   private final Set<ClientLink> watched = new LinkedHashSet<>();
   private int largeRepliesFree;
 
-  Desk(Strand strand, int largeReplies, @Nullable WorkerPace workerPace) {
-    this.workerPace = workerPace;
+  Desk(Strand strand, int largeReplies) {
     this.strand = strand;
     largeRepliesFree = largeReplies;
   }
 
-  void delivered(int slackMillis) {
-    if (workerPace != null) {
-      workerPace.delivered(slackMillis);
-    }
-  }
-
   void tick() {
-    if (workerPace != null) {
-      workerPace.tick();
-    }
     if (!watched.isEmpty()) {
       List<ClientLink> links = List.copyOf(watched);
       watched.clear();

@@ -41,11 +41,8 @@ public final class EnqueueTurns {
     }
   }
 
-  /**
-   * The jobs that were saved since the last such count, their total time in queues, and how many
-   * sent any.
-   */
-  record Saved(long jobs, long queuedNanos, int senders) {}
+  /** The jobs that were saved since the last such count, and their total time in queues. */
+  record Saved(long jobs, long queuedNanos) {}
 
   private final LongSupplier nanoTime;
   private final EnqueueWindow window;
@@ -61,8 +58,6 @@ public final class EnqueueTurns {
 
   private long lastSenderId;
   private long lastLightId;
-  private long period = 1;
-  private int senders;
   private long savedJobs;
   private long queuedNanos;
 
@@ -107,9 +102,7 @@ public final class EnqueueTurns {
   }
 
   Saved takeSaved() {
-    Saved saved = new Saved(savedJobs, queuedNanos, senders);
-    period++;
-    senders = 0;
+    Saved saved = new Saved(savedJobs, queuedNanos);
     savedJobs = 0;
     queuedNanos = 0;
     return saved;
@@ -126,7 +119,6 @@ public final class EnqueueTurns {
     private long turn;
     private long startedBytes;
     private long waitingBytes;
-    private long heardInPeriod;
     private long heavyUntilNanos = nanoTime.getAsLong();
 
     /** {@code moved} follows each request that leaves the line. */
@@ -137,8 +129,6 @@ public final class EnqueueTurns {
 
     public void add(ShardRequest.Enqueue request, long bytes) {
       long now = nanoTime.getAsLong();
-      senders += heardInPeriod == period ? 0 : 1;
-      heardInPeriod = period;
       waiting.add(new Ticket(request, bytes, now));
       waitingBytes += bytes;
       if (startedBytes + waitingBytes > OWN_BYTES) {

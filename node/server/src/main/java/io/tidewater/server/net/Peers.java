@@ -89,13 +89,16 @@ public final class Peers implements Network {
   }
 
   private void deliver(int from, Message message, Runnable handled) {
-    Strand strand = DispatchSide.takesFromPeer(message) ? dispatch : log;
-    strand
-        .loop()
-        .execute(() -> {
-          strand.side().receive(from, message);
-          handled.run();
-        });
+    if (DispatchSide.takesFromPeer(message)) {
+      dispatch.loop().executeOnBeat(() -> take(dispatch, from, message, handled));
+    } else {
+      log.loop().execute(() -> take(log, from, message, handled));
+    }
+  }
+
+  private static void take(Strand strand, int from, Message message, Runnable handled) {
+    strand.side().receive(from, message);
+    handled.run();
   }
 
   /** Asking keeps the dialling going, since nobody may send to a node that seems broken. */
@@ -139,7 +142,7 @@ public final class Peers implements Network {
 
       @Override
       public void opened(Connection connection) {
-        transport.adopt(connection);
+        transport.adoptPeer(connection);
       }
 
       @Override

@@ -1,6 +1,5 @@
 package io.tidewater.server.runtime;
 
-import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -13,14 +12,12 @@ public final class LagProbe {
   /** At random within this, so as not to keep step with whatever rations the CPU. */
   private static final long GAP_NANOS_MAX = 80_000_000;
 
-  private final EventLoopGroup sockets;
   private final Loops loops;
   private final LongConsumer lagged;
   private boolean underWay;
 
   /** {@code lagged} is given nanoseconds, on the main loop. */
-  public LagProbe(EventLoopGroup sockets, Loops loops, LongConsumer lagged) {
-    this.sockets = sockets;
+  public LagProbe(Loops loops, LongConsumer lagged) {
     this.loops = loops;
     this.lagged = lagged;
   }
@@ -36,14 +33,16 @@ public final class LagProbe {
           () -> {
             underWay = false;
             // A node that lets messages gather on purpose is not slow.
-            long pacedNanos =
-                2 * loops.dispatch().pace().roundNanos() + loops.main().pace().roundNanos();
+            long pacedNanos = loops.dispatch().beatNanos();
             lagged.accept(Math.max(0, System.nanoTime() - dueNanos - pacedNanos));
           };
-      sockets.schedule(
-          () -> loops.dispatch().execute(true, () -> loops.main().execute(arrive)),
-          gapNanos,
-          TimeUnit.NANOSECONDS);
+      loops
+          .front()
+          .group()
+          .schedule(
+              () -> loops.dispatch().executeDraining(() -> loops.main().execute(arrive)),
+              gapNanos,
+              TimeUnit.NANOSECONDS);
     }
   }
 }

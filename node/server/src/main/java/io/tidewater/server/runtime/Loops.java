@@ -1,40 +1,44 @@
 package io.tidewater.server.runtime;
 
 import io.tidewater.platform.Component;
-import io.tidewater.transport.Pace;
-import java.util.function.Consumer;
+import io.tidewater.transport.NodePace;
+import io.tidewater.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
-/** A node's main loop, and its dispatcher's. On a small machine they are one and the same. */
-public final class Loops {
-  /** With fewer cores a second thread would only add wake-ups. */
-  private static final int CORES_FOR_TWO_THREADS = 4;
+/**
+ * A node's threads, which its cores fix at the start. The log's loop owns the sockets of peers and
+ * producers, and the dispatcher's those of everyone else. With cores to spare, clients' sockets get
+ * threads of their own, which pass a loop one batch a beat.
+ */
+public final class Loops implements AutoCloseable {
+  private static final int BEATS_PER_PRODUCERS_VISIT = 6;
 
-  private record Both(Component first, Component second) implements Component {
-    @Override
-    public void tick() {
-      first.tick();
-      second.tick();
-    }
+  /** A slot stands idle until its worker is read. */
+  private static final int BEATS_PER_WORKERS_VISIT = 16;
 
-    @Override
-    public void flush() {
-      first.flush();
-      second.flush();
-    }
-
-    @Override
-    public boolean isAtRest() {
-      return first.isAtRest() && second.isAtRest();
-    }
-  }
-
+  private final List<Transport> transports = new ArrayList<>();
+  private final Transport peers;
+  private final Transport producers;
+  private final Transport front;
   private final NodeLoop main;
   private final NodeLoop dispatch;
 
   public Loops(int cores) {
-    Pace pace = new Pace(Pace.SERVER_ROUND_NANOS);
-    main = new NodeLoop(pace);
-    dispatch = cores >= CORES_FOR_TWO_THREADS ? new NodeLoop(pace.sibling()) : main;
+    peers = open("log", 1, BEATS_PER_PRODUCERS_VISIT);
+    producers = cores >= 8 ? open("producers", 1, BEATS_PER_PRODUCERS_VISIT) : peers;
+    Transport own = open("dispatch", 1, BEATS_PER_WORKERS_VISIT);
+    int workerThreads = Math.min(cores / 4, 3);
+    front = workerThreads > 0 ? open("workers", workerThreads, BEATS_PER_WORKERS_VISIT) : own;
+    main = new NodeLoop(peers.threads().getFirst(), producers.threads());
+    dispatch = new NodeLoop(own.threads().getFirst(), front.threads());
+  }
+
+  private Transport open(String name, int threads, int beatsPerVisit) {
+    transports.add(Transport.ofNode(name, threads, () -> new NodePace(beatsPerVisit)));
+    return transports.getLast();
   }
 
   public NodeLoop main() {
@@ -45,21 +49,42 @@ public final class Loops {
     return dispatch;
   }
 
-  public boolean areApart() {
-    return !dispatch.equals(main);
+  public Transport peers() {
+    return peers;
+  }
+
+  public Transport producers() {
+    return producers;
   }
 
   /**
-   * Drives both until the main loop, on the calling thread, is stopped or either throws.
-   *
-   * @param started is given the means to end a second thread
+   * Where every connection starts, and where workers stay. So neither a drain nor a crowd that
+   * connects at once holds up enqueues or consensus.
    */
-  public void run(Component mainWork, Component dispatchWork, Consumer<AutoCloseable> started) {
-    if (areApart()) {
-      started.accept(dispatch.runBeside(main, "dispatch", dispatchWork));
-      main.run(mainWork);
-    } else {
-      main.run(new Both(mainWork, dispatchWork));
+  public Transport front() {
+    return front;
+  }
+
+  /** Drives both loops until the main one is stopped, and throws what either does. */
+  public void run(Component mainWork, Component dispatchWork) {
+    CompletableFuture<Void> mainEnded = main.start(mainWork);
+    CompletableFuture<Void> dispatchEnded = dispatch.start(dispatchWork);
+    try {
+      CompletableFuture.anyOf(mainEnded, dispatchEnded).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) e.getCause();
+    } finally {
+      main.stop();
+      dispatch.stop();
+      CompletableFuture.allOf(mainEnded, dispatchEnded).exceptionally(_ -> null).join();
     }
+  }
+
+  @Override
+  public void close() {
+    transports.reversed().forEach(Transport::close);
   }
 }

@@ -1,139 +1,133 @@
 package io.tidewater.server.runtime;
 
 import io.tidewater.platform.Component;
-import io.tidewater.transport.IoThreads;
+import io.tidewater.transport.IoThread;
 import io.tidewater.transport.Pace;
-import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.jctools.queues.MpscUnboundedArrayQueue;
-import org.jspecify.annotations.Nullable;
 
-/** Runs state machines, on one thread at a time, and has the inbox through which all reach them. */
+/**
+ * Runs state machines on an I/O thread, between its reads and its writes. It has the inbox through
+ * which all reach them.
+ */
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
   private static final long REST_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Component.RESTING_TICK_MILLIS) - TICK_NANOS;
-  private static final long ALARM_SLACK_NANOS = 100_000;
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
   private static final long DRAINING_NANOS_MIN = 400_000;
   private static final long DRAINING_NANOS_MAX = 3_000_000;
 
+  private final IoThread thread;
   private final Pace pace;
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final MpscUnboundedArrayQueue<Runnable> draining = new MpscUnboundedArrayQueue<>(4_096);
-  private final AtomicBoolean asleep = new AtomicBoolean();
-  private volatile @Nullable Thread thread;
+  private final AtomicBoolean beat = new AtomicBoolean();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile boolean stopped;
 
-  /** Set while an I/O thread runs the rounds. */
-  private volatile @Nullable IoThreads host;
-
-  private @Nullable ThreadSharing sharing;
   private long nextTickNanos = System.nanoTime();
-  private long wakeAtNanos;
+  private long wakeAtNanos = nextTickNanos;
+  private boolean gathering;
   private boolean flushIsAsked;
   private long flushByNanos;
   private long turnNanos = DRAINING_NANOS_MIN;
-  private long ownThreadNanos;
 
-  public NodeLoop(Pace pace) {
-    this.pace = pace;
+  /** It follows the beat of {@code clients}, the threads that read its clients. */
+  public NodeLoop(IoThread thread, List<IoThread> clients) {
+    this.thread = thread;
+    pace = clients.getFirst().pace();
+    clients.forEach(each -> each.onBeat(this::beat));
   }
 
-  private void wake() {
-    if (asleep.get() && asleep.compareAndSet(true, false)) {
-      rouse();
-    }
+  private void beat() {
+    beat.set(true);
+    thread.wake();
   }
 
-  private void rouse() {
-    IoThreads threads = host;
-    if (threads != null) {
-      threads.wake();
-    } else {
-      LockSupport.unpark(thread);
-    }
+  /** The present time between two reads of its clients, or 0 if they are read at once. */
+  public long beatNanos() {
+    return pace.beatNanos();
   }
 
   @Override
   public void execute(Runnable event) {
-    execute(false, event);
+    inbox.offer(event);
+    thread.wake();
   }
 
-  public Pace pace() {
-    return pace;
+  /** For what is not worth a round of its own. It waits for the next beat at most. */
+  public void executeOnBeat(Runnable event) {
+    inbox.offer(event);
+    wakeUnlessBeating();
   }
 
   /**
-   * {@code isDraining} marks a worker's message or a read of the backlog. A backlog drains as fast
-   * as this thread can go, so these take turns with enqueues and consensus instead of standing in
-   * line ahead of them.
+   * Likewise, for a worker's message or a read of the backlog. A backlog drains as fast as this
+   * thread can go, so these take turns with the other events instead of standing ahead of them.
    */
-  public void execute(boolean isDraining, Runnable event) {
-    (isDraining ? draining : inbox).offer(event);
-    wake();
+  public void executeDraining(Runnable event) {
+    draining.offer(event);
+    wakeUnlessBeating();
   }
 
-  /** Ends {@link #run} after its present round. */
+  private void wakeUnlessBeating() {
+    if (beatNanos() == 0) {
+      thread.wake();
+    }
+  }
+
+  /** Drives the work until this loop is stopped or it throws, and then completes the result. */
+  public CompletableFuture<Void> start(Component work) {
+    thread.host(new Guest(work));
+    return ended;
+  }
+
+  /** Ends it after its present round. */
   public void stop() {
     stopped = true;
-    rouse();
+    thread.wake();
   }
 
-  /** The I/O threads whose connections feed this loop. Call it before {@link #run}. */
-  public void share(IoThreads threads, int cores) {
-    sharing = new ThreadSharing(threads, cores);
-  }
-
-  /**
-   * Drives the node until it is stopped or throws. While the load is light its rounds run on an I/O
-   * thread, and the calling thread only waits.
-   */
-  public void run(Component node) {
-    thread = Thread.currentThread();
-    Guest guest = new Guest(node);
-    while (!stopped) {
-      long startNanos = System.nanoTime();
-      round(node, startNanos);
-      ownThreadNanos += System.nanoTime() - startNanos;
-      if (sharing != null && sharing.wantsHosting()) {
-        guest.stay(sharing.threads());
-      } else {
-        pace.awaitNextRound(startNanos);
-        sleepUntil(wakeAtNanos);
-      }
-    }
-  }
-
-  private void round(Component node, long startNanos) {
+  private void round(Component work, long startNanos) {
+    gathering = !beat.getAndSet(false) && beatNanos() > 0;
     // Events go first, so that after a pause timeouts see what arrived meanwhile.
-    int events = inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
-    long turnStartNanos = System.nanoTime();
-    events += takeDrainingTurn(turnStartNanos + turnNanos);
-    long turnTookNanos = System.nanoTime() - turnStartNanos;
-    pace.count(events, startNanos);
+    inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
+    long turnTookNanos = draining.isEmpty() ? 0 : takeDrainingTurn();
     if (startNanos - nextTickNanos >= 0) {
-      node.tick();
-      nextTickNanos = startNanos + TICK_NANOS;
-      if (sharing != null) {
-        sharing.review(startNanos, ownThreadNanos);
-      }
+      work.tick();
+      // A tick that waited for a beat does not delay the next.
+      nextTickNanos = startNanos + TICK_NANOS - Math.min(startNanos - nextTickNanos, beatNanos());
     }
     flushIsAsked = false;
-    node.flush();
+    work.flush();
     // Under a flood of enqueues, draining still gets about half of the thread.
     turnNanos =
         Math.clamp(
             System.nanoTime() - startNanos - turnTookNanos, DRAINING_NANOS_MIN, DRAINING_NANOS_MAX);
-    // Waking for ticks is most of what an idle node does.
-    wakeAtNanos = nextTickNanos + (node.isAtRest() ? REST_NANOS : 0);
+    // Waking for ticks is most of what an idle node does. In a busy one they ride on beats.
+    wakeAtNanos = nextTickNanos + (work.isAtRest() ? REST_NANOS : beatNanos());
     if (flushIsAsked && flushByNanos - wakeAtNanos < 0) {
       wakeAtNanos = flushByNanos;
     }
+  }
+
+  private long takeDrainingTurn() {
+    long startNanos = System.nanoTime();
+    long tookNanos = 0;
+    while (tookNanos < turnNanos && draining.drain(Runnable::run, 4) > 0) {
+      tookNanos = System.nanoTime() - startNanos;
+    }
+    return tookNanos;
+  }
+
+  /** Whether this round falls between two beats. */
+  boolean isGathering() {
+    return gathering;
   }
 
   /** Only within a flush, and each flush that still wants it must ask again. */
@@ -145,107 +139,36 @@ public final class NodeLoop implements Executor {
     flushIsAsked = true;
   }
 
-  private boolean hasEvents() {
-    return !inbox.isEmpty() || !draining.isEmpty() || stopped;
-  }
+  private final class Guest implements IoThread.Guest {
+    private final Component work;
 
-  /** Like {@link #run} on a new thread, whose failure is thrown from the other loop. */
-  public AutoCloseable runBeside(NodeLoop other, String name, Component node) {
-    Thread started =
-        Thread.ofPlatform()
-            .daemon()
-            .name(name)
-            .uncaughtExceptionHandler((_, failure) ->
-                other.execute(() -> {
-                  throw new IllegalStateException("the " + name + " thread failed", failure);
-                }))
-            .start(() -> run(node));
-    return () -> {
-      stop();
-      started.join();
-    };
-  }
-
-  private int takeDrainingTurn(long endNanos) {
-    int events = 0;
-    for (int taken = 1; taken > 0 && System.nanoTime() - endNanos < 0; events += taken) {
-      taken = draining.drain(Runnable::run, 4);
-    }
-    return events;
-  }
-
-  private void sleepUntil(long deadlineNanos) {
-    asleep.set(true);
-    if (!hasEvents()) {
-      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
-    }
-    asleep.set(false);
-  }
-
-  /** The loop as an I/O thread runs it. Writing {@link #host} hands its state over. */
-  private final class Guest implements IoThreads.Guest {
-    private final Component node;
-    private @Nullable Throwable failure;
-    private @Nullable Future<?> alarm;
-    private long alarmNanos;
-
-    Guest(Component node) {
-      this.node = node;
-    }
-
-    /** Returns once the loop is to run on its own thread again. */
-    void stay(IoThreads threads) {
-      threads.host(this);
-      host = threads;
-      // A task also starts the thread, if it has had none.
-      threads.first().execute(threads::wake);
-      while (host != null) {
-        LockSupport.park();
-      }
-      if (failure instanceof Error error) {
-        throw error;
-      }
-      if (failure != null) {
-        throw (RuntimeException) failure;
-      }
+    Guest(Component work) {
+      this.work = work;
     }
 
     @Override
     public boolean hasWork() {
-      if (host == null) {
-        return false;
-      }
-      asleep.set(true);
-      return hasEvents() || alarm == null || alarm.isDone();
+      return !inbox.isEmpty() || !draining.isEmpty() || beat.get() || stopped;
+    }
+
+    @Override
+    public long dueNanos() {
+      return wakeAtNanos;
     }
 
     @Override
     public void work() {
-      IoThreads threads = host;
-      if (threads == null) {
-        return;
-      }
-      asleep.set(false);
+      long nowNanos = System.nanoTime();
       try {
-        round(node, System.nanoTime());
-        setAlarm(threads);
-      } catch (RuntimeException | Error e) {
-        failure = e;
-      }
-      if (failure != null || stopped || !Objects.requireNonNull(sharing).wantsHosting()) {
-        host = null;
-        LockSupport.unpark(thread);
-      }
-    }
-
-    private void setAlarm(IoThreads threads) {
-      if (alarm == null || alarm.isDone() || wakeAtNanos - alarmNanos < -ALARM_SLACK_NANOS) {
-        if (alarm != null) {
-          alarm.cancel(false);
+        if (stopped) {
+          thread.host(null);
+          ended.complete(null);
+        } else if (hasWork() || nowNanos - wakeAtNanos >= 0) {
+          round(work, nowNanos);
         }
-        alarmNanos = wakeAtNanos;
-        long nanos = wakeAtNanos - System.nanoTime();
-        alarm = threads.first().schedule(() -> {}, nanos, TimeUnit.NANOSECONDS);
+      } catch (RuntimeException | Error e) {
+        thread.host(null);
+        ended.completeExceptionally(e);
       }
     }
   }

@@ -44,12 +44,30 @@ public final class Pools implements Background, AutoCloseable {
   @Override
   public <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
     Objects.requireNonNull(executors.get(pool))
-        .execute(() -> loop.execute(pool == Pool.READ, attempt(task, done, failed)));
+        .execute(() -> handBack(pool, attempt(task, done, failed)));
+  }
+
+  private void handBack(Pool pool, Runnable result) {
+    if (pool == Pool.READ) {
+      loop.executeDraining(result);
+    } else {
+      loop.execute(result);
+    }
   }
 
   @Override
   public void later(Runnable action) {
-    loop.execute(true, action);
+    loop.executeDraining(action);
+  }
+
+  @Override
+  public long beatNanos() {
+    return loop.beatNanos();
+  }
+
+  @Override
+  public boolean isGathering() {
+    return loop.isGathering();
   }
 
   @Override

@@ -1,0 +1,85 @@
+package io.tidewater.transport;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * A node's beat: a share of the time that its clients take to come back. Many independent ones
+ * hardly notice it. A few that each wait for their answer come back at once, and so get none.
+ *
+ * <p>Beats are powers of two on the wall clock. A cluster's nodes thus keep step, and what they
+ * send each other arrives together. A clock that is wrong costs only that.
+ */
+public final class NodePace implements Pace {
+  private static final long PERIOD_NANOS = 1 << 26;
+  private static final long BEAT_NANOS_MIN = 1 << 19;
+  private static final long BEAT_NANOS_MAX = 1 << 23;
+
+  /** With fewer clients, or fewer reads, a beat would gather next to nothing. */
+  private static final int CLIENTS_MIN = 12;
+
+  private static final double READS_PER_SECOND_MIN = 500;
+
+  /** So many get the shortest beat, whoever sends them. */
+  private static final double BUSY_READS_PER_SECOND = 8_000;
+
+  private final int beatsPerVisit;
+  private final LongSupplier wallNanos;
+  private volatile long beatNanos;
+  private long periodStartNanos = System.nanoTime();
+  private long wallAheadNanos;
+  private int period = 1;
+  private int clients;
+  private int reads;
+
+  /** At least {@code beatsPerVisit} beats pass between two reads from the average client. */
+  public NodePace(int beatsPerVisit) {
+    this(beatsPerVisit, () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) * 1_000);
+  }
+
+  NodePace(int beatsPerVisit, LongSupplier wallNanos) {
+    this.beatsPerVisit = beatsPerVisit;
+    this.wallNanos = wallNanos;
+  }
+
+  @Override
+  public long beatNanos() {
+    return beatNanos;
+  }
+
+  @Override
+  public int heard(int mark) {
+    reads++;
+    clients += mark == period ? 0 : 1;
+    return period;
+  }
+
+  @Override
+  public long nextBeat(long startNanos, int events, long nowNanos) {
+    if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+      beatNanos = beatAfter(nowNanos - periodStartNanos);
+      wallAheadNanos = wallNanos.getAsLong() - nowNanos;
+      periodStartNanos = nowNanos;
+      period++;
+      clients = 0;
+      reads = 0;
+    }
+    long beat = beatNanos;
+    // The clocks are read a moment apart, which must not make one beat fall twice.
+    long from = startNanos + beat / 8;
+    return beat == 0 ? nowNanos : from + beat - Math.floorMod(from + wallAheadNanos, beat);
+  }
+
+  private long beatAfter(long elapsedNanos) {
+    double readsPerSecond = reads * 1e9 / elapsedNanos;
+    long nanos =
+        clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN
+            ? Math.min(elapsedNanos * clients / reads / beatsPerVisit, BEAT_NANOS_MAX)
+            : 0;
+    if (nanos >= BEAT_NANOS_MIN) {
+      return Long.highestOneBit(nanos);
+    }
+    return readsPerSecond >= BUSY_READS_PER_SECOND ? BEAT_NANOS_MIN : 0;
+  }
+}
