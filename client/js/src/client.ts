@@ -3,7 +3,7 @@ import { Batcher } from './batcher.js';
 import { NotDone, TidewaterError } from './errors.js';
 import { type Access, Nodes } from './nodes.js';
 import { Removals, refuseUnknown, type Selection, type StoredJob } from './removals.js';
-import type { Handler } from './run.js';
+import type { Handler, Priority } from './run.js';
 import { withTrace } from './trace.js';
 import { Worker, type WorkerOptions } from './worker.js';
 
@@ -22,6 +22,9 @@ export interface NewJob {
   dueAt?: Date;
   expiresInMs?: number;
   ifRunning?: 'run_again';
+  /** Within a type, tenants with due jobs take turns. */
+  tenant?: string;
+  priority?: Priority;
   headers?: Record<string, string>;
 }
 
@@ -112,7 +115,7 @@ export class Tidewater {
 }
 
 function formOf(id: string, job: NewJob): object {
-  const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, headers, ...unknown } = job;
+  const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, tenant, priority, headers, ...unknown } = job;
   refuseUnknown(unknown);
   const numbers = {
     delay_ms: wholeMs('delay_ms', delayMs),
@@ -122,7 +125,7 @@ function formOf(id: string, job: NewJob): object {
   // JSON would write a Map or a Headers as an empty object.
   const pairs = headers && Symbol.iterator in Object(headers) ? Object.fromEntries(headers as unknown as Map<string, string>) : headers;
   const body = payload instanceof Uint8Array ? { payload_base64: Buffer.from(payload).toString('base64') } : { payload };
-  return { id, type, queue, headers: withTrace(pairs), if_running: ifRunning, ...numbers, ...body };
+  return { id, type, queue, tenant, priority, headers: withTrace(pairs), if_running: ifRunning, ...numbers, ...body };
 }
 
 function wholeMs(name: string, value: number | null | undefined): number | undefined {

@@ -1,5 +1,5 @@
 export { type ClientOptions, type NewJob, type Receipt, Tidewater } from './client.js';
 export { JobFailure, NotDone, TidewaterError, Unknown } from './errors.js';
 export type { Selection, StoredJob } from './removals.js';
-export type { Handler, Job } from './run.js';
+export type { Handler, Job, Priority } from './run.js';
 export type { Worker, WorkerOptions } from './worker.js';

@@ -19,6 +19,7 @@ export interface StoredJob {
 export interface Selection {
   queue: string;
   type?: string;
+  tenant?: string;
   /** The time of enqueue, or of death for a dead letter. */
   since?: Date;
   before?: Date;
@@ -49,11 +50,11 @@ export class Removals {
   }
 
   async removeAll(path: string, counted: 'purged' | 'deleted', selection: Selection): Promise<number> {
-    const { queue, type, since = new Date(0), before, ...unknown } = selection;
+    const { queue, type, tenant, since = new Date(0), before, ...unknown } = selection;
     refuseUnknown(unknown);
     if (Number.isNaN(since.getTime() + (before?.getTime() ?? 0))) throw new NotDone('invalid', 'since and before must be valid dates');
     const bound = await this.#bound(path, counted, { queue, type });
-    const jobs = { queue, type, from_ms: since.getTime(), to_ms: Math.min(bound, before?.getTime() ?? bound), run_ms: RUN_MS };
+    const jobs = { queue, type, tenant, from_ms: since.getTime(), to_ms: Math.min(bound, before?.getTime() ?? bound), run_ms: RUN_MS };
     let count = 0;
     let cursor: string | undefined;
     do {

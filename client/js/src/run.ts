@@ -12,10 +12,15 @@ const EXTENSION_MS_MAX = 12 * 3_600_000;
 /** More than a node keeps of an error's two ends. */
 const ERROR_END_CHARS = 2000;
 
+/** Higher ones go first within a type and within a shared limit. */
+export type Priority = 'high' | 'normal' | 'low';
+
 export interface Job {
   readonly id: string;
   readonly queue: string;
   readonly type: string;
+  readonly tenant: string | undefined;
+  readonly priority: Priority;
   readonly payload: Buffer;
   /** The payload as UTF-8. */
   readonly text: string;
@@ -32,6 +37,8 @@ export interface Job {
 export type Handler = (job: Job) => unknown;
 
 export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'> {
+  tenant?: string;
+  priority?: Priority;
   payload?: string;
   payload_base64?: string;
   headers?: Record<string, string>;
@@ -131,7 +138,7 @@ export class Run {
   }
 
   #job(): Job {
-    const { id, queue, type, attempt, headers = {}, payload, payload_base64 = '' } = this.delivery;
+    const { id, queue, type, tenant, priority = 'normal', attempt, headers = {}, payload, payload_base64 = '' } = this.delivery;
     const bytes = () => (payload === undefined ? Buffer.from(payload_base64, 'base64') : Buffer.from(payload));
     const watch = () => {
       this.#watched = true;
@@ -141,6 +148,8 @@ export class Run {
       id,
       queue,
       type,
+      tenant,
+      priority,
       attempt,
       headers,
       // Node.js makes a signal when it is first asked for, which costs more than the rest of a run.

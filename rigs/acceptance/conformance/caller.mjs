@@ -3,7 +3,13 @@ import { createInterface } from 'node:readline';
 import { NotDone, Tidewater, Unknown } from '@tidewater/client';
 
 const client = new Tidewater(process.argv[2]);
-const selection = ({ queue, type, from_ms = 0, to_ms }) => ({ queue, type, since: new Date(from_ms), before: new Date(to_ms) });
+const selection = ({ queue, type, tenant, from_ms = 0, to_ms }) => ({
+  queue,
+  type,
+  tenant,
+  since: new Date(from_ms),
+  before: new Date(to_ms),
+});
 const verbs = {
   enqueue: async ({ delay_ms, expires_in_ms, if_running, ...job }) =>
     (await client.enqueue({ ...job, delayMs: delay_ms, expiresInMs: expires_in_ms, ifRunning: if_running })).status,

@@ -28,7 +28,7 @@ def call(verb: str, form: dict[str, Any]) -> object:
         case _:
             remove = client.purge if verb == "purge" else client.delete_dead
             since, before = time_of(form.get("from_ms", 0)), time_of(form["to_ms"])
-            return remove(form["queue"], type=form.get("type"), since=since, before=before)
+            return remove(form["queue"], type=form.get("type"), tenant=form.get("tenant"), since=since, before=before)
 
 
 def answer(number: int, verb: str, form: dict[str, Any]) -> None:

@@ -17,7 +17,7 @@ from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
 from ._nodes import Nodes
 from ._removals import Removals
-from ._run import Handler
+from ._run import Handler, Priority
 from ._trace import with_trace
 from ._worker import Worker
 
@@ -71,6 +71,8 @@ class Tidewater:
         due_at: datetime | None = None,
         expires_in: float | None = None,
         if_running: Literal["run_again"] | None = None,
+        tenant: str | None = None,
+        priority: Priority | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> Receipt:
         """Returns once the job is saved, or raises `NotDone` or `Unknown`. Times are in seconds."""
@@ -83,6 +85,8 @@ class Tidewater:
             due_at=due_at,
             expires_in=expires_in,
             if_running=if_running,
+            tenant=tenant,
+            priority=priority,
             headers=headers,
         ).result()
 
@@ -97,6 +101,8 @@ class Tidewater:
         due_at: datetime | None = None,
         expires_in: float | None = None,
         if_running: Literal["run_again"] | None = None,
+        tenant: str | None = None,
+        priority: Priority | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> Future[Receipt]:
         """The same without waiting, except while 64 MiB of jobs await their results."""
@@ -114,6 +120,8 @@ class Tidewater:
             "due_at_ms": millis(due_at.timestamp()) if due_at else None,
             "expires_in_ms": millis(expires_in),
             "if_running": if_running,
+            "tenant": tenant,
+            "priority": priority,
             "headers": with_trace(headers or {}) or None,
         }
         parts = self._own_parts()
@@ -161,17 +169,29 @@ class Tidewater:
         return self._own_parts().removals.cancel(id, queue, key)
 
     def purge(
-        self, queue: str, *, type: str | None = None, since: datetime | None = None, before: datetime | None = None
+        self,
+        queue: str,
+        *,
+        type: str | None = None,
+        tenant: str | None = None,
+        since: datetime | None = None,
+        before: datetime | None = None,
     ) -> int:
         """Removes the unfinished jobs that are there now, and gives their number. The times are those of enqueue."""
-        names = {"queue": queue, "type": type}
+        names = {"queue": queue, "type": type, "tenant": tenant}
         return self._own_parts().removals.remove_all("/v1/purge", "purged", names, since, before)
 
     def delete_dead(
-        self, queue: str, *, type: str | None = None, since: datetime | None = None, before: datetime | None = None
+        self,
+        queue: str,
+        *,
+        type: str | None = None,
+        tenant: str | None = None,
+        since: datetime | None = None,
+        before: datetime | None = None,
     ) -> int:
         """Likewise, for dead letters, by their times of death."""
-        names = {"queue": queue, "type": type}
+        names = {"queue": queue, "type": type, "tenant": tenant}
         return self._own_parts().removals.remove_all("/v1/dead/delete", "deleted", names, since, before)
 
     def close(self) -> None:

@@ -12,6 +12,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
+from typing import Literal
 
 from ._batcher import Batcher
 from ._errors import JobFailure, Json, NotDone, TidewaterError
@@ -25,6 +26,8 @@ ERROR_END_CHARS = 2000
 
 # A policy may grant more at first than an extension can.
 EXTENSION_MS_MAX = 12 * 3_600_000
+
+Priority = Literal["high", "normal", "low"]
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,8 @@ class Job:
     headers: Mapping[str, str]
     attempt: int
     cancelled: threading.Event
+    tenant: str | None = None
+    priority: Priority = "normal"
 
     @property
     def text(self) -> str:
@@ -79,6 +84,8 @@ class Run:
             delivery.get("headers", {}),
             delivery["attempt"],
             self._cancelled,
+            delivery.get("tenant"),
+            delivery.get("priority", "normal"),
         )
         self._lease: str = delivery["lease"]
         self._extension_ms: int = min(delivery["lease_ms"], EXTENSION_MS_MAX)

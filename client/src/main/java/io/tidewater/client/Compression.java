@@ -37,7 +37,8 @@ final class Compression {
             Arrays.copyOf(block, bytes),
             plainBytes,
             job.expiresInMillis(),
-            job.runsAgain());
+            job.runsAgain(),
+            job.standing());
   }
 
   /**
@@ -68,7 +69,8 @@ final class Compression {
         job.expiresInMillis(),
         job.version(),
         job.redrivenFromMillis(),
-        job.lineage());
+        job.lineage(),
+        job.standing());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

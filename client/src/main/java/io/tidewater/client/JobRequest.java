@@ -3,6 +3,8 @@ package io.tidewater.client;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Standing;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -73,6 +75,18 @@ public final class JobRequest {
    */
   public JobRequest runAgainIfRunning() {
     return new JobRequest(job.withOptions(job.expiresInMillis(), true));
+  }
+
+  /** Within a type, tenants with due jobs take turns. */
+  public JobRequest tenant(String tenant) {
+    require(Limits.checkTenant(tenant));
+    return new JobRequest(job.with(Standing.of(tenant, job.priority())));
+  }
+
+  /** Higher ones go first within a type and within a shared limit. */
+  public JobRequest priority(Priority priority) {
+    Objects.requireNonNull(priority, "priority");
+    return new JobRequest(job.with(Standing.of(job.tenant(), priority)));
   }
 
   /** Adds a header, such as {@code traceparent}, that the worker can read. */

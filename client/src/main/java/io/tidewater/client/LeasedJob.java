@@ -3,9 +3,11 @@ package io.tidewater.client;
 import io.tidewater.client.core.Lease;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Priority;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A job as its handler sees it. */
@@ -27,6 +29,14 @@ public final class LeasedJob {
 
   public String type() {
     return job().type();
+  }
+
+  public Optional<String> tenant() {
+    return Optional.ofNullable(job().tenant());
+  }
+
+  public Priority priority() {
+    return job().priority();
   }
 
   public byte[] payload() {

@@ -105,7 +105,8 @@ final class Producer {
         job.plainBytes() == given.plainBytes() ? job.payload().clone() : job.payload(),
         job.plainBytes(),
         job.expiresInMillis(),
-        job.runsAgain());
+        job.runsAgain(),
+        job.standing());
   }
 
   /** A null must fail its caller here, not the thread that serves every caller. */

@@ -34,11 +34,12 @@ public final class Selections {
   public static Selection between(Selection selection, Instant from, Instant until) {
     Selection all =
         new Selection(
-            selection.queue(),
-            selection.type(),
-            Math.max(selection.earliestMillis(), from.toEpochMilli()),
-            Math.min(selection.toMillis(), until.toEpochMilli()),
-            selection.keys());
+                selection.queue(),
+                selection.type(),
+                Math.max(selection.earliestMillis(), from.toEpochMilli()),
+                Math.min(selection.toMillis(), until.toEpochMilli()),
+                selection.keys())
+            .ofTenant(selection.tenant());
     return selection.salvagedFromMillis() == null ? all : all.onlySalvaged();
   }
 }

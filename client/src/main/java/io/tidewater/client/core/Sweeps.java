@@ -180,7 +180,8 @@ final class Sweeps {
               all.fromMillis(),
               all.toMillis(),
               own.isEmpty() ? keys : own,
-              all.salvagedFromMillis());
+              all.salvagedFromMillis(),
+              all.tenant());
       return new ShardRequest.Sweep(
           requestId,
           shard,

@@ -111,7 +111,7 @@ final class CallerTest {
 
   private CompletableFuture<String> enqueue(boolean runsAgain) {
     CompletableFuture<String> done = new CompletableFuture<>();
-    NewJob job = new NewJob("a", "q", "t", 0, 0, Map.of(), new byte[0], 0, 0, runsAgain);
+    NewJob job = new NewJob("a", "q", "t", 0, 0, Map.of(), new byte[0], 0, 0, runsAgain, null);
     cluster.core.enqueueAll(
         List.of(job),
         null,

@@ -31,7 +31,11 @@ public record Job(
     @Extension(86) @Nullable Long expiresInMillis,
     @Extension(87) @Nullable Long version,
     @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis,
-    @Extension(value = 570, advisory = true) @Nullable Lineage lineage) {
+    @Extension(value = 570, advisory = true) @Nullable Lineage lineage,
+    @Extension(740) @Nullable Standing standing) {
+  /** What a tenant's objects and its line at a dispatcher take, counted as characters. */
+  private static final int TENANT_CHARS = 96;
+
   /** A job with no options. */
   public Job(
       String id,
@@ -51,6 +55,7 @@ public record Job(
         headers,
         payload,
         plainBytes,
+        null,
         null,
         null,
         null,
@@ -83,7 +88,20 @@ public record Job(
         job.expiresInMillis() == 0 ? null : job.expiresInMillis(),
         null,
         null,
-        null);
+        null,
+        job.standing());
+  }
+
+  public @Nullable String tenant() {
+    return standing == null ? null : standing.tenant();
+  }
+
+  public Priority priority() {
+    return standing == null ? Priority.NORMAL : standing.priority();
+  }
+
+  public TypeName lane() {
+    return new TypeName(queue, type).at(priority());
   }
 
   public Job asVersion(@Nullable Long number) {
@@ -99,7 +117,8 @@ public record Job(
         expiresInMillis,
         number,
         redrivenFromMillis,
-        lineage);
+        lineage,
+        standing);
   }
 
   public Job redrivenFrom(@Nullable Long millis) {
@@ -115,7 +134,8 @@ public record Job(
         expiresInMillis,
         version,
         millis,
-        lineage);
+        lineage,
+        standing);
   }
 
   public Job with(@Nullable Lineage other) {
@@ -131,7 +151,8 @@ public record Job(
         expiresInMillis,
         version,
         redrivenFromMillis,
-        other);
+        other,
+        standing);
   }
 
   /** This later payload, made to say whose place it has taken, for when it goes on alone. */
@@ -168,12 +189,15 @@ public record Job(
         expiresInMillis,
         null,
         null,
-        lineage);
+        lineage,
+        standing);
   }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */
   public int weightBytes() {
     int chars = id.length() + queue.length() + type.length();
+    String tenant = tenant();
+    chars += tenant == null ? 0 : TENANT_CHARS + tenant.length();
     for (Map.Entry<String, String> header : headers.entrySet()) {
       chars += 64 + header.getKey().length() + header.getValue().length();
     }

@@ -38,6 +38,10 @@ public final class Limits {
     return name.equals("*") ? field + " must not be *" : checkText(field, name, NAME_BYTES_MAX);
   }
 
+  public static @Nullable String checkTenant(String tenant) {
+    return checkText("tenant", tenant, NAME_BYTES_MAX);
+  }
+
   public static @Nullable String checkRange(String field, long value, long min, long max) {
     return value < min || value > max
         ? field + " must be from " + min + " to " + max + ", got " + value
@@ -97,6 +101,10 @@ public final class Limits {
     }
     if (problem == null) {
       problem = checkName("type", job.type());
+    }
+    String tenant = job.tenant();
+    if (problem == null && tenant != null) {
+      problem = checkTenant(tenant);
     }
     if (problem != null) {
       return problem;

@@ -1,6 +1,8 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job as a producer submits it. It falls due at the later of {@code delayMillis} after its
@@ -21,7 +23,8 @@ public record NewJob(
     byte[] payload,
     int plainBytes,
     long expiresInMillis,
-    boolean runsAgain) {
+    boolean runsAgain,
+    @Extension(741) @Nullable Standing standing) {
   /** A job with no options. */
   public NewJob(
       String id,
@@ -32,7 +35,7 @@ public record NewJob(
       Map<String, String> headers,
       byte[] payload,
       int plainBytes) {
-    this(id, queue, type, delayMillis, dueAtMillis, headers, payload, plainBytes, 0, false);
+    this(id, queue, type, delayMillis, dueAtMillis, headers, payload, plainBytes, 0, false, null);
   }
 
   /** A job with no options, whose payload is not compressed. */
@@ -47,6 +50,14 @@ public record NewJob(
     this(id, queue, type, delayMillis, dueAtMillis, headers, payload, 0);
   }
 
+  public @Nullable String tenant() {
+    return standing == null ? null : standing.tenant();
+  }
+
+  public Priority priority() {
+    return standing == null ? Priority.NORMAL : standing.priority();
+  }
+
   public NewJob withId(String newId) {
     return new NewJob(
         newId,
@@ -58,7 +69,8 @@ public record NewJob(
         payload,
         plainBytes,
         expiresInMillis,
-        runsAgain);
+        runsAgain,
+        standing);
   }
 
   public NewJob withOptions(long newExpiresInMillis, boolean newRunsAgain) {
@@ -72,10 +84,26 @@ public record NewJob(
         payload,
         plainBytes,
         newExpiresInMillis,
-        newRunsAgain);
+        newRunsAgain,
+        standing);
+  }
+
+  public NewJob with(@Nullable Standing other) {
+    return new NewJob(
+        id,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        runsAgain,
+        other);
   }
 
   public NewJob withOptionsOf(NewJob other) {
-    return withOptions(other.expiresInMillis, other.runsAgain);
+    return withOptions(other.expiresInMillis, other.runsAgain).with(other.standing);
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param salvagedFromMillis see {@link #onlySalvaged}. It takes the place of {@code fromMillis},
  *     which then matches nothing: a node of 18101d19 would otherwise take every dead letter
+ * @param tenant null matches all
  */
 public record Selection(
     String queue,
@@ -17,14 +18,20 @@ public record Selection(
     long fromMillis,
     long toMillis,
     List<JobKey> keys,
-    @Extension(value = 455, advisory = true) @Nullable Long salvagedFromMillis) {
+    @Extension(value = 455, advisory = true) @Nullable Long salvagedFromMillis,
+    @Extension(743) @Nullable String tenant) {
   public Selection(String queue, String type, long fromMillis, long toMillis, List<JobKey> keys) {
-    this(queue, type, fromMillis, toMillis, keys, null);
+    this(queue, type, fromMillis, toMillis, keys, null, null);
   }
 
   /** Those of its jobs that are salvaged dead letters. */
   public Selection onlySalvaged() {
-    return new Selection(queue, type, Long.MAX_VALUE, toMillis, keys, earliestMillis());
+    return new Selection(queue, type, Long.MAX_VALUE, toMillis, keys, earliestMillis(), tenant);
+  }
+
+  /** Those of its jobs that are this tenant's; with null, those of any. */
+  public Selection ofTenant(@Nullable String name) {
+    return new Selection(queue, type, fromMillis, toMillis, keys, salvagedFromMillis, name);
   }
 
   public long earliestMillis() {
@@ -34,6 +41,6 @@ public record Selection(
   /** Those of its jobs whose time is earlier than this. */
   public Selection before(long millis) {
     return new Selection(
-        queue, type, fromMillis, Math.min(toMillis, millis), keys, salvagedFromMillis);
+        queue, type, fromMillis, Math.min(toMillis, millis), keys, salvagedFromMillis, tenant);
   }
 }

@@ -1,25 +1,84 @@
 package io.tidewater.protocol;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tidewater.protocol.wire.Extension;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A type within its queue. In a policy's name, the type {@code *} is the queue's default. */
-public record TypeName(String queue, String type) implements Comparable<TypeName> {
+/**
+ * A type within its queue. In a policy's name, the type {@code *} is the queue's default.
+ *
+ * <p>A shard and its dispatchers keep each priority of a type apart, as a <em>lane</em>. The normal
+ * lane has the type's own name.
+ *
+ * @param level only in the name of another lane
+ */
+public record TypeName(String queue, String type, @Extension(742) @Nullable Priority level)
+    implements Comparable<TypeName> {
   public static final String ANY = "*";
 
   /** In stats, stands for all the types that are too many to list. */
   public static final TypeName OTHERS = new TypeName(ANY, ANY);
+
+  /** It occurs in no UTF-8. */
+  private static final byte BEFORE_LEVEL = (byte) 0xFE;
+
+  public TypeName(String queue, String type) {
+    this(queue, type, null);
+  }
+
+  public Priority priority() {
+    return level == null ? Priority.NORMAL : level;
+  }
+
+  /** The type's lane for this priority. */
+  public TypeName at(Priority priority) {
+    return priority == priority()
+        ? this
+        : new TypeName(queue, type, priority == Priority.NORMAL ? null : priority);
+  }
+
+  /** The type that this lane is part of. */
+  public TypeName whole() {
+    return at(Priority.NORMAL);
+  }
+
+  public Stream<TypeName> lanes() {
+    return Priority.ALL.stream().map(this::at);
+  }
 
   /** About what the characters take, in memory or encoded. */
   public int sizeBytes() {
     return bytesOf(queue) + bytesOf(type);
   }
 
-  /** The queue, the byte 0xFF and the type. An index lists types in the order of these. */
+  /**
+   * The queue, the byte 0xFF and the type; for a level, then 0, 0xFE and its position. An index
+   * lists lanes in the order of these.
+   */
   public byte[] key() {
-    byte[] key = (queue + '\0' + type).getBytes(StandardCharsets.UTF_8);
+    String end = level == null ? "" : "\0\0" + (char) level.position();
+    byte[] key = (queue + '\0' + type + end).getBytes(StandardCharsets.UTF_8);
     key[ByteBufUtil.utf8Bytes(queue)] = (byte) 0xFF;
+    if (level != null) {
+      key[key.length - 2] = BEFORE_LEVEL;
+    }
     return key;
+  }
+
+  /** Of the {@link #key} that fills these bytes from a place on. */
+  public static TypeName ofKey(byte[] bytes, int from) {
+    int queueEnd = from;
+    while (bytes[queueEnd] != (byte) 0xFF) {
+      queueEnd++;
+    }
+    boolean hasLevel = bytes[bytes.length - 2] == BEFORE_LEVEL;
+    int typeBytes = bytes.length - (hasLevel ? 3 : 0) - queueEnd - 1;
+    return new TypeName(
+        new String(bytes, from, queueEnd - from, StandardCharsets.UTF_8),
+        new String(bytes, queueEnd + 1, typeBytes, StandardCharsets.UTF_8),
+        hasLevel ? Priority.ALL.get(bytes[bytes.length - 1]) : null);
   }
 
   private static int bytesOf(String name) {
@@ -27,8 +86,23 @@ public record TypeName(String queue, String type) implements Comparable<TypeName
   }
 
   @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TypeName name
+        && level == name.level
+        && type.equals(name.type)
+        && queue.equals(name.queue);
+  }
+
+  /** An enum's own hash differs from run to run, and a simulation must not. */
+  @Override
+  public int hashCode() {
+    return 31 * queue.hashCode() + type.hashCode() + (level == null ? 0 : level.name().hashCode());
+  }
+
+  @Override
   public int compareTo(TypeName other) {
     int byQueue = queue.compareTo(other.queue);
-    return byQueue != 0 ? byQueue : type.compareTo(other.type);
+    int byType = byQueue != 0 ? byQueue : type.compareTo(other.type);
+    return byType != 0 ? byType : priority().compareTo(other.priority());
   }
 }

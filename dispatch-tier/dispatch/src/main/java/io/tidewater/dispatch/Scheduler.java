@@ -10,6 +10,7 @@ import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lane;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Pool;
@@ -28,7 +29,10 @@ final class Scheduler {
   private final Prefetcher prefetcher;
   private final Suspects suspects;
 
-  /** Pools with waiting types, and types that are only being probed: time alone can free these. */
+  /**
+   * Time alone can free these: pools with waiting types, and types that are only being probed or
+   * may await a higher priority.
+   */
   private final Set<Pool> contended = new LinkedHashSet<>();
 
   private final Set<JobType> probed = new LinkedHashSet<>();
@@ -164,18 +168,19 @@ final class Scheduler {
   private Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type();
     Lease lease = leases.start(job, claim, taker, now);
-    type.remove(job);
-    type.backlog().started(job, now);
+    type.started(job, now);
     outbox.add(lease, job, now);
     prefetcher.consider(type, now);
     return lease;
   }
 
   private void noteProbing(JobType type, long now) {
-    if (type.buffered() > 0 && type.breaker().isOpen()) {
+    if (type.buffered() > 0 && (type.breaker().isOpen() || type.hasPriorities())) {
       probed.add(type);
-      if (type.mayHaveRetriesWaiting() && type.backlog().looksForRetries(now)) {
-        prefetcher.consider(type, now);
+      for (Lane lane : type.lanes()) {
+        if (lane.mayHaveRetriesWaiting() && lane.backlog().looksForRetries(now)) {
+          prefetcher.consider(type, now);
+        }
       }
     }
   }

@@ -41,7 +41,7 @@ final class TypeStats {
     if (type.breaker().isOpen()) {
       return hasWorkers(type, now) ? Cause.FAILING : Cause.NO_WORKERS;
     }
-    if (type.buffered() == 0 && type.backlog().isEmpty()) {
+    if (type.buffered() == 0 && !type.hasBacklog()) {
       return Cause.NONE;
     }
     if (!hasWorkers(type, now)) {

@@ -326,7 +326,7 @@ final class FakeShard {
     pulls++;
     pulledJobs += jobs.size();
     long oldest = more ? line.jobs.element().dueAtMillis() : 0;
-    pulled.add(new Pulled(pull.name(), jobs, more, false, nextBytes, oldest));
+    pulled.add(new Pulled(pull.name(), jobs, more, false, nextBytes, oldest, null));
     feedSoon();
   }
 
@@ -361,7 +361,8 @@ final class FakeShard {
             .toList();
     boolean ends = !request.types().isEmpty() || asked.size() < request.count();
     listed.add(
-        new Listed(request.id(), found, ends ? null : new ListCursor(false, asked.getLast())));
+        new Listed(
+            request.id(), found, ends ? null : new ListCursor(false, asked.getLast(), null)));
     feedSoon();
   }
 

@@ -1,23 +1,26 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.index.TenantWalk;
+import io.tidewater.protocol.TypeName;
 import org.jspecify.annotations.Nullable;
 
 /** A job that a dispatcher holds, or is about to be sent. */
 final class Dispatched {
   private final Session session;
   private final QueueLanes queue;
-  private final String type;
+  private final TypeName lane;
   private @Nullable JobRef job;
   private @Nullable JobRef found;
+  private TenantWalk.@Nullable Mark mark;
   private boolean loading;
   private boolean completing;
   private boolean recalled;
 
-  Dispatched(Session session, QueueLanes queue, String type, @Nullable JobRef job) {
+  Dispatched(Session session, QueueLanes queue, TypeName lane, @Nullable JobRef job) {
     this.session = session;
     this.queue = queue;
-    this.type = type;
+    this.lane = lane;
     this.job = job;
   }
 
@@ -29,8 +32,8 @@ final class Dispatched {
     return queue;
   }
 
-  String type() {
-    return type;
+  TypeName lane() {
+    return lane;
   }
 
   /** Null for a job taken over from an earlier leader, until its status changes. */
@@ -49,6 +52,17 @@ final class Dispatched {
 
   void changedTo(JobRef changed) {
     job = changed;
+  }
+
+  void keep(TenantWalk.Mark set) {
+    mark = set;
+  }
+
+  /** It is to have a turn again. */
+  void clearMark() {
+    if (mark != null) {
+      mark.clear();
+    }
   }
 
   void setLoading(boolean isLoading) {

@@ -45,7 +45,7 @@ final class InFlight {
   }
 
   Dispatched add(Session session, QueueLanes queue, JobRef job) {
-    return add(job.sequence(), new Dispatched(session, queue, job.name().type(), job));
+    return add(job.sequence(), new Dispatched(session, queue, job.name(), job));
   }
 
   private Dispatched add(long sequence, Dispatched out) {
@@ -65,7 +65,7 @@ final class InFlight {
     JobRef resident = store.resident(sequence);
     lanes.remove(resident);
     TypeName name = held.name();
-    add(sequence, new Dispatched(session, lanes.queue(name.queue()), name.type(), resident));
+    add(sequence, new Dispatched(session, lanes.queue(name.queue()), name, resident));
     return true;
   }
 
@@ -123,6 +123,7 @@ final class InFlight {
 
   private void takeBack(long sequence, Dispatched out, boolean tellDispatcher) {
     remove(sequence, out, tellDispatcher);
+    out.clearMark();
     JobRef resident = store.resident(sequence);
     JobRef sent = out.job();
     if (resident != null) {
@@ -132,7 +133,7 @@ final class InFlight {
       lanes.addCold(sent);
       leftLeases.note(sent);
     } else {
-      out.queue().lane(out.type()).rewind(true, true);
+      out.queue().lane(out.lane()).rewind(true, true);
     }
   }
 

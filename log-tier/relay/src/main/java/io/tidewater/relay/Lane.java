@@ -20,35 +20,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one type's undispatched jobs wait in one shard. Resident jobs are listed. Cold ones are
- * only cursors into the index, so a lane's memory does not grow with its backlog.
+ * Where one type's undispatched jobs of one priority wait in one shard. Resident jobs are listed.
+ * Cold ones are only cursors into the index, so a lane's memory does not grow with its backlog.
  */
 final class Lane {
-  /** No waiting cold job of its kind lies before {@code from}. */
-  private static final class Cursor {
-    private Position from = Position.END;
-    private Position rewoundTo = Position.END;
-
-    void rewind(Position to) {
-      from = from.min(to);
-      rewoundTo = rewoundTo.min(to);
-    }
-
-    Position beginRead() {
-      rewoundTo = Position.END;
-      return from;
-    }
-
-    /** A job may have come back behind the cursor while the read ran. */
-    void endRead(Position next) {
-      from = next.min(rewoundTo);
-    }
-
-    boolean isAtEnd() {
-      return from.equals(Position.END);
-    }
-  }
-
   private final QueueLanes queue;
   private final TypeName name;
   private final ShardStore store;
@@ -64,6 +39,9 @@ final class Lane {
 
   /** Runs ahead of the timed cursor, past the delayed jobs that a dispatcher does not want yet. */
   private final Cursor coldRetries = new Cursor();
+
+  /** Null until it is known to have a job with a tenant. */
+  private @Nullable TurnState turns;
 
   /** Whether the read in progress began ahead of the timed cursor. */
   private boolean readsAhead;
@@ -113,6 +91,10 @@ final class Lane {
   }
 
   void add(JobRef job) {
+    noteTenantOf(job);
+    if (turns != null) {
+      turns.residents().add(job);
+    }
     if (job.status() == null) {
       residentPlain.add(job.sequence());
     } else {
@@ -131,9 +113,57 @@ final class Lane {
 
   /** Like {@link #remove}, within a read. */
   boolean take(JobRef job) {
+    if (turns != null) {
+      boolean was = turns.residents().remove(job);
+      if (job.status() == null) {
+        dropTakenPlain(turns.residents());
+        return was;
+      }
+    }
     return job.status() == null
         ? residentPlain.remove(job.sequence())
         : residentLike(job).remove(job);
+  }
+
+  /** Turns take jobs from all over the list, which is quick to shorten only at its ends. */
+  private void dropTakenPlain(ResidentTurns residents) {
+    while (!residentPlain.isEmpty() && !residents.hasPlain(store.resident(residentPlain.first()))) {
+      residentPlain.remove(residentPlain.first());
+    }
+  }
+
+  private void noteTenantOf(JobRef job) {
+    if (turns == null && job.tenantIfAny() != null) {
+      turns();
+      // Its dispatcher must hear that, in case it has a long line of the other jobs.
+      announced = false;
+    }
+  }
+
+  boolean hasTenants() {
+    return turns != null;
+  }
+
+  /** From the first call on, it has tenants. */
+  TurnState turns() {
+    if (turns == null) {
+      ResidentTurns residents = new ResidentTurns();
+      residentPlain.forEach(
+          sequence -> residents.add(Objects.requireNonNull(store.resident(sequence))));
+      residentDelayed.forEach(residents::add);
+      residentRetries.forEach(residents::add);
+      turns = new TurnState(residents);
+    }
+    return turns;
+  }
+
+  /** No plain cold job waits before this. */
+  Position coldPlainFrom() {
+    return coldPlain.from();
+  }
+
+  Position coldTimedFrom() {
+    return coldTimed.from();
   }
 
   /** For a job with a status: whether it waits for its first attempt. */
@@ -167,9 +197,13 @@ final class Lane {
 
   /** The job waits, and only the index describes it. */
   void addCold(JobRef job) {
+    noteTenantOf(job);
     take(job);
     Position position = Position.of(job);
-    if (job.status() == null && position.compareTo(coldPlain.from) < 0) {
+    if (turns != null) {
+      turns.addCold(job);
+    }
+    if (job.status() == null && position.compareTo(coldPlain.from()) < 0) {
       coldPlainDueAtMillis = job.atMillis();
     }
     (job.status() == null ? coldPlain : coldTimed).rewind(position);
@@ -184,17 +218,28 @@ final class Lane {
     if (first != null && first.sequence() <= lastSequence) {
       addCold(first);
       residentPlain.removeThrough(lastSequence);
+      if (turns != null) {
+        turns.rewindPlain(Position.of(first));
+        turns.residents().removePlainThrough(lastSequence);
+        dropTakenPlain(turns.residents());
+      }
     }
   }
 
   void rewind(boolean plain, boolean timed) {
     coldPlain.rewind(plain ? Position.START : Position.END);
+    if (turns != null && plain) {
+      turns.rewindPlain(Position.START);
+    }
     rewindTimed(timed ? Position.START : Position.END);
   }
 
   void rewindTimed(Position to) {
     coldTimed.rewind(to);
     coldRetries.rewind(to);
+    if (turns != null) {
+      turns.forgetTimed();
+    }
     changed();
   }
 
@@ -227,6 +272,7 @@ final class Lane {
   void scan(
       StoreReads disk,
       int count,
+      boolean timedAlways,
       boolean retriesOnly,
       long nowMillis,
       BiConsumer<Stretch, Stretch> done) {
@@ -238,7 +284,7 @@ final class Lane {
     disk.scan(
         name,
         new StoreReads.Scan(
-            coldPlain.beginRead(), readsAhead ? retriesFrom : timedFrom, count, retriesOnly),
+            coldPlain.beginRead(), readsAhead ? retriesFrom : timedFrom, count, timedAlways),
         done);
   }
 
@@ -249,7 +295,7 @@ final class Lane {
    */
   Position advanceRetriesTo(Position next, Position firstPassed) {
     coldRetries.endRead(next);
-    return readsAhead ? coldTimed.from : next.min(firstPassed);
+    return readsAhead ? coldTimed.from() : next.min(firstPassed);
   }
 
   /** {@code nextPlain} is the job at the plain cursor, or the one before it. */
@@ -312,7 +358,7 @@ final class Lane {
   }
 
   long nextTimedAtMillis() {
-    return Math.min(coldTimed.from.atMillis(), firstResidentTimedAtMillis());
+    return Math.min(coldTimed.from().atMillis(), firstResidentTimedAtMillis());
   }
 
   /** 0 if no job is due, or if the lane has not been read yet. */
@@ -323,8 +369,8 @@ final class Lane {
     } else if (!residentPlain.isEmpty()) {
       oldest = Objects.requireNonNull(firstResidentPlain()).atMillis();
     }
-    if (coldTimed.from.atMillis() > 0) {
-      oldest = Math.min(oldest, coldTimed.from.atMillis());
+    if (coldTimed.from().atMillis() > 0) {
+      oldest = Math.min(oldest, coldTimed.from().atMillis());
     }
     oldest = Math.min(oldest, firstResidentTimedAtMillis());
     return oldest <= nowMillis ? oldest : 0;
@@ -332,7 +378,7 @@ final class Lane {
 
   Waiting asWaiting(long nowMillis) {
     long oldest = oldestDueAtMillis(nowMillis);
-    return new Waiting(name, oldest == 0 ? nowMillis : oldest);
+    return new Waiting(name, oldest == 0 ? nowMillis : oldest, hasTenants() ? true : null);
   }
 
   /** Whether only a read can tell how old it is, or find a lease that has ended. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lanes {
   /** A lane with its entries in sets, and a queue of its own. */
-  private static final int BYTES_PER_LANE = 800;
+  private static final int BYTES_PER_LANE = 850;
 
   /** Spreads out the work of a change that concerns every lane. */
   private static final int REVIEWS_PER_FLUSH = 4_096;
@@ -76,12 +76,12 @@ final class Lanes {
   }
 
   Lane lane(TypeName name) {
-    return queue(name.queue()).lane(name.type());
+    return queue(name.queue()).lane(name);
   }
 
   @Nullable Lane existingLane(TypeName name) {
     QueueLanes queue = queues.get(name.queue());
-    return queue == null ? null : queue.existingLane(name.type());
+    return queue == null ? null : queue.existingLane(name);
   }
 
   Lane newLane(QueueLanes queue, TypeName name) {

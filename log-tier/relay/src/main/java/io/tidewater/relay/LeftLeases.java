@@ -57,7 +57,7 @@ final class LeftLeases {
     Left before = bySequence.get(job.sequence());
     if (before != null || bySequence.size() < budgetBytes.getAsLong() / BYTES_PER_LEASE) {
       long since = before != null ? before.sinceMillis : lastRenewalOf(leased.lease());
-      bySequence.put(job.sequence(), new Left(job.name(), since, job.atMillis()));
+      bySequence.put(job.sequence(), new Left(job.name().whole(), since, job.atMillis()));
       reviewAtMillis = reviewAtMillis == Long.MAX_VALUE ? Long.MIN_VALUE : reviewAtMillis;
     }
   }

@@ -44,8 +44,10 @@ final class Lister {
   private void listNamed(ListTypes request, Consumer<Listed> done) {
     List<Waiting> waiting = new ArrayList<>();
     List<TypeName> unknown = new ArrayList<>();
-    for (String type : request.types()) {
-      TypeName name = new TypeName(request.queue(), type);
+    for (TypeName name :
+        request.types().stream()
+            .flatMap(type -> new TypeName(request.queue(), type).lanes())
+            .toList()) {
       Lane lane = lanes.existingLane(name);
       if (lane != null && lane.isDue()) {
         waiting.add(lane.asWaiting(clock.wallMillis()));
@@ -63,23 +65,26 @@ final class Lister {
 
   private Listed listMemory(QueueLanes queue, ListTypes request) {
     List<Waiting> waiting = new ArrayList<>();
-    for (Lane lane : queue.dueAfter(request.from().afterType())) {
+    for (Lane lane : queue.dueAfter(request.from().lastIn(request.queue()))) {
       waiting.add(lane.asWaiting(clock.wallMillis()));
       if (waiting.size() >= request.count()) {
-        return new Listed(request.id(), waiting, new ListCursor(false, lane.name().type()));
+        return new Listed(request.id(), waiting, ListCursor.after(lane.name(), false));
       }
     }
-    return new Listed(request.id(), waiting, onDiskAfter(lanes.isOverflowing() ? "" : null));
+    return new Listed(
+        request.id(),
+        waiting,
+        onDiskAfter(lanes.isOverflowing() ? new TypeName(request.queue(), "") : null));
   }
 
   private void listDisk(ListTypes request, Consumer<Listed> done) {
     reads.listDue(
-        new TypeName(request.queue(), request.from().afterType()),
+        request.from().lastIn(request.queue()),
         request.count(),
         page -> {
           List<Waiting> waiting =
               page.due().stream().map(name -> new Waiting(name, clock.wallMillis())).toList();
-          done.accept(new Listed(request.id(), waiting, onDiskAfter(page.lastType())));
+          done.accept(new Listed(request.id(), waiting, onDiskAfter(page.last())));
         });
   }
 
@@ -88,7 +93,7 @@ final class Lister {
     return lanes.isOverflowing() && (lane == null || lane.isPartial());
   }
 
-  private static @Nullable ListCursor onDiskAfter(@Nullable String type) {
-    return type == null ? null : new ListCursor(true, type);
+  private static @Nullable ListCursor onDiskAfter(@Nullable TypeName lane) {
+    return lane == null ? null : ListCursor.after(lane, true);
   }
 }

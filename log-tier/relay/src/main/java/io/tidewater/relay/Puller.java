@@ -21,7 +21,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one pull: merges a lane's resident and cold jobs by due time, and reads the oldest. */
+/**
+ * Serves one pull: merges a lane's resident and cold jobs by due time, and reads the oldest. Where
+ * there are tenants, {@link Turns} chooses first.
+ */
 final class Puller {
   private static final int JOBS_PER_READ_MAX = 4_096;
   private static final int JOBS_PER_READ_MIN = 4;
@@ -31,6 +34,12 @@ final class Puller {
 
   /** Jobs that have waited less count as fresh deliveries, which never yield to enqueues. */
   private static final long METERED_WAIT_MILLIS_MIN = 500;
+
+  /** Turns leave the cursors behind, and only those tell a lane's age. */
+  private static final long CURSORS_AGE_MILLIS_MAX = 250;
+
+  /** Beside turns, cold jobs with a status get one place in so many. */
+  private static final int TIMED_PARTS = 4;
 
   /**
    * One of a lane's five ordered lists of jobs. {@code cutShort}: more follow that were not read.
@@ -71,7 +80,8 @@ final class Puller {
   private final Pull pull;
   private final @Nullable Session session;
   private final long round;
-  private final List<JobRef> chosen = new ArrayList<>();
+  private final Picks picks;
+  private final List<JobRef> chosen;
   private final Runnable done;
   private final boolean prompt;
   private int nextBytes;
@@ -86,6 +96,8 @@ final class Puller {
     this.done = done;
     clock = relay.platform().clock();
     inFlight = relay.inFlight();
+    picks = new Picks(relay, lane.queue(), session, pull.bytesMax());
+    chosen = picks.jobs();
     round = session == null ? 0 : session.round();
     long now = clock.wallMillis();
     long oldest = lane.oldestDueAtMillis(now);
@@ -136,8 +148,116 @@ final class Puller {
     if (session != null && !session.isInRound(round)) {
       // Its successor in the next round is waiting, and does the reading.
       finish();
+    } else if (isWanted()
+        && !pull.retriesOnly()
+        && (lane.hasTenants() || relay.tenantReads().mayFindAny(lane.name()))) {
+      readBeforeTurns();
     } else {
-      read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX));
+      readInOrder();
+    }
+  }
+
+  private void readInOrder() {
+    read(Math.clamp(pull.jobsMax() + 1L - chosen.size(), JOBS_PER_READ_MIN, JOBS_PER_READ_MAX));
+  }
+
+  /**
+   * Moves the cursors past the jobs that have had their turns. It takes some timed jobs too, unless
+   * turns come round to all of those.
+   */
+  private void readBeforeTurns() {
+    TurnState turns = lane.turns();
+    boolean takesTimed = hasColdTimed() && !(turns.reachesTimed() && relay.tenantReads().hasTime());
+    boolean areOld = lane.readAtMillis() <= clock.monotonicMillis() - CURSORS_AGE_MILLIS_MAX;
+    if (!takesTimed && turns.takenCold() < (areOld ? 1 : JOBS_PER_READ_MAX / 2)) {
+      takeTurns();
+      return;
+    }
+    int timedMax = takesTimed ? Math.ceilDiv(jobsMax(), TIMED_PARTS) : 0;
+    int count = Math.min(timedMax + turns.takenCold() + 1, JOBS_PER_READ_MAX);
+    lane.scan(
+        reads,
+        count,
+        true,
+        false,
+        clock.monotonicMillis(),
+        (plain, timed) -> {
+          if (!relay.isStopped()) {
+            JobRef nextPlain = firstLeft(plain, 0);
+            JobRef nextTimed = firstLeft(timed, isWanted() ? timedMax : 0);
+            lane.advanceTo(
+                nextPlain != null ? Position.of(nextPlain) : plain.next(),
+                nextTimed != null ? Position.of(nextTimed) : timed.next(),
+                nextPlain);
+            boolean lags =
+                (nextPlain == null && hasColdPlain()) || (nextTimed == null && hasColdTimed());
+            turns.setTakenCold(lags ? 2 * count : 0);
+            takeTurns();
+          }
+        });
+  }
+
+  private @Nullable JobRef firstLeft(Stretch stretch, int jobsMax) {
+    for (JobRef job : stretch.jobs()) {
+      if (picks.offer(job, jobsMax) == Picks.Result.LEFT) {
+        return job;
+      }
+    }
+    return null;
+  }
+
+  private boolean hasColdPlain() {
+    return !lane.coldPlainFrom().equals(Position.END);
+  }
+
+  private boolean hasColdTimed() {
+    return lane.coldTimedFrom().atMillis() <= clock.wallMillis();
+  }
+
+  private void takeTurns() {
+    if (!isWanted()) {
+      finish();
+    } else if (!hasColdPlain() && !hasColdTimed()) {
+      new Turns(relay, lane, picks).chooseResident(jobsMax());
+      fillUp();
+    } else if (relay.tenantReads().hasTime()) {
+      walk(lane.turns());
+    } else {
+      new Turns(relay, lane, picks).chooseOneRound(Math.ceilDiv(jobsMax(), 2));
+      fillUp();
+    }
+  }
+
+  private void walk(TurnState turns) {
+    if (!hasColdTimed()) {
+      turns.forgetTimed();
+    }
+    relay
+        .tenantReads()
+        .walk(
+            lane.name(),
+            turns.beginWalk(lane.coldPlainFrom(), relay.leader().store().durable().coldBelow()),
+            hasColdTimed() ? turns.lendTimed(lane.coldTimedFrom()) : null,
+            jobsMax(),
+            pull.bytesMax(),
+            (lap, timed) -> {
+              if (relay.isStopped()) {
+                return;
+              }
+              if (new Turns(relay, lane, picks).choose(lap, timed, isWanted() ? jobsMax() : 0)) {
+                finish();
+              } else {
+                fillUp();
+              }
+            });
+  }
+
+  /** A job that was left for its size keeps its turn for the next pull. */
+  private void fillUp() {
+    if (chosen.size() >= jobsMax() || picks.isOutOfRoom()) {
+      finish();
+    } else {
+      readInOrder();
     }
   }
 
@@ -145,6 +265,7 @@ final class Puller {
     lane.scan(
         reads,
         count,
+        pull.retriesOnly(),
         pull.retriesOnly(),
         clock.monotonicMillis(),
         (plain, timed) -> {
@@ -185,7 +306,6 @@ final class Puller {
                 new Source(lane::firstResidentDelayed, lane::take, false),
                 residentRetries);
     int jobsMax = isWanted() ? pull.jobsMax() : 0;
-    long bytesLeft = pull.bytesMax();
     Position firstPassed = Position.END;
     boolean unread;
     while (true) {
@@ -198,23 +318,15 @@ final class Puller {
       if (unread || oldest == null || job == null) {
         break;
       }
-      boolean free = isFree(job);
-      if (free && relay.leader().expiry().isOverdue(job)) {
-        if (!relay.leader().expiry().tryExpire(job)) {
-          break;
-        }
-      } else if (free && pull.retriesOnly() && Lane.isDelayed(job)) {
-        firstPassed = firstPassed.min(Position.of(job));
-      } else if (free) {
-        // A later payload's size may be known only in `load`.
-        int bytes = job.version() == null ? estimatedWeight(job) : 0;
-        if (chosen.size() >= jobsMax || bytes > bytesLeft) {
-          nextBytes = chosen.isEmpty() && jobsMax > 0 ? bytes : 0;
-          break;
-        }
-        bytesLeft -= bytes;
-        chosen.add(job);
-        inFlight.add(Objects.requireNonNull(session), lane.queue(), job).setLoading(true);
+      Picks.Result result;
+      if (pull.retriesOnly() && job.status() != null && Lane.isDelayed(job)) {
+        result = picks.dismiss(job);
+        firstPassed = result == null ? firstPassed.min(Position.of(job)) : firstPassed;
+      } else {
+        result = picks.offer(job, jobsMax);
+      }
+      if (result == Picks.Result.LEFT) {
+        break;
       }
       oldest.advance();
     }
@@ -260,18 +372,6 @@ final class Puller {
     return oldest;
   }
 
-  /** A job that is passed over returns to the lane when whatever has it lets go. */
-  private boolean isFree(JobRef job) {
-    if (inFlight.contains(job.sequence()) || !relay.leader().mayRelay(job)) {
-      return false;
-    }
-    if (job.isLeased()) {
-      relay.leader().expiry().endLeaseIfOver(job);
-      return false;
-    }
-    return true;
-  }
-
   private static Relayed relayed(JobRef ref, Job job) {
     if (ref.status() != null && ref.state() instanceof Whole state) {
       Past past = state.past();
@@ -282,12 +382,8 @@ final class Puller {
     return new Relayed(ref.key(), 0, 0, ref.atMillis(), job);
   }
 
-  /** Near {@link Job#weightBytes}, which is known only once the job is read. */
-  private static int estimatedWeight(JobRef job) {
-    return job.length() + 256 + job.name().queue().length() + job.name().type().length();
-  }
-
   private void finish() {
+    nextBytes = picks.nextBytes();
     if (metered) {
       relay.drainMeter().took(chosen.size(), jobsMax());
     }
@@ -311,7 +407,14 @@ final class Puller {
    */
   private void load(Consumer<Map<Long, Job>> done) {
     if (chosen.stream().allMatch(job -> job.version() == null)) {
-      reads.load(chosen, done);
+      // Some may have been chosen before the last read, and have gone since.
+      reads.load(
+          lane.hasTenants()
+              ? chosen.stream()
+                  .filter(job -> relay.leader().store().contains(job.sequence()))
+                  .toList()
+              : chosen,
+          done);
       return;
     }
     reads.findWithVersions(
@@ -321,9 +424,9 @@ final class Puller {
           long bytesLeft = pull.bytesMax();
           for (JobRef job : chosen) {
             JobRef record = found.get(job.newestSequence());
-            bytesLeft -= record == null ? 0 : estimatedWeight(record);
+            bytesLeft -= record == null ? 0 : Picks.estimatedWeight(record);
             if (record != null && bytesLeft < 0) {
-              nextBytes = records.isEmpty() ? estimatedWeight(record) : 0;
+              nextBytes = records.isEmpty() ? Picks.estimatedWeight(record) : 0;
               more = true;
               break;
             } else if (record != null) {
@@ -380,6 +483,7 @@ final class Puller {
             moreWait,
             moreWait && lane.isFetching() && !pull.retriesOnly(),
             tooLargeBytes,
-            oldest));
+            oldest,
+            lane.hasTenants() ? true : null));
   }
 }

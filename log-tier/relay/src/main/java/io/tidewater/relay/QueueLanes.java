@@ -15,8 +15,8 @@ final class QueueLanes {
   private final Lanes shard;
   private final Sessions sessions;
   private final String name;
-  private final Map<String, Lane> lanes = new LinkedHashMap<>(2);
-  private final NavigableMap<String, Lane> due = new TreeMap<>();
+  private final Map<TypeName, Lane> lanes = new LinkedHashMap<>(2);
+  private final NavigableMap<TypeName, Lane> due = new TreeMap<>();
   private List<Integer> dispatchers;
   private @Nullable Session target;
   private long targetRound;
@@ -36,17 +36,17 @@ final class QueueLanes {
     dispatchers = sessions.dispatchersOf(name);
   }
 
-  Lane lane(String type) {
-    Lane lane = lanes.get(type);
+  Lane lane(TypeName which) {
+    Lane lane = lanes.get(which);
     if (lane == null) {
-      lane = shard.newLane(this, new TypeName(name, type));
-      lanes.put(type, lane);
+      lane = shard.newLane(this, which);
+      lanes.put(which, lane);
     }
     return lane;
   }
 
-  @Nullable Lane existingLane(String type) {
-    return lanes.get(type);
+  @Nullable Lane existingLane(TypeName which) {
+    return lanes.get(which);
   }
 
   Collection<Lane> lanes() {
@@ -54,17 +54,17 @@ final class QueueLanes {
   }
 
   /** In order of type. */
-  Collection<Lane> dueAfter(String type) {
-    return due.tailMap(type, false).values();
+  Collection<Lane> dueAfter(TypeName last) {
+    return due.tailMap(last, false).values();
   }
 
   void setDue(Lane lane, boolean isDue) {
-    var _ = isDue ? due.put(lane.name().type(), lane) : due.remove(lane.name().type());
+    var _ = isDue ? due.put(lane.name(), lane) : due.remove(lane.name());
   }
 
   void forget(Lane lane) {
-    Invariant.check(lanes.remove(lane.name().type(), lane), "a lane is forgotten once", name);
-    due.remove(lane.name().type());
+    Invariant.check(lanes.remove(lane.name(), lane), "a lane is forgotten once", name);
+    due.remove(lane.name());
   }
 
   /** Where fresh jobs go. Asking opens a session if there is none. */

@@ -2,6 +2,7 @@ package io.tidewater.relay;
 
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.LaneReads;
+import io.tidewater.log.store.TenantReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
@@ -48,6 +49,7 @@ final class Relay implements ShardLeader.Listener {
   private final InFlight inFlight;
   private final LeftLeases leftLeases;
   private final Lister lister;
+  private final TenantReads tenantReads;
   private long scanAtMillis;
   private boolean stopped;
 
@@ -63,6 +65,7 @@ final class Relay implements ShardLeader.Listener {
             context.topology(),
             (holder, inherited) -> new Session(this, context.detector(), holder, inherited));
     peeks = new Peeks(platform.clock(), (lane, done) -> Puller.peek(this, lane, done));
+    tenantReads = new TenantReads(leader.store());
     lanes = new Lanes(leader.store(), platform.clock(), sessions, peeks, context.laneBytes());
     leftLeases =
         new LeftLeases(
@@ -82,6 +85,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public void rescan() {
+    tenantReads.forgetMarks();
     lanes.rescanCold();
     leader
         .store()
@@ -104,14 +108,14 @@ final class Relay implements ShardLeader.Listener {
     Job fresh =
         job.status() == null && leader.mayRelay(job) ? leader.applying(job.sequence()) : null;
     Session target = fresh == null ? null : queue.target();
-    Lane lane = queue.existingLane(job.name().type());
+    Lane lane = queue.existingLane(job.name());
     boolean flows =
         fresh != null
             && target != null
             && (lane == null || !lane.isHeld())
             && target.tryPush(queue, job, fresh);
     if (!flows) {
-      queue.lane(job.name().type()).add(job);
+      queue.lane(job.name()).add(job);
     }
   }
 
@@ -315,6 +319,10 @@ final class Relay implements ShardLeader.Listener {
 
   InFlight inFlight() {
     return inFlight;
+  }
+
+  TenantReads tenantReads() {
+    return tenantReads;
   }
 
   Lister lister() {

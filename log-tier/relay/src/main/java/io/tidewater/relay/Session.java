@@ -231,7 +231,7 @@ final class Session {
   private void setHeld(TypeName name, boolean held) {
     QueueLanes queue = relay.lanes().queue(name.queue());
     if (equals(queue.target())) {
-      queue.lane(name.type()).setHeld(held);
+      queue.lane(name).setHeld(held);
     }
   }
 

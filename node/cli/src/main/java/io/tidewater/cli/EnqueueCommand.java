@@ -10,6 +10,8 @@ import io.tidewater.gateway.json.JobReader;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,6 +72,18 @@ final class EnqueueCommand extends ClientCommand {
       paramLabel = "DURATION",
       description = "For jobs with none: how long after it falls due a job may still start.")
   private @Nullable Duration expiresIn;
+
+  @Option(
+      names = "--tenant",
+      paramLabel = "NAME",
+      description = "For jobs that name none. Within a type, tenants take turns.")
+  private @Nullable String tenant;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "LEVEL",
+      description = "For jobs that name none: high, normal or low.")
+  private Priority priority = Priority.NORMAL;
 
   @Option(
       names = "--run-again",
@@ -137,7 +151,8 @@ final class EnqueueCommand extends ClientCommand {
     if (type == null) {
       throw UserError.misuse("a job needs a --type");
     }
-    JobRequest job = JobRequest.of(type, bytes).queue(queue).delay(delay);
+    JobRequest job = JobRequest.of(type, bytes).queue(queue).delay(delay).priority(priority);
+    job = tenant == null ? job : job.tenant(tenant);
     for (var header : headers.entrySet()) {
       job = job.header(header.getKey(), header.getValue());
     }
@@ -170,7 +185,8 @@ final class EnqueueCommand extends ClientCommand {
 
   private boolean enqueueAll(Tidewater client, JsonLines lines)
       throws IOException, InterruptedException {
-    JobReader reader = new JobReader(queue, type, headers, delay.toMillis());
+    JobReader reader =
+        new JobReader(queue, type, headers, delay.toMillis(), new Standing(tenant, priority));
     Upload upload = new Upload(client, output);
     JsonLines.Line line;
     try (var _ = new Progress("saved", upload::saved);

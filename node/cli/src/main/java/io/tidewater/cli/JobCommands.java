@@ -10,6 +10,7 @@ import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,6 +68,8 @@ final class JobCommands {
       table.add("key", view.key());
       table.add("queue", job.queue());
       table.add("type", job.type());
+      Optional.ofNullable(job.tenant()).ifPresent(tenant -> table.add("tenant", tenant));
+      table.add("priority", job.priority().word());
       table.add("state", JobForms.wordFor(view.state()));
       table.add("attempts", view.attempts());
       table.add("enqueued", Instant.ofEpochMilli(job.enqueuedAtMillis()));

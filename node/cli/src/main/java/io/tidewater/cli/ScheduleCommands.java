@@ -6,6 +6,7 @@ import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.DefinitionForms;
 import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Schedule;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,6 +101,15 @@ final class ScheduleCommands {
     @Option(names = "--expires-in", paramLabel = "DURATION", description = "Of each job.")
     private @Nullable Duration expiresIn;
 
+    @Option(names = "--tenant", paramLabel = "NAME", description = "Of each job.")
+    private @Nullable String tenant;
+
+    @Option(
+        names = "--priority",
+        paramLabel = "LEVEL",
+        description = "Of each job: high, normal or low.")
+    private Priority priority = Priority.NORMAL;
+
     Put() {
       super(KIND);
     }
@@ -111,7 +121,8 @@ final class ScheduleCommands {
         job = job.header(header.getKey(), header.getValue());
       }
       job = expiresIn == null ? job : job.expiresIn(expiresIn);
-      var schedule = new Schedule(cron, zone, every.toMillis(), job.toNewJob());
+      job = tenant == null ? job : job.tenant(tenant);
+      var schedule = new Schedule(cron, zone, every.toMillis(), job.priority(priority).toNewJob());
       return admin.putSchedule(name, schedule);
     }
   }

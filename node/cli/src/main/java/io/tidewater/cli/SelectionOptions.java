@@ -23,6 +23,9 @@ final class SelectionOptions {
       description = "Only this type.")
   private @Nullable String type;
 
+  @Option(names = "--tenant", paramLabel = "NAME", description = "Only this tenant's jobs.")
+  private @Nullable String tenant;
+
   @Option(
       names = "--since",
       converter = Units.Moment.class,
@@ -56,13 +59,18 @@ final class SelectionOptions {
       throw UserError.misuse(
           "--since must be before --until, but they are " + since + " and " + until);
     }
+    String problem = tenant == null ? null : Limits.checkTenant(tenant);
+    if (problem != null) {
+      throw UserError.misuse("--" + problem);
+    }
     var all =
         new Selection(
-            nameOrAll("--queue", queue),
-            nameOrAll("--type", type),
-            since.toEpochMilli(),
-            until.toEpochMilli(),
-            keys.stream().map(JobKey::parse).toList());
+                nameOrAll("--queue", queue),
+                nameOrAll("--type", type),
+                since.toEpochMilli(),
+                until.toEpochMilli(),
+                keys.stream().map(JobKey::parse).toList())
+            .ofTenant(tenant);
     return salvaged ? all.onlySalvaged() : all;
   }
 

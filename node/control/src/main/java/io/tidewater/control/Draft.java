@@ -11,6 +11,7 @@ import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -196,6 +197,10 @@ final class Draft {
         .filter(name -> test.test(policy(name)))
         .findFirst()
         .orElse(null);
+  }
+
+  @Nullable String lacksFormat(String feature) {
+    return new Topology(base).lacksFormat(feature);
   }
 
   Definitions definitions() {

@@ -3,6 +3,7 @@ package io.tidewater.acceptance;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.history.Standing;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -63,6 +64,8 @@ final class HttpCalls implements RealDoor.Calls {
         .put("delay_ms", call.delayMillis())
         .put("expires_in_ms", call.expiresInMillis())
         .put("if_running", call.runAgain() ? "run_again" : null)
+        .put("tenant", call.standing().tenant())
+        .put("priority", call.standing().priority())
         // SQS shows a job's headers, but not its ID.
         .set("headers", object().put("id", call.name().id()));
   }
@@ -71,6 +74,7 @@ final class HttpCalls implements RealDoor.Calls {
     return object()
         .put("queue", filter.queue())
         .put("type", filter.type())
+        .put("tenant", filter.tenant())
         .put("from_ms", filter.fromMillis() == 0 ? null : filter.fromMillis())
         .put("to_ms", filter.toMillis() == Long.MAX_VALUE ? null : filter.toMillis())
         .set("keys", JSON.valueToTree(filter.keys()));
@@ -142,7 +146,8 @@ final class HttpCalls implements RealDoor.Calls {
                     job.get("attempt").asInt(),
                     job.get("key").asString(),
                     job.get("lease_ms").asLong(),
-                    job.get("lease").asString()))
+                    job.get("lease").asString(),
+                    standingOf(job)))
             .toList());
   }
 
@@ -228,6 +233,12 @@ final class HttpCalls implements RealDoor.Calls {
         state,
         job.get("attempts").asInt(),
         job.path(time).asLong(0),
-        job.path("error").asString(""));
+        job.path("error").asString(""),
+        standingOf(job));
+  }
+
+  private static Standing standingOf(JsonNode job) {
+    return new Standing(
+        job.has("tenant") ? job.get("tenant").asString() : null, job.get("priority").asString());
   }
 }

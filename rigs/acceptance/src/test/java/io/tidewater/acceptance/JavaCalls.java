@@ -10,13 +10,16 @@ import io.tidewater.client.TidewaterException;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.history.Standing;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Selection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /** Enqueues, looks up, cancels and makes bulk changes with the Java client's public API. */
 record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Calls {
@@ -57,7 +60,11 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
         JobRequest.of(call.type(), call.payload())
             .queue(call.name().queue())
             .id(call.name().id())
-            .delay(Duration.ofMillis(call.delayMillis()));
+            .delay(Duration.ofMillis(call.delayMillis()))
+            .priority(Objects.requireNonNull(Priority.ofWord(call.standing().priority())));
+    if (call.standing().tenant() != null) {
+      job = job.tenant(call.standing().tenant());
+    }
     if (call.expiresInMillis() != null) {
       job = job.expiresIn(Duration.ofMillis(call.expiresInMillis()));
     }
@@ -74,11 +81,12 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
   private static Selection selectionOf(Call.Filter filter) {
     List<String> keys = requireNonNullElse(filter.keys(), List.of());
     return new Selection(
-        requireNonNullElse(filter.queue(), ""),
-        requireNonNullElse(filter.type(), ""),
-        filter.fromMillis(),
-        filter.toMillis(),
-        keys.stream().map(JobKey::parse).toList());
+            requireNonNullElse(filter.queue(), ""),
+            requireNonNullElse(filter.type(), ""),
+            filter.fromMillis(),
+            filter.toMillis(),
+            keys.stream().map(JobKey::parse).toList())
+        .ofTenant(filter.tenant());
   }
 
   private static Answer.View viewOf(JobView view) {
@@ -90,6 +98,7 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
         Answer.Shown.valueOf(view.state().name()),
         view.attempts(),
         view.atMillis(),
-        view.lastError());
+        view.lastError(),
+        new Standing(view.job().tenant(), view.job().priority().word()));
   }
 }

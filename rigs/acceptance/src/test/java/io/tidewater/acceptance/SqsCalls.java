@@ -7,6 +7,7 @@ import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeNa
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.history.Standing;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ final class SqsCalls implements RealDoor.Calls {
       return switch (any) {
         case Call.Enqueue call
             when !call.runAgain()
+                && call.standing().equals(Standing.NONE)
                 && call.expiresInMillis() == null
                 && call.delayMillis() % 1_000 == 0 ->
             send(call);
@@ -51,11 +53,12 @@ final class SqsCalls implements RealDoor.Calls {
             extend(offer, millis);
         case Call.Bulk(
                 var sweep,
-                Call.Filter(String queue, var type, var keys, long from, _),
+                Call.Filter(String queue, var type, var tenant, var keys, long from, _),
                 boolean dryRun)
             when sweep == Call.Sweep.PURGE
                 && queue != null
                 && type == null
+                && tenant == null
                 && keys == null
                 && from == 0
                 && !dryRun -> {
@@ -106,7 +109,8 @@ final class SqsCalls implements RealDoor.Calls {
                     Integer.parseInt(message.attributes().get(APPROXIMATE_RECEIVE_COUNT)),
                     null,
                     leaseMillis,
-                    message.receiptHandle()))
+                    message.receiptHandle(),
+                    null))
             .toList());
   }
 

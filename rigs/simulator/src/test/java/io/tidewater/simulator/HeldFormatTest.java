@@ -44,7 +44,9 @@ class HeldFormatTest {
   @Test
   void norDoesItForAnyCallOfTheModel() throws IOException {
     for (int i = 0; i < 200; i++) {
-      Script script = Grammar.draw(Scenario.FIRST_HELD_SEED + i, _ -> true);
+      Script script =
+          Grammar.draw(
+              Scenario.FIRST_HELD_SEED + i, feature -> !Grammar.needsNewestFormat(feature));
       assertThat(
               LastRelease.cannotRead(() -> {
                 Trial trial = WorldDoor.play(script, null);

@@ -3,6 +3,7 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #SILENCE_MILLIS}, ends the round: the dispatcher stops offering the shard's jobs and asks
  * for a new one, whose opening reconciles both sides. Rounds only grow, across leaders too, so a
  * dispatcher ignores a lower one.
+ *
+ * <p>Holds, pulls and what is said to wait are for one {@linkplain TypeName lane} of a type.
  *
  * <p>Either side may have more types than memory. The relay says once that a type has jobs waiting.
  * From then on it is for the dispatcher to pull them or, if it has kept no note of the type, to ask
@@ -244,7 +247,15 @@ public sealed interface RelayMessage extends Message {
    */
   record ForeignLeases(TypeName name, int holder, int count, long sinceMillis) {}
 
-  record Waiting(TypeName name, long oldestDueAtMillis) {}
+  /** {@code hasTenants}: its jobs are taken in turns, and not by age. */
+  record Waiting(
+      TypeName name,
+      long oldestDueAtMillis,
+      @Extension(value = 747, advisory = true) @Nullable Boolean hasTenants) {
+    public Waiting(TypeName name, long oldestDueAtMillis) {
+      this(name, oldestDueAtMillis, null);
+    }
+  }
 
   /**
    * Asks which of a queue's types have jobs due. Gets exactly one {@link Listed}.
@@ -254,8 +265,17 @@ public sealed interface RelayMessage extends Message {
   record ListTypes(long id, String queue, List<String> types, ListCursor from, int count) {}
 
   /** A relay lists the types that it has in memory, and then those that are only on disk. */
-  record ListCursor(boolean onDisk, String afterType) {
-    public static final ListCursor START = new ListCursor(false, "");
+  record ListCursor(
+      boolean onDisk, String afterType, @Extension(746) @Nullable Priority afterLevel) {
+    public static final ListCursor START = new ListCursor(false, "", null);
+
+    public static ListCursor after(TypeName lane, boolean onDisk) {
+      return new ListCursor(onDisk, lane.type(), lane.level());
+    }
+
+    public TypeName lastIn(String queue) {
+      return new TypeName(queue, afterType, afterLevel);
+    }
   }
 
   /** {@code next} is null at the end of the list. */
@@ -274,6 +294,7 @@ public sealed interface RelayMessage extends Message {
    * @param more if true jobs of the type still wait; if false none do, and any hold is over
    * @param fetching they must first be read from disk, and a {@link Waiting} will say when to pull
    * @param nextBytes the weight of the next job where the pull was too small for it; else 0
+   * @param hasTenants as in {@link Waiting}
    */
   record Pulled(
       TypeName name,
@@ -281,7 +302,8 @@ public sealed interface RelayMessage extends Message {
       boolean more,
       boolean fetching,
       int nextBytes,
-      long oldestDueAtMillis) {}
+      long oldestDueAtMillis,
+      @Extension(value = 748, advisory = true) @Nullable Boolean hasTenants) {}
 
   /**
    * An outcome for the shard to record. The shard works out retries and dead letters. {@code

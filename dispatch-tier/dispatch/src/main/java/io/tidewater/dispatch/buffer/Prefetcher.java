@@ -6,14 +6,17 @@ import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lane;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 
 /** Shares the buffer among types: pulls jobs ahead of their turn, and evicts those in the way. */
@@ -29,14 +32,18 @@ public final class Prefetcher {
   private final Catalog catalog;
 
   /**
-   * Types that want a pull. The urgent go first, and have a quarter of the buffer to themselves.
+   * Lanes that want a pull. The urgent go first, and have a quarter of the buffer to themselves.
    */
-  private final SequencedSet<JobType> urgent = new LinkedHashSet<>();
+  private final SequencedSet<Lane> urgent = new LinkedHashSet<>();
 
   /** Urgent too, but each needs a small pull from every shard, so none waits among large ones. */
-  private final SequencedSet<JobType> thin = new LinkedHashSet<>();
+  private final SequencedSet<Lane> thin = new LinkedHashSet<>();
 
-  private final SequencedSet<JobType> ordinary = new LinkedHashSet<>();
+  private final SequencedSet<Lane> ordinary = new LinkedHashSet<>();
+
+  /** A burst of one tenant's fresh jobs would keep the other tenants' in the log. */
+  private final SequencedSet<Lane> overfull = new LinkedHashSet<>();
+
   private long unblockedAt = Nanos.NEVER;
 
   public Prefetcher(Clock clock, Memory memory, Catalog catalog) {
@@ -47,13 +54,28 @@ public final class Prefetcher {
 
   /** Follows any change that may make the type want a pull. */
   public void consider(JobType type, long now) {
-    if (wantsPull(type) && !isInLine(type)) {
-      (!isUrgent(type, now) ? ordinary : type.backlog().isThin() ? thin : urgent).add(type);
+    if (type.hasPriorities()) {
+      type.lanes().forEach(lane -> consider(lane, now));
+    } else {
+      consider(type.lane(Priority.NORMAL), now);
     }
   }
 
-  private boolean isInLine(JobType type) {
-    return thin.contains(type) || urgent.contains(type) || ordinary.contains(type);
+  private void consider(Lane lane, long now) {
+    if (lane.backlog().hasTenants() && isOverfull(lane, now)) {
+      overfull.add(lane);
+    }
+    if (wantsPull(lane) && !isInLine(lane)) {
+      (!isUrgent(lane, now) ? ordinary : lane.backlog().isThin() ? thin : urgent).add(lane);
+    }
+  }
+
+  private static boolean isOverfull(Lane lane, long now) {
+    return lane.buffered() > 2 * lane.backlog().windowJobs() && lane.isBehind(now);
+  }
+
+  private boolean isInLine(Lane lane) {
+    return thin.contains(lane) || urgent.contains(lane) || ordinary.contains(lane);
   }
 
   /** Follows a change in the type's policy or pools. */
@@ -83,17 +105,25 @@ public final class Prefetcher {
   /**
    * Decides, once the scheduler has had its pick, whether a shard is to keep a type's next jobs.
    */
-  public void limitFresh(Session session, JobType type, long now) {
-    int window = type.backlog().windowJobs();
+  public void limitFresh(Session session, Lane lane, long now) {
+    int window = lane.backlog().windowJobs();
     // Holding starts short of the limit, as a job that has to be evicted is sent twice.
     boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax() * 3 / 4;
-    if ((type.buffered() > window && type.isBehind(now)) || (full && !isUnsuspected(type, now))) {
-      hold(session, type);
+    if ((lane.buffered() > window && lane.isBehind(now))
+        || (full && !isUnsuspected(lane.type(), now))) {
+      hold(session, lane);
     }
   }
 
   /** Fresh jobs may overfill the buffer. It evicts extra, so that it is seldom needed. */
   public void trim(long now) {
+    while (!overfull.isEmpty()) {
+      Lane lane = overfull.removeFirst();
+      while (lane.buffered() > lane.backlog().windowJobs()) {
+        evict(Objects.requireNonNull(lane.newest()));
+      }
+      consider(lane, now);
+    }
     long excess = memory.bytesOf(Use.BUFFER) - memory.bufferBytesMax();
     if (excess > 0) {
       evict(excess + memory.bufferBytesMax() / 16, now, true, now);
@@ -121,43 +151,44 @@ public final class Prefetcher {
   }
 
   /** Returns false if some type has to wait for memory. */
-  private boolean pullFor(SequencedSet<JobType> types, long bufferBytesMax, long now) {
-    while (!types.isEmpty()) {
-      JobType type = types.getFirst();
-      if (wantsPull(type)) {
+  private boolean pullFor(SequencedSet<Lane> lanes, long bufferBytesMax, long now) {
+    while (!lanes.isEmpty()) {
+      Lane lane = lanes.getFirst();
+      if (wantsPull(lane)) {
         Pull pull =
-            type.backlog()
-                .nextPull(type.fullName(), type.queue().usualJobBytes(), memory.bufferBytesMax());
+            lane.backlog()
+                .nextPull(
+                    lane.name(), lane.type().queue().usualJobBytes(), memory.bufferBytesMax());
         boolean outsize = pull.bytesMax() > bufferBytesMax;
         if (pull.bytesMax() > (outsize ? memory.roomBytes() : roomBytes(bufferBytesMax))) {
           if (outsize) {
             // It may have to wait for long leases to end. Smaller jobs need not.
-            types.addLast(type);
+            lanes.addLast(lane);
           }
           return false;
         }
         memory.take(Use.BUFFER, pull.bytesMax());
-        Session session = catalog.sessionAt(type.backlog().open(pull));
+        Session session = catalog.sessionAt(lane.backlog().open(pull));
         session.pull(pull);
         // Where pulls are all that a type waits for, its fresh jobs had better not join them.
-        if (type.backlog().held() && !isStarved(type, now)) {
-          session.hold(type.fullName());
+        if (lane.backlog().held() && !isStarved(lane, now)) {
+          session.hold(lane.name());
         }
-        type.queue().countOpenPulls(1);
+        lane.type().queue().countOpenPulls(1);
       }
-      types.removeFirst();
-      consider(type, now);
+      lanes.removeFirst();
+      consider(lane, now);
     }
     return true;
   }
 
-  private static void hold(Session session, JobType type) {
-    type.backlog().hold();
-    session.hold(type.fullName());
+  private static void hold(Session session, Lane lane) {
+    lane.backlog().hold();
+    session.hold(lane.name());
   }
 
-  private static boolean isStarved(JobType type, long now) {
-    return type.buffered() == 0 && (hasIdleWorker(type, now) || isUnsuspected(type, now));
+  private static boolean isStarved(Lane lane, long now) {
+    return lane.buffered() == 0 && (hasIdleWorker(lane, now) || isUnsuspected(lane.type(), now));
   }
 
   private long roomBytes(long bufferBytesMax) {
@@ -166,10 +197,10 @@ public final class Prefetcher {
 
   /** A buffer full of jobs that cannot start must not keep out those that could. */
   private void unblock(long now) {
-    for (JobType type : List.copyOf(ordinary)) {
-      if (hasIdleWorker(type, now) || isUnsuspected(type, now)) {
-        ordinary.remove(type);
-        urgent.add(type);
+    for (Lane lane : List.copyOf(ordinary)) {
+      if (hasIdleWorker(lane, now) || isUnsuspected(lane.type(), now)) {
+        ordinary.remove(lane);
+        urgent.add(lane);
       }
     }
     // Where even small pulls find no room, all take turns.
@@ -177,19 +208,19 @@ public final class Prefetcher {
     thin.clear();
     long neededBytes = 0;
     boolean workersIdle = false;
-    for (JobType type : List.copyOf(urgent).reversed()) {
-      if (wantsPull(type) && (hasIdleWorker(type, now) || isUnsuspected(type, now))) {
-        workersIdle |= hasIdleWorker(type, now);
-        urgent.addFirst(type);
+    for (Lane lane : List.copyOf(urgent).reversed()) {
+      if (wantsPull(lane) && (hasIdleWorker(lane, now) || isUnsuspected(lane.type(), now))) {
+        workersIdle |= hasIdleWorker(lane, now);
+        urgent.addFirst(lane);
         neededBytes +=
-            type.backlog()
-                .nextPull(type.fullName(), type.queue().usualJobBytes(), memory.bufferBytesMax())
+            lane.backlog()
+                .nextPull(lane.name(), lane.type().queue().usualJobBytes(), memory.bufferBytesMax())
                 .bytesMax();
       }
     }
     // Those that a worker is idle for go first of all.
     urgent.reversed().stream()
-        .filter(type -> hasIdleWorker(type, now))
+        .filter(lane -> hasIdleWorker(lane, now))
         .toList()
         .forEach(urgent::addFirst);
     if (neededBytes > 0) {
@@ -246,25 +277,31 @@ public final class Prefetcher {
         job != null && type.buffered() > jobs && freed < enoughBytes;
         job = type.newest()) {
       freed += job.weightBytes();
-      hold(job.session(), type);
-      giveBack(job);
+      evict(job);
     }
-    if (freed > 0) {
-      type.backlog().shrink();
-      if (wantsPull(type) && !isInLine(type)) {
-        ordinary.add(type);
+    for (Lane lane : freed > 0 ? type.lanes() : List.<Lane>of()) {
+      lane.backlog().shrink();
+      if (wantsPull(lane) && !isInLine(lane)) {
+        ordinary.add(lane);
       }
     }
     return freed;
   }
 
-  private static boolean wantsPull(JobType type) {
-    return type.backlog().wantsPull() && type.isServed();
+  private void evict(BufferedJob job) {
+    hold(job.session(), job.lane());
+    giveBack(job);
   }
 
-  private boolean isUrgent(JobType type, long now) {
-    boolean recent = clock.wallMillis() - type.backlog().oldestDueAtMillis() < RECENT_MILLIS;
-    return type.buffered() == 0 ? recent || isUnsuspected(type, now) : isUnsuspected(type, now);
+  private static boolean wantsPull(Lane lane) {
+    return lane.backlog().wantsPull() && lane.type().isServed();
+  }
+
+  private boolean isUrgent(Lane lane, long now) {
+    boolean recent = clock.wallMillis() - lane.backlog().oldestDueAtMillis() < RECENT_MILLIS;
+    return lane.buffered() == 0
+        ? recent || isUnsuspected(lane.type(), now)
+        : isUnsuspected(lane.type(), now);
   }
 
   private static boolean isUnsuspected(JobType type, long now) {
@@ -276,10 +313,10 @@ public final class Prefetcher {
     return false;
   }
 
-  private static boolean hasIdleWorker(JobType type, long now) {
-    for (Claim claim : type.claims()) {
+  private static boolean hasIdleWorker(Lane lane, long now) {
+    for (Claim claim : lane.type().claims()) {
       if (claim.pool().freeSlots() > 0 && !claim.pool().controller().hasWaiters()) {
-        return type.buffered() == 0 && type.throttle().isOpen(now);
+        return lane.buffered() == 0 && lane.type().throttle().isOpen(now);
       }
     }
     return false;

@@ -8,6 +8,7 @@ import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lane;
 import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Peers;
@@ -162,6 +163,7 @@ public final class Catalog {
     queue.fedBy().set(session.index());
     JobType type = queue.types().get(name.type());
     int bytes = TYPE_BYTES + 2 * name.type().length() + session.index() / 64 * 16;
+    bytes += name.level() == null ? 0 : 2 * Lane.BYTES;
     if (type != null && bytes <= type.recordBytes()) {
       type.markNamedAgain();
       return type;
@@ -419,7 +421,8 @@ public final class Catalog {
     if (!type.isIdle(now)) {
       type.setLeaving(true);
       changed.accept(type, now);
-      BitSet waitsAt = type.backlog().forgetAll();
+      BitSet waitsAt = new BitSet();
+      type.lanes().forEach(lane -> waitsAt.or(lane.backlog().forgetAll()));
       waitsAt.andNot(sessions.lapsed());
       waitsAt.stream().forEach(index -> missed(type.queue(), type.name(), sessions.at(index)));
     }

@@ -9,10 +9,12 @@ import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.Backlog;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.HeldJob;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lane;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Session;
@@ -96,7 +98,7 @@ public final class Intake {
     for (TypeName name : feed.emptied()) {
       JobType type = catalog.find(name);
       if (type != null) {
-        type.backlog().emptiedAt(session);
+        type.lane(name.priority()).backlog().emptiedAt(session);
       }
     }
     for (Waiting waiting : feed.waiting()) {
@@ -131,8 +133,8 @@ public final class Intake {
   /** Follows the scheduler: fresh jobs that found no slot may be too many. */
   public void limitFresh(long now) {
     for (BufferedJob job : fresh) {
-      if (job.type().buffered() > 0 && job.session().inRound()) {
-        prefetcher.limitFresh(job.session(), job.type(), now);
+      if (job.lane().buffered() > 0 && job.session().inRound()) {
+        prefetcher.limitFresh(job.session(), job.lane(), now);
       }
     }
     fresh.clear();
@@ -163,7 +165,7 @@ public final class Intake {
     for (JobQueue queue : catalog.queues()) {
       queue.fedBy().andNot(lapsed);
       for (JobType type : queue.types().values()) {
-        type.backlog().forget(lapsed);
+        type.lanes().forEach(lane -> lane.backlog().forget(lapsed));
         prefetcher.consider(type, now);
       }
     }
@@ -204,7 +206,7 @@ public final class Intake {
       case Lease lease -> leases.recordOrRelease(lease, now);
       case BufferedJob job -> {
         prefetcher.giveBack(job);
-        job.type().backlog().wantBack(job.session());
+        job.lane().backlog().wantBack(job.session());
         prefetcher.consider(job.type(), now);
       }
     }
@@ -241,9 +243,17 @@ public final class Intake {
     if (pull == null) {
       return false;
     }
-    JobType type = closePull(session, pull);
+    Lane lane = closePull(session, pull);
+    JobType type = lane.type();
+    if (pulled.hasTenants() != null) {
+      lane.backlog().markTenants();
+    }
     if (!session.recalled()) {
-      type.backlog().answered(session, pull, pulled, type.buffered() == 0);
+      lane.backlog().answered(session, pull, pulled, lane.buffered() == 0);
+    }
+    if (type.hasPriorities()) {
+      // A lower one may have waited for this answer.
+      agenda.offer(type);
     }
     long wallMillis = clock.wallMillis();
     int bytesLeft = pull.bytesMax();
@@ -261,13 +271,14 @@ public final class Intake {
     return true;
   }
 
-  private JobType closePull(Session session, Pull pull) {
+  private Lane closePull(Session session, Pull pull) {
     JobType type = Objects.requireNonNull(catalog.find(pull.name()));
     session.openPulls().remove(pull.name());
     type.queue().countOpenPulls(-1);
-    type.backlog().close(pull);
+    Lane lane = type.lane(pull.name().priority());
+    lane.backlog().close(pull);
     memory.free(Use.BUFFER, pull.bytesMax());
-    return type;
+    return lane;
   }
 
   /** Its bytes are already counted as buffered. Null if the job is not kept. */
@@ -303,7 +314,7 @@ public final class Intake {
   }
 
   private static TypeName nameOf(Relayed relayed) {
-    return new TypeName(relayed.job().queue(), relayed.job().type());
+    return relayed.job().lane();
   }
 
   private Listings.Taken takePage(Session session, Listed page, Victims victims, long now) {
@@ -332,7 +343,11 @@ public final class Intake {
       if (old && type.startedAt() == Nanos.NEVER) {
         type.claims().forEach(claim -> claim.pool().controller().inherited(claim.flow(), now));
       }
-      type.backlog().waitsAt(session, waiting.oldestDueAtMillis());
+      Backlog backlog = type.lane(waiting.name().priority()).backlog();
+      backlog.waitsAt(session, waiting.oldestDueAtMillis());
+      if (waiting.hasTenants() != null) {
+        backlog.markTenants();
+      }
       type.markActive(now);
       prefetcher.consider(type, now);
     }

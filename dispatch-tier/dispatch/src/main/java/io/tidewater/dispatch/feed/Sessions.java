@@ -231,7 +231,7 @@ public final class Sessions {
     session
         .jobs()
         .values()
-        .forEach(job -> held.add(new Held(job.key().sequence(), job.type().fullName())));
+        .forEach(job -> held.add(new Held(job.key().sequence(), job.lane().name())));
     network.send(from, new Opened(open.shard(), open.round(), held, mapVersion));
   }
 

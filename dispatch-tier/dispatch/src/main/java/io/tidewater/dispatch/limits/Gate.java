@@ -5,19 +5,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.Claims;
 import io.tidewater.protocol.message.LimitMessage.Permit;
 import io.tidewater.protocol.message.LimitMessage.Want;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** This dispatcher's part of one limit, and the types that wait for it, which take turns. */
+/** This dispatcher's part of one limit, and the types that wait for it. */
 final class Gate {
   /** Starts that were missed are made up for this long, which covers the gap between ticks. */
   private static final long CATCH_UP = MILLISECONDS.toNanos(25);
@@ -34,7 +33,11 @@ final class Gate {
   private final Limit.Name name;
   private final QueuePermits permits;
   private final Set<Throttle> members = new LinkedHashSet<>();
-  private final Set<Throttle> waiting = new TreeSet<>(Comparator.comparingLong(Throttle::turn));
+  private final Waiters waiting = new Waiters();
+
+  /** Null until a shared limit meets a priority. */
+  private @Nullable Contest contest;
+
   private int concurrency;
   private long interval;
 
@@ -97,6 +100,9 @@ final class Gate {
 
   void leave(Throttle member, int itsRunning) {
     members.remove(member);
+    if (contest != null) {
+      contest.leave(member);
+    }
     waiting.remove(member);
     count(-itsRunning);
     permits.forgetIfUnused(this);
@@ -131,7 +137,30 @@ final class Gate {
     return !isFull() && freeStarts(now) > 0 && !isTooSoon(now);
   }
 
+  /** Whether it is the turn of the member's priority. */
+  boolean letsPass(Throttle member, long now) {
+    Contest among = contestWith(member);
+    Priority own = member.owner().priority();
+    Priority next = among == null ? own : among.next(member, now);
+    if (next != own) {
+      waiting.wake(next, 1, now);
+    }
+    return next == own;
+  }
+
+  private @Nullable Contest contestWith(Throttle member) {
+    if (contest == null && name.shared() && member.owner().priority() != Priority.NORMAL) {
+      contest = new Contest();
+      members.forEach(contest::enter);
+    }
+    return contest;
+  }
+
   void await(Throttle member) {
+    Contest among = contestWith(member);
+    if (among != null) {
+      among.enter(member);
+    }
     if (waiting.add(member)) {
       permits.use(this);
     }
@@ -139,6 +168,9 @@ final class Gate {
 
   void started(Throttle member, long now) {
     waiting.remove(member);
+    if (contest != null) {
+      contest.started(member);
+    }
     usedAt = now;
     demand = Math.max(demand, running + 1);
     if (isSlow) {
@@ -203,19 +235,9 @@ final class Gate {
     }
   }
 
-  /**
-   * Offers as many of the waiting types as could start a job, those that have gone longest without.
-   */
+  /** Offers as many of the waiting types as could start a job. */
   void wake(long now) {
-    int room = isTooSoon(now) ? 0 : Math.min(freeSlots(), freeStarts(now));
-    for (var each = waiting.iterator(); room > 0 && each.hasNext(); ) {
-      Throttle member = each.next();
-      if (member.isOpen(now)) {
-        each.remove();
-        member.owner().offer();
-        room--;
-      }
-    }
+    waiting.wake(isTooSoon(now) ? 0 : Math.min(freeSlots(), freeStarts(now)), now);
   }
 
   /** Permits of another epoch are void. */
@@ -254,9 +276,8 @@ final class Gate {
 
   Want want(long now) {
     boolean waits =
-        waiting.stream()
-            .anyMatch(
-                member -> member.owner().hasTakers() && (!name.shared() || member.hasOwnSlots()));
+        waiting.anyMatch(
+            member -> member.owner().hasTakers() && (!name.shared() || member.hasOwnSlots()));
     usedAt = waits ? now : usedAt;
     var want =
         new Want(

@@ -2,6 +2,7 @@ package io.tidewater.dispatch.limits;
 
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.Priority;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,12 @@ public final class Throttle {
     boolean hasJobs();
 
     boolean hasTakers();
+
+    /** That of its next job. */
+    Priority priority();
+
+    /** Whether it has a job that may start, and a worker with room for it. */
+    boolean needsOnlyAPermit(long now);
 
     /** It was held back, and may now be able to start a job. */
     void offer();
@@ -69,7 +76,8 @@ public final class Throttle {
 
   /** Whether a job may start now. If not, the type is offered once one may. */
   public boolean allows(long now) {
-    if (isOpen(now)) {
+    if (gates.isEmpty()
+        || (isOpen(now) && gates.stream().allMatch(gate -> gate.letsPass(this, now)))) {
       return true;
     }
     gates.forEach(gate -> gate.await(this));

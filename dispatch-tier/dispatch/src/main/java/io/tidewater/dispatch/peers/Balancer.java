@@ -232,7 +232,7 @@ public final class Balancer {
   }
 
   private static boolean isHungry(JobType type, long now) {
-    if (type.policy().paused() || (!type.hasJobs() && type.backlog().isEmpty())) {
+    if (type.policy().paused() || (!type.hasJobs() && !type.hasBacklog())) {
       return false;
     }
     if (!type.hasTakers()) {

@@ -9,7 +9,7 @@ import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A type's jobs in the log, as far as they are known here, and how many to fetch ahead. It keeps a
+ * A lane's jobs in the log, as far as they are known here, and how many to fetch ahead. It keeps a
  * bit for each shard and no more, since types times shards can run to millions.
  */
 public final class Backlog {
@@ -32,6 +32,9 @@ public final class Backlog {
 
   /** Whether shards were told to keep its fresh jobs. A pull ends that, unless it is said again. */
   private boolean held;
+
+  /** Whether its shards take tenants in turn, so that any of them may have the job that is next. */
+  private boolean hasTenants;
 
   private int nextSession;
   private int openPulls;
@@ -75,6 +78,19 @@ public final class Backlog {
 
   boolean hasOpenPulls() {
     return openPulls > 0;
+  }
+
+  /** Whether more jobs are only a pull away. */
+  boolean isBeingPulled() {
+    return openPulls > 0 || !pullable.isEmpty();
+  }
+
+  public boolean hasTenants() {
+    return hasTenants;
+  }
+
+  public void markTenants() {
+    hasTenants = true;
   }
 
   public int windowJobs() {
@@ -161,6 +177,12 @@ public final class Backlog {
   public Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
     int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
     int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
+    if (hasTenants && retryPullsLeft == 0) {
+      // Each shard is then asked within one window.
+      jobs =
+          Math.min(
+              jobs, Math.max(PULL_JOBS_MIN, windowJobs / (pullable.cardinality() + openPulls)));
+    }
     int owing = owingSession();
     if (owing >= 0) {
       int owed = Math.min(Objects.requireNonNull(wantedBack).get(owing), PULL_JOBS_MAX);
@@ -233,7 +255,7 @@ public final class Backlog {
       wantBack(session);
     }
     // A shard whose jobs are older than the last one's goes again, so that ages stay level.
-    if (got == 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis) {
+    if (got == 0 || (!hasTenants && pulled.oldestDueAtMillis() < oldestDueAtMillis)) {
       nextSession = session.index();
     }
     oldestDueAtMillis = pulled.oldestDueAtMillis();

@@ -8,12 +8,16 @@ public final class BufferedJob extends HeldJob {
   public static final long NEVER = Long.MAX_VALUE;
 
   private final Relayed relayed;
+  private final @Nullable String tenant;
   private final int weightBytes;
   private final boolean pulled;
   private final long arrivedAt;
 
   /** When its wait began, which for a pulled job was in the log. */
   private final long dueAt;
+
+  /** See {@link Rounds}. */
+  private long round;
 
   private @Nullable BufferedJob older;
   private @Nullable BufferedJob newer;
@@ -26,8 +30,9 @@ public final class BufferedJob extends HeldJob {
       boolean pulled,
       long arrivedAt,
       long dueAt) {
-    super(session, type, relayed.key());
+    super(session, type.lane(relayed.job().priority()), relayed.key());
     this.relayed = relayed;
+    tenant = relayed.job().tenant();
     this.weightBytes = weightBytes;
     this.pulled = pulled;
     this.arrivedAt = arrivedAt;
@@ -36,6 +41,18 @@ public final class BufferedJob extends HeldJob {
 
   public Relayed relayed() {
     return relayed;
+  }
+
+  @Nullable String tenant() {
+    return tenant;
+  }
+
+  long round() {
+    return round;
+  }
+
+  void setRound(long number) {
+    round = number;
   }
 
   public int weightBytes() {

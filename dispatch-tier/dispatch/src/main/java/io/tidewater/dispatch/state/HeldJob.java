@@ -6,11 +6,13 @@ import io.tidewater.protocol.JobKey;
 public abstract sealed class HeldJob permits BufferedJob, Lease {
   private final Session session;
   private final JobType type;
+  private final Lane lane;
   private final JobKey key;
 
-  HeldJob(Session session, JobType type, JobKey key) {
+  HeldJob(Session session, Lane lane, JobKey key) {
     this.session = session;
-    this.type = type;
+    this.lane = lane;
+    type = lane.type();
     this.key = key;
   }
 
@@ -20,6 +22,10 @@ public abstract sealed class HeldJob permits BufferedJob, Lease {
 
   public JobType type() {
     return type;
+  }
+
+  public Lane lane() {
+    return lane;
   }
 
   public JobKey key() {

@@ -1,10 +1,12 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.dispatch.limits.PriorityShares;
 import io.tidewater.dispatch.limits.Throttle;
 import io.tidewater.dispatch.policy.Breaker;
 import io.tidewater.dispatch.policy.WorkerHealth.PeerResults;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -12,7 +14,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** One type in one queue: its buffered jobs in order of arrival, and who can run them. */
+/** One type in one queue: its jobs, in a lane for each priority, and who can run them. */
 public final class JobType implements Throttle.Owner {
   /** A type is behind once its next job has waited this long. */
   static final long BEHIND = 250 * Nanos.MILLI;
@@ -21,7 +23,7 @@ public final class JobType implements Throttle.Owner {
   private final String name;
   private final TypeName fullName;
   private final List<Claim> claims = new ArrayList<>(1);
-  private final Backlog backlog = new Backlog();
+  private final Lane normal;
   private final Throttle throttle = new Throttle(this);
   private final Breaker breaker = new Breaker();
   private final PeerResults peerResults = new PeerResults();
@@ -57,11 +59,16 @@ public final class JobType implements Throttle.Owner {
   /** Crash suspects. They stand apart, so that the rest need not wait for them. */
   private @Nullable SequencedSet<BufferedJob> suspects;
 
-  private @Nullable BufferedJob oldest;
-  private @Nullable BufferedJob newest;
+  /** Only the normal one until another is named; then all, the highest first. */
+  private List<Lane> lanes;
+
+  /** Null while it has one lane. */
+  private @Nullable PriorityShares shares;
 
   public JobType(JobQueue queue, String name, PolicyInForce policy, Agenda agenda) {
     fullName = new TypeName(queue.name(), name);
+    normal = new Lane(this, fullName);
+    lanes = List.of(normal);
     this.queue = queue;
     this.name = name;
     this.policy = policy;
@@ -84,8 +91,32 @@ public final class JobType implements Throttle.Owner {
     return claims;
   }
 
-  public Backlog backlog() {
-    return backlog;
+  public List<Lane> lanes() {
+    return lanes;
+  }
+
+  public Lane lane(Priority priority) {
+    if (priority == Priority.NORMAL) {
+      return normal;
+    }
+    if (shares == null) {
+      shares = new PriorityShares();
+      lanes =
+          fullName
+              .lanes()
+              .map(lane -> lane.level() == null ? normal : new Lane(this, lane))
+              .toList();
+    }
+    return lanes.get(priority.position());
+  }
+
+  public boolean hasPriorities() {
+    return shares != null;
+  }
+
+  /** Whether any of its jobs are known to wait in the log. */
+  public boolean hasBacklog() {
+    return lanes.stream().anyMatch(lane -> !lane.backlog().isEmpty());
   }
 
   public Throttle throttle() {
@@ -233,7 +264,12 @@ public final class JobType implements Throttle.Owner {
 
   @Override
   public boolean hasJobs() {
-    return oldest != null || suspects != null;
+    return buffered > 0 || suspects != null;
+  }
+
+  @Override
+  public Priority priority() {
+    return nextLane().priority();
   }
 
   @Override
@@ -241,8 +277,47 @@ public final class JobType implements Throttle.Owner {
     agenda.offer(this);
   }
 
+  @Override
+  public boolean needsOnlyAPermit(long now) {
+    return hasJobToStart(now) && claims.stream().anyMatch(claim -> claim.pool().freeSlots() > 0);
+  }
+
   public boolean canStart(long now) {
-    return oldest != null && passesBreaker(oldest, now) && throttle.allows(now);
+    return hasJobToStart(now) && throttle.allows(now);
+  }
+
+  private boolean hasJobToStart(long now) {
+    BufferedJob next = oldest();
+    return next != null
+        && passesBreaker(next, now)
+        && (shares == null || !awaitsHigherThan(next.lane(), now));
+  }
+
+  /** A pull brings only a few jobs at first, and lower ones must not start between two pulls. */
+  private boolean awaitsHigherThan(Lane next, long now) {
+    return !breaker.isOpen()
+        && lanes.subList(0, next.priority().position()).stream()
+            .anyMatch(lane -> lane.buffered() == 0 && lane.isAwaited(now));
+  }
+
+  private Lane nextLane() {
+    if (shares == null || buffered == 0) {
+      return normal;
+    }
+    for (Lane lane : breaker.isOpen() ? lanes : List.<Lane>of()) {
+      if (lane.buffered() > 0 && !lane.mayHaveRetriesWaiting()) {
+        return lane;
+      }
+    }
+    return lane(shares.next(bufferedPriorities()));
+  }
+
+  private int bufferedPriorities() {
+    int all = 0;
+    for (Lane lane : lanes) {
+      all |= lane.buffered() > 0 ? PriorityShares.bitOf(lane.priority()) : 0;
+    }
+    return all;
   }
 
   /**
@@ -253,6 +328,7 @@ public final class JobType implements Throttle.Owner {
       return true;
     }
     // An older job in the log cannot be fetched until this one makes room.
+    Backlog backlog = job.lane().backlog();
     long olderBy =
         backlog.isEmpty() ? 0 : job.relayed().dueAtMillis() - backlog.oldestDueAtMillis();
     long heldMillis = (now - job.dueAt()) / Nanos.MILLI + Math.max(0, olderBy);
@@ -262,13 +338,8 @@ public final class JobType implements Throttle.Owner {
   public void firstAttemptFailed(long now) {
     boolean wasOpen = breaker.isOpen();
     breaker.firstAttemptFailed(now);
-    for (BufferedJob job = wasOpen || !breaker.isOpen() ? null : oldest; job != null; ) {
-      BufferedJob next = job.newer();
-      if (job.isRetry()) {
-        remove(job);
-        add(job);
-      }
-      job = next;
+    if (!wasOpen && breaker.isOpen()) {
+      lanes.forEach(Lane::putRetriesFirst);
     }
   }
 
@@ -278,38 +349,39 @@ public final class JobType implements Throttle.Owner {
     }
   }
 
-  /** Whether retries may be stuck in the log, behind the first attempts that the breaker holds. */
-  public boolean mayHaveRetriesWaiting() {
-    return breaker.isOpen() && oldest != null && !oldest.isRetry();
-  }
-
   public long waitedFor(long now) {
-    return oldest == null ? 0 : now - oldest.dueAt();
-  }
-
-  public boolean isBehind(long now) {
-    return waitedFor(now) > BEHIND;
+    BufferedJob next = oldest();
+    return next == null ? 0 : now - next.dueAt();
   }
 
   public boolean isIdle(long now) {
     return buffered == 0
         && suspects == null
-        && backlog.isEmpty()
+        && !hasBacklog()
         && !isPinned(now)
         && !throttle.remembersAStart(now);
   }
 
   /** Whether forgetting it would lose track of a lease or a pull, or let it pass its rate. */
   public boolean isPinned(long now) {
-    return leases + adopted > 0 || backlog.hasOpenPulls() || throttle.hasJustStarted(now);
+    return leases + adopted > 0
+        || lanes.stream().anyMatch(lane -> lane.backlog().hasOpenPulls())
+        || throttle.hasJustStarted(now);
   }
 
+  /** The job that is to start next. */
   public @Nullable BufferedJob oldest() {
-    return oldest;
+    return nextLane().oldest();
   }
 
+  /** The job that is to start last. */
   public @Nullable BufferedJob newest() {
-    return newest;
+    for (Lane lane : lanes.reversed()) {
+      if (lane.buffered() > 0) {
+        return lane.newest();
+      }
+    }
+    return null;
   }
 
   public @Nullable BufferedJob firstSuspect() {
@@ -319,46 +391,41 @@ public final class JobType implements Throttle.Owner {
   /** A copy. */
   public List<BufferedJob> allJobs() {
     List<BufferedJob> jobs = new ArrayList<>(suspects == null ? List.of() : suspects);
-    for (BufferedJob job = oldest; job != null; job = job.newer()) {
-      jobs.add(job);
+    for (Lane lane : lanes) {
+      for (BufferedJob job = lane.oldest(); job != null; job = job.newer()) {
+        jobs.add(job);
+      }
     }
     return jobs;
   }
 
   public void add(BufferedJob job) {
-    backlog.arrived(job);
+    job.lane().backlog().arrived(job);
     if (job.relayed().isSuspect()) {
       suspects = suspects == null ? new LinkedHashSet<>() : suspects;
       suspects.add(job);
       return;
     }
     buffered++;
-    // While the breaker is open, the jobs that may pass it must stand first.
-    BufferedJob before = breaker.isOpen() && job.isRetry() ? null : newest;
-    // A job that went back for its new payload takes its place again.
-    boolean isReplaced = job.relayed().job().version() != null;
-    while (before != null
-        && (breaker.isOpen() ? !before.isRetry() : isReplaced)
-        && before.dueAt() > job.dueAt()) {
-      before = before.older();
+    job.lane().add(job);
+  }
+
+  /** Like {@link #remove}, for a job that has started. */
+  public void started(BufferedJob job, long now) {
+    if (shares != null) {
+      shares.served(job.lane().priority(), bufferedPriorities());
     }
-    BufferedJob after = before == null ? oldest : before.newer();
-    job.linkBetween(before, after);
-    oldest = before == null ? job : oldest;
-    newest = after == null ? job : newest;
+    remove(job);
+    job.lane().backlog().started(job, now);
   }
 
   public void remove(BufferedJob job) {
-    backlog.left(job);
+    job.lane().backlog().left(job);
     if (suspects != null && suspects.remove(job)) {
       suspects = suspects.isEmpty() ? null : suspects;
       return;
     }
-    oldest = job.older() == null ? job.newer() : oldest;
-    newest = job.newer() == null ? job.older() : newest;
-    job.unlink();
+    job.lane().remove(job);
     buffered--;
-    Invariant.check(
-        (buffered == 0) == (oldest == null), "a type counts the jobs in its line", fullName);
   }
 }

@@ -63,7 +63,7 @@ public final class Lease extends HeldJob {
       Taker taker,
       long lengthMillis,
       long now) {
-    super(job.session(), job.type(), job.key());
+    super(job.session(), job.lane(), job.key());
     this.token = token;
     this.claim = claim;
     this.run = run;

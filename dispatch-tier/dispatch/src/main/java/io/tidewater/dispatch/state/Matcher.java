@@ -111,7 +111,7 @@ public final class Matcher {
       if (type.canStart(now)) {
         waiting.add(type);
         findPoolsFor(type, fill, now);
-      } else if (type.isServed() && (type.hasJobs() || !type.backlog().isEmpty())) {
+      } else if (type.isServed() && (type.hasJobs() || type.hasBacklog())) {
         introduceIdlePool(type);
       }
     }

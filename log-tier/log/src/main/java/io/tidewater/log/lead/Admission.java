@@ -7,6 +7,7 @@ import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Tenants;
 import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
@@ -14,6 +15,7 @@ import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.List;
@@ -71,6 +73,7 @@ final class Admission {
   private final SqsRetries sqsRetries;
   private final Counters counters;
   private final Supplier<ShardLeader.Listener> relay;
+  private final Supplier<Policies> policies;
   private final BooleanSupplier isOnlyCopy;
   private final Clock clock;
   private long refusingUntilMillis = Long.MIN_VALUE;
@@ -85,6 +88,7 @@ final class Admission {
       SqsRetries sqsRetries,
       Counters counters,
       Supplier<ShardLeader.Listener> relay,
+      Supplier<Policies> policies,
       BooleanSupplier isOnlyCopy,
       Clock clock) {
     this.group = group;
@@ -96,6 +100,7 @@ final class Admission {
     this.sqsRetries = sqsRetries;
     this.counters = counters;
     this.relay = relay;
+    this.policies = policies;
     this.isOnlyCopy = isOnlyCopy;
     this.clock = clock;
   }
@@ -151,6 +156,9 @@ final class Admission {
     Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
     String problem = Limits.check(job);
+    if (problem == null && job.standing() != null) {
+      problem = policies.get().topology().lacksFormat(Standing.FEATURE);
+    }
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);
     }
@@ -177,9 +185,8 @@ final class Admission {
         job.runsAgain()
             ? sameId.stream().filter(JobRef::isUnfinished).findAny().orElse(null)
             : null;
-    if (replaced != null && !replaced.name().type().equals(job.type())) {
-      String why =
-          "if_running cannot change a job's type, and this ID's is " + replaced.name().type();
+    String why = replaced == null ? null : whyNotReplace(replaced, job);
+    if (why != null) {
       return resends.turnedDown(request, i, EnqueueResult.failed(Status.INVALID, why));
     }
     JobRef existing = job.runsAgain() ? null : idHolders.among(sameId);
@@ -223,6 +230,18 @@ final class Admission {
         replaced == null
             ? EnqueueResult.SAVED
             : EnqueueResult.duplicateOf(job.queue(), job.type()));
+  }
+
+  /** A job keeps its place in line. */
+  private static @Nullable String whyNotReplace(JobRef old, NewJob job) {
+    String cannot = "if_running cannot change a job's ";
+    if (!old.name().type().equals(job.type())) {
+      return cannot + "type, and this ID's is " + old.name().type();
+    }
+    if (old.name().priority() != job.priority()) {
+      return cannot + "priority, and this ID's is " + old.name().priority().word();
+    }
+    return old.tenant() == Tenants.numberOf(job.tenant()) ? null : cannot + "tenant";
   }
 
   /** A dispatcher may have an older payload in its buffer, even one that has been cancelled. */

@@ -155,7 +155,7 @@ public final class Expiry {
       return;
     }
     reading = true;
-    new FilteredScan(store, walk.kind(), walk.types(), JOBS_PER_STEP)
+    new FilteredScan(store, walk.kind(), walk.types(), null, JOBS_PER_STEP)
         .list(
             walk.from(),
             walk.to(),

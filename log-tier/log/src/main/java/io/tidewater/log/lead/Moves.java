@@ -130,14 +130,15 @@ final class Moves {
   private void move(Call call, ShardRequest.Move request, CurrentJob current, Job job) {
     NewJob copy =
         new NewJob(
-            ids.newIn(request.queue()),
-            request.queue(),
-            job.type(),
-            0,
-            0,
-            request.headers(),
-            job.payload(),
-            job.plainBytes());
+                ids.newIn(request.queue()),
+                request.queue(),
+                job.type(),
+                0,
+                0,
+                request.headers(),
+                job.payload(),
+                job.plainBytes())
+            .with(job.standing());
     Decision decision = transitions.decide(current.job(), eventOf(request.lease(), copy));
     if (decision.accepted() && !admit(new Pending(call, request), copy)) {
       return;

@@ -12,6 +12,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Tenants;
 import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
@@ -23,7 +24,6 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.SlowStart;
-import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -207,9 +207,16 @@ public final class Proposals {
   }
 
   private static JobRef refOf(long sequence, Job job, int length, @Nullable Status status) {
-    var name = new TypeName(job.queue(), job.type());
     return new JobRef(
-        sequence, JobKey.hashOf(job.id()), name, length, job.enqueuedAtMillis(), status, 0, 0);
+        sequence,
+        JobKey.hashOf(job.id()),
+        job.lane(),
+        length,
+        job.enqueuedAtMillis(),
+        status,
+        0,
+        0,
+        Tenants.orNull(Tenants.numberOf(job.tenant())));
   }
 
   void setState(JobRef job, JobState state) {

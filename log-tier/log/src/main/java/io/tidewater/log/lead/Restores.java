@@ -18,6 +18,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
@@ -143,7 +144,11 @@ final class Restores {
                 job.payload(),
                 job.plainBytes(),
                 Objects.requireNonNullElse(job.expiresInMillis(), 0L),
-                false));
+                false,
+                job.standing()));
+    if (problem == null && job.standing() != null) {
+      problem = policies.get().topology().lacksFormat(Standing.FEATURE);
+    }
     if (problem == null) {
       problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);
     }

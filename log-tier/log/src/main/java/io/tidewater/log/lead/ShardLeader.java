@@ -217,6 +217,7 @@ public final class ShardLeader implements Issuer.Host {
             sqsRetries,
             counters,
             this::relay,
+            policies,
             this::isOnlyCopy,
             clock);
     enqueues =

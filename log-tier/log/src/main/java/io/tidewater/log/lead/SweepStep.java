@@ -8,6 +8,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Tenants;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
@@ -32,6 +33,7 @@ final class SweepStep {
   private final BulkCalls bulkCalls;
   private final HashRange hashRange;
   private final ShardClock clock;
+  private final @Nullable Long tenant;
   private byte[] nextCursor = new byte[0];
   private int count;
 
@@ -50,6 +52,12 @@ final class SweepStep {
     this.bulkCalls = bulkCalls;
     this.hashRange = hashRange;
     this.clock = clock;
+    tenant = Tenants.orNull(Tenants.numberOf(request.selection().tenant()));
+  }
+
+  /** The number of the only tenant whose jobs it selects, if there is one. */
+  @Nullable Long tenant() {
+    return tenant;
   }
 
   Call call() {
@@ -88,6 +96,7 @@ final class SweepStep {
     return hashRange.serves(job.hash())
         && appliesTo(job)
         && names(job.name())
+        && (tenant == null || tenant == job.tenant())
         && (selection.salvagedFromMillis() == null || job.statusOrInitial().isSalvaged())
         && time >= selection.earliestMillis()
         && clock.believable(time) < selection.toMillis();

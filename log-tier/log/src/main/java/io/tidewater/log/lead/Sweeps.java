@@ -116,7 +116,7 @@ final class Sweeps {
           case EXPORT -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
-    new FilteredScan(store, kind, step::names, count)
+    new FilteredScan(store, kind, step::names, step.tenant(), count)
         .list(Math.max(0, cursor.from()), cursor.to(), done);
   }
 

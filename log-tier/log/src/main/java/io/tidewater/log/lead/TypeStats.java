@@ -39,16 +39,25 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
 
   private static LogType stored(TypeName name, Tally tally) {
     return new LogType(
-            name, tally.unfinished(), tally.timed(), tally.dead(), tally.bytes(), 0, 0, 0, 0, 0)
+            name.whole(),
+            tally.unfinished(),
+            tally.timed(),
+            tally.dead(),
+            tally.bytes(),
+            0,
+            0,
+            0,
+            0,
+            0)
         .withRecordedLeases(tally.leased());
   }
 
   private static LogType noLongerDelayed(TypeName name, long jobs) {
-    return new LogType(name, 0, -jobs, 0, 0, 0, 0, 0, 0, 0);
+    return new LogType(name.whole(), 0, -jobs, 0, 0, 0, 0, 0, 0, 0);
   }
 
   private static LogType oldestDue(TypeName name, long atMillis) {
-    return new LogType(name, 0, 0, 0, 0, atMillis, 0, 0, 0, 0);
+    return new LogType(name.whole(), 0, 0, 0, 0, atMillis, 0, 0, 0, 0);
   }
 
   private static LogType counted(Counters.Counts counts) {

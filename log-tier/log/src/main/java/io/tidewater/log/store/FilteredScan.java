@@ -2,6 +2,7 @@ package io.tidewater.log.store;
 
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SlotTables;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.TypeName;
@@ -9,21 +10,22 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Lists the jobs of some types by number, without describing the many that it passes over. */
 public final class FilteredScan {
   private static final int FILES_PER_CALL = 64;
 
-  /** Where each type that is met takes a read. */
+  /** Where each type that is met takes a read, or each job its whole slot. */
   private static final int FILES_PER_CALL_UNCACHED = 2;
 
   private static final int HOT_JOBS_PER_CALL = 4_096;
@@ -36,22 +38,28 @@ public final class FilteredScan {
   private final ShardStore store;
   private final Sequences.Kind kind;
   private final Predicate<TypeName> types;
+  private final @Nullable Long tenant;
   private final int countMax;
   private final LongArrayList found = new LongArrayList();
 
-  /** {@code types} is also asked in the background. */
+  /** {@code types} is also asked in the background. A null tenant stands for all. */
   public FilteredScan(
-      ShardStore store, Sequences.Kind kind, Predicate<TypeName> types, int countMax) {
+      ShardStore store,
+      Sequences.Kind kind,
+      Predicate<TypeName> types,
+      @Nullable Long tenant,
+      int countMax) {
     this.store = store;
     this.kind = kind;
     this.types = types;
+    this.tenant = tenant;
     this.countMax = countMax;
   }
 
   /** Lists a bounded stretch from the start of a range. To be called once. */
   public void list(long from, long to, Consumer<Listed> done) {
     List<Candidates> files = new ArrayList<>();
-    boolean cached = store.cold().lanes().isWhole();
+    boolean cached = tenant == null && store.cold().lanes().isWhole();
     long coldEnd = from;
     for (SpillFile file : store.cold().filesFrom(from)) {
       if (file.first() >= to
@@ -109,14 +117,9 @@ public final class FilteredScan {
     for (Candidates each : files) {
       long[] sequences = each.file().sequencesOf(each.bits());
       for (int from = 0; from < sequences.length && found.size() < countMax; from += countMax) {
-        Map<Long, Integer> lanes = new LinkedHashMap<>();
-        store
-            .index()
-            .slots()
-            .visitBrief(
-                Arrays.copyOfRange(sequences, from, Math.min(sequences.length, from + countMax)),
-                (row, at) -> lanes.put(row.sequenceAt(at), row.laneAt(at)));
-        for (var job : lanes.entrySet()) {
+        long[] some =
+            Arrays.copyOfRange(sequences, from, Math.min(sequences.length, from + countMax));
+        for (var job : lanesOf(some).entrySet()) {
           if (found.size() < countMax && isWanted(job.getValue(), wanted)) {
             found.addLong(job.getKey());
           }
@@ -124,6 +127,21 @@ public final class FilteredScan {
       }
     }
     return upTo(end);
+  }
+
+  /** Of those that are the tenant's, in order. */
+  private Map<Long, Integer> lanesOf(long[] sequences) throws IOException {
+    Map<Long, Integer> lanes = new TreeMap<>();
+    SlotTables slots = store.index().slots();
+    if (tenant == null) {
+      slots.visitBrief(sequences, (row, at) -> lanes.put(row.sequenceAt(at), row.laneAt(at)));
+    } else {
+      slots.locate(sequences).stream()
+          .map(Rows.Stored::slot)
+          .filter(slot -> slot.tenant() == tenant)
+          .forEach(slot -> lanes.put(slot.sequence(), slot.lane()));
+    }
+    return lanes;
   }
 
   private boolean isWanted(int number, Map<Integer, Boolean> known) throws IOException {
@@ -138,7 +156,9 @@ public final class FilteredScan {
     long[] hot = new Sequences(store).list(Sequences.Kind.ALL, from, to, HOT_JOBS_PER_CALL);
     for (int i = 0; i < hot.length && found.size() < countMax; i++) {
       JobRef job = Objects.requireNonNull(store.hot().ref(hot[i]));
-      if (kind.matches(job.status()) && types.test(job.name())) {
+      if (kind.matches(job.status())
+          && types.test(job.name())
+          && (tenant == null || tenant == job.tenant())) {
         found.addLong(hot[i]);
       }
     }

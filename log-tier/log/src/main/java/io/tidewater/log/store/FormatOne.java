@@ -110,7 +110,8 @@ final class FormatOne {
               in.getInt(),
               in.getInt(),
               in.getLong(),
-              in.get() != 0));
+              in.get() != 0,
+              null));
     }
   }
 

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * none that were due at the call, and may name some whose jobs have since been taken.
  */
 public final class LaneReads {
-  /** {@code lastType} is where to go on; null at the queue's end. */
-  public record Page(List<TypeName> due, @Nullable String lastType) {}
+  /** {@code last} is where to go on; null at the queue's end. */
+  public record Page(List<TypeName> due, @Nullable TypeName last) {}
 
   /** See {@link TypeList}. */
   public record Tallies(Map<TypeName, Tally> byName, byte @Nullable [] unlistedFrom) {}
@@ -144,6 +144,7 @@ public final class LaneReads {
     private final String queue;
     private final Stream<TypeName> listed;
     private long listBytes;
+    private @Nullable TypeName lastWanted;
     private byte @Nullable [] unlistedFrom;
 
     Tallying(String queue, Stream<TypeName> listed) {
@@ -154,7 +155,7 @@ public final class LaneReads {
     Tallies read() throws IOException {
       rows.visitKeysWhile(queue, this::wantIfItFits);
       if (unlistedFrom != null) {
-        listed.forEach(wantedNames::add);
+        listed.flatMap(TypeName::lanes).forEach(wantedNames::add);
       }
       for (Rows.Lane lane : cached) {
         wanted.remove(lane.number());
@@ -170,11 +171,13 @@ public final class LaneReads {
     }
 
     private boolean wantIfItFits(byte[] key, int number) {
-      listBytes += LogType.ROW_BYTES + key.length - 1;
+      TypeName type = TypeName.ofKey(key, 0).whole();
+      listBytes += type.equals(lastWanted) ? 0 : LogType.ROW_BYTES + key.length - 1;
       if (listBytes > LogType.LIST_BYTES_MAX) {
-        unlistedFrom = key;
+        unlistedFrom = type.key();
         return false;
       }
+      lastWanted = type;
       wanted.add(number);
       return true;
     }

@@ -277,7 +277,15 @@ public final class ShardStore {
         }
         JobRecords.Head head = JobRecords.headAt(entry, offset);
         long hash = JobRecords.hashAt(entry, offset, head);
-        hot.add(sequence, head, hash, length, logIndex, walPosition + offset);
+        hot.add(
+            sequence,
+            head,
+            hash,
+            length,
+            logIndex,
+            walPosition + offset,
+            JobRecords.priorityAt(entry, offset),
+            JobRecords.tenantAt(entry, offset));
         if (head.id().length == 0) {
           lastPlaceholder = sequence;
           damaged.add(sequence);

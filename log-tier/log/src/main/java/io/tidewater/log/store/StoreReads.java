@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -226,18 +225,25 @@ public final class StoreReads {
       if (position.atMillis() > nowMillis) {
         return new Stretch(jobs, position);
       }
-      SpillFile file = store.cold().fileOf(sequence);
-      boolean belongs =
-          file != null
-              && (row.status() == null
-                  ? !file.withStatus().contains(file.bit(sequence))
-                  : !store.cold().unflushed().containsKey(sequence));
-      if (belongs) {
-        jobs.add(Objects.requireNonNull(store.cold().current(row, name)));
+      JobRef job = ifUnchanged(row, name);
+      if (job != null) {
+        jobs.add(job);
       }
       next = new Position(position.atMillis(), sequence + 1);
     }
     return new Stretch(jobs, rows.size() < count ? Position.END : next);
+  }
+
+  /** The job, if it is cold and still as the index described it during a read. */
+  @Nullable JobRef ifUnchanged(Rows.Stored row, TypeName name) {
+    long sequence = row.slot().sequence();
+    SpillFile file = store.cold().fileOf(sequence);
+    boolean belongs =
+        file != null
+            && (row.status() == null
+                ? !file.withStatus().contains(file.bit(sequence))
+                : !store.cold().unflushed().containsKey(sequence));
+    return belongs ? store.cold().current(row, name) : null;
   }
 
   /**

@@ -137,6 +137,7 @@ enum BulkApi {
   private Order read(JsonInput in) {
     String queue = "";
     String type = "";
+    String tenant = null;
     List<JobKey> keys = null;
     boolean all = false;
     boolean salvaged = false;
@@ -150,6 +151,10 @@ enum BulkApi {
       switch (field) {
         case "queue" -> queue = in.name();
         case "type" -> type = in.name();
+        case "tenant" -> {
+          tenant = in.string();
+          Call.require(Limits.checkTenant(tenant));
+        }
         case "keys" -> keys = in.list(KEYS_MAX, BulkApi::readKey);
         case "all" -> all = in.bool();
         case "salvaged" -> salvaged = in.bool();
@@ -172,7 +177,8 @@ enum BulkApi {
     Selection selection =
         keys != null && keys.isEmpty()
             ? null
-            : new Selection(queue, type, fromMillis, toMillis, requireNonNullElse(keys, List.of()));
+            : new Selection(queue, type, fromMillis, toMillis, requireNonNullElse(keys, List.of()))
+                .ofTenant(tenant);
     if (salvaged && selection != null) {
       selection = selection.onlySalvaged();
     }

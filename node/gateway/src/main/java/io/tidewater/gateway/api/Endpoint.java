@@ -53,12 +53,12 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint(
             "GET",
             "/v1/dead",
-            Set.of("queue", "type", "from_ms", "to_ms", "salvaged", "limit", "cursor"),
+            Set.of("queue", "type", "tenant", "from_ms", "to_ms", "salvaged", "limit", "cursor"),
             ListsApi::dead),
         new Endpoint(
             "GET",
             "/v1/waiting",
-            Set.of("queue", "type", "from_ms", "to_ms", "limit", "cursor"),
+            Set.of("queue", "type", "tenant", "from_ms", "to_ms", "limit", "cursor"),
             ListsApi::waiting),
         new Endpoint("GET", "/v1/workers", Set.of("queue", "limit", "cursor"), ListsApi::workers),
         new Endpoint("POST", "/v1/dead/redrive", BulkApi.REDRIVE::run),

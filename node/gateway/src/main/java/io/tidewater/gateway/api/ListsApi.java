@@ -41,6 +41,10 @@ final class ListsApi {
             call.time("from_ms", 0),
             call.time("to_ms", Long.MAX_VALUE),
             List.of());
+    if (!call.text("tenant").isEmpty()) {
+      Call.require(Limits.checkTenant(call.text("tenant")));
+      selection = selection.ofTenant(call.text("tenant"));
+    }
     if (call.flag("salvaged")) {
       selection = selection.onlySalvaged();
     }

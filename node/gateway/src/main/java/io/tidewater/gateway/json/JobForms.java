@@ -9,11 +9,13 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Priority;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Jobs and enqueue results as JSON. */
@@ -129,6 +131,7 @@ public final class JobForms {
     out.writeStringProperty("id", job.id());
     out.writeStringProperty("queue", job.queue());
     out.writeStringProperty("type", job.type());
+    writeStanding(out, job.tenant(), job.priority());
     writeContent(out, job.payload(), job.headers());
     out.writeNumberProperty("enqueued_at_ms", job.enqueuedAtMillis());
     out.writeNumberProperty("due_at_ms", job.dueAtMillis());
@@ -140,6 +143,9 @@ public final class JobForms {
     return out -> {
       out.writeStringProperty("queue", job.queue());
       out.writeStringProperty("type", job.type());
+      if (job.standing() != null) {
+        writeStanding(out, job.tenant(), job.priority());
+      }
       writeContent(out, job.payload(), job.headers());
       if (job.expiresInMillis() > 0) {
         out.writeNumberProperty("expires_in_ms", job.expiresInMillis());
@@ -148,6 +154,13 @@ public final class JobForms {
         out.writeNumberProperty("delay_ms", job.delayMillis());
       }
     };
+  }
+
+  private static void writeStanding(JsonGenerator out, @Nullable String tenant, Priority priority) {
+    if (tenant != null) {
+      out.writeStringProperty("tenant", tenant);
+    }
+    out.writeStringProperty("priority", priority.word());
   }
 
   private static void writeContent(JsonGenerator out, byte[] payload, Map<String, String> headers) {

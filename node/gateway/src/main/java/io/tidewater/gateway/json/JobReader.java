@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Standing;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -32,6 +34,7 @@ public final class JobReader {
   private final @Nullable String defaultType;
   private final UnaryOperator<Map<String, String>> withDefaults;
   private final long defaultDelayMillis;
+  private final Standing defaultStanding;
 
   /** The headers are a request's trace context, which a job takes whole, and only if it fits. */
   public JobReader(String defaultQueue, @Nullable String defaultType, Map<String, String> trace) {
@@ -43,7 +46,8 @@ public final class JobReader {
           Map<String, String> all = lacksIt ? over(own, trace) : own;
           return all.size() == own.size() || Limits.checkHeaders(all) == null ? all : own;
         },
-        0);
+        0,
+        new Standing(null, Priority.NORMAL));
   }
 
   /** The defaults stand in for what a record leaves out. */
@@ -51,15 +55,23 @@ public final class JobReader {
       String defaultQueue,
       @Nullable String defaultType,
       Map<String, String> defaultHeaders,
-      long defaultDelayMillis) {
-    this(defaultQueue, defaultType, own -> over(own, defaultHeaders), defaultDelayMillis);
+      long defaultDelayMillis,
+      Standing defaultStanding) {
+    this(
+        defaultQueue,
+        defaultType,
+        own -> over(own, defaultHeaders),
+        defaultDelayMillis,
+        defaultStanding);
   }
 
   private JobReader(
       String defaultQueue,
       @Nullable String defaultType,
       UnaryOperator<Map<String, String>> withDefaults,
-      long defaultDelayMillis) {
+      long defaultDelayMillis,
+      Standing defaultStanding) {
+    this.defaultStanding = defaultStanding;
     this.defaultQueue = defaultQueue;
     this.defaultType = defaultType;
     this.withDefaults = withDefaults;
@@ -81,6 +93,8 @@ public final class JobReader {
     long dueAtMillis = 0;
     long expiresInMillis = 0;
     boolean runsAgain = false;
+    String tenant = defaultStanding.tenant();
+    Priority priority = defaultStanding.priority();
     Map<String, String> headers = Map.of();
     byte[] payload = NO_PAYLOAD;
     String payloadField = null;
@@ -99,6 +113,12 @@ public final class JobReader {
         case "if_running" -> {
           runsAgain = in.string().equals("run_again");
           problem = runsAgain ? problem : "if_running must be run_again, or be left out";
+        }
+        case "tenant" -> tenant = in.string();
+        case "priority" -> {
+          Priority given = Priority.ofWord(in.string());
+          priority = requireNonNullElse(given, priority);
+          problem = given != null ? problem : "priority must be high, normal or low";
         }
         case "headers" -> headers = in.map(HEADERS_READ_MAX, JsonInput::string);
         case "payload", "payload_base64" -> {
@@ -133,7 +153,8 @@ public final class JobReader {
             payload,
             0,
             expiresInMillis,
-            runsAgain);
+            runsAgain,
+            Standing.of(tenant, priority));
     if (problem == null) {
       problem = type == null ? "type is required" : check(job, id != null);
     }

@@ -109,10 +109,12 @@ final class Messages {
             + "-"
             + job.enqueuedAtMillis()
             + (version == null ? "" : "." + version);
-    NewJob copy = new NewJob(id, queue, job.type(), 0, 0, headers, job.payload());
+    NewJob copy =
+        new NewJob(id, queue, job.type(), 0, 0, headers, job.payload()).with(job.standing());
     return Limits.check(copy) == null
         ? copy
-        : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload());
+        : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload())
+            .with(job.standing());
   }
 
   static JsonObject toMessage(Delivery delivery, SqsInput request, long nowMillis) {

@@ -45,16 +45,18 @@ function open({ title, noun, path, field, query, headings, cellsOf }) {
   load();
 }
 
-export function showWaiting({ queue, type }) {
+export function showWaiting({ queue, type }, tenant) {
   open({
-    title: `Waiting jobs of ${type} in ${queue}`,
+    title: `Waiting jobs of ${type} in ${queue}${tenant ? `, for ${tenant}` : ''}`,
     noun: 'job',
     path: 'waiting',
     field: 'jobs',
-    query: { queue, type },
-    headings: ['Job', 'State', 'Last error', 'Attempts', 'Due'],
+    query: { queue, type, ...(tenant && { tenant }) },
+    headings: ['Job', 'Tenant', 'Priority', 'State', 'Last error', 'Attempts', 'Due'],
     cellsOf: (job, drop) => [
       link(job.id, () => showJob(job, drop)),
+      job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant)) : '',
+      job.priority,
       job.state,
       job.error ?? '',
       job.attempts,

@@ -244,6 +244,7 @@ paths:
       parameters:
         - &ofQueue {name: queue, in: query, schema: {type: string}}
         - &ofType {name: type, in: query, schema: {type: string}}
+        - &ofTenant {name: tenant, in: query, schema: {type: string}}
         - &from {name: from_ms, in: query, schema: {type: integer, format: int64}}
         - &to {name: to_ms, in: query, schema: {type: integer, format: int64}}
         - {name: salvaged, in: query, description: Only those that a salvage has made, schema: {type: boolean}}
@@ -266,7 +267,7 @@ paths:
     get:
       operationId: listWaiting
       summary: A page of the jobs that wait to run, delayed ones included
-      parameters: [*ofQueue, *ofType, *from, *to, *pageSize, *pageCursor]
+      parameters: [*ofQueue, *ofType, *ofTenant, *from, *to, *pageSize, *pageCursor]
       responses: *page
   /v1/workers:
     get:
@@ -406,6 +407,7 @@ components:
             properties:
               queue: {type: string}
               type: {type: string}
+              tenant: {type: string, description: Only the jobs of this tenant}
               keys: {type: array, maxItems: 10000, items: {type: string}}
               all: {type: boolean}
               salvaged: {type: boolean, description: Only the dead letters that a salvage has made}
@@ -520,6 +522,8 @@ components:
         type: {type: string}
         payload: {type: string}
         payload_base64: {type: string, format: byte}
+        tenant: {type: string, description: "1 to 128 bytes. Within a type, tenants with due jobs take turns"}
+        priority: &priority {type: string, enum: [high, normal, low], default: normal}
         if_running: {type: string, enum: [run_again]}
         delay_ms: *long
         due_at_ms: *long
@@ -540,6 +544,8 @@ components:
         enqueued_at_ms: *long
         due_at_ms: *long
         expires_in_ms: *long
+        tenant: {type: string}
+        priority: *priority
         attempt: {type: integer, minimum: 1}
         lease: {type: string}
         lease_ms: *long
@@ -562,6 +568,8 @@ components:
         enqueued_at_ms: *long
         due_at_ms: *long
         expires_in_ms: *long
+        tenant: {type: string}
+        priority: *priority
         state: {type: string, enum: [waiting, delayed, dispatched, leased, dead, cancelled]}
         attempts: {type: integer}
         error: {type: string, description: The last one}

@@ -146,7 +146,8 @@ class ExpiryTest {
     LeaseToken lease = leaseOne();
     cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
     cluster.enqueue(
-        new NewJob("job-0", SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[1], 0, 0, true));
+        new NewJob(
+            "job-0", SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[1], 0, 0, true, null));
     cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
     runUntil(deadline + 1_000);
     cluster.tellDispatcher(Outcome.of(lease, Action.COMPLETE));

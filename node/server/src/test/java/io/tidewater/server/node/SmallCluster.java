@@ -120,6 +120,15 @@ final class SmallCluster {
         .status();
   }
 
+  /** Pushes the jobs so far out of memory, with more than the log holds in another queue. */
+  void spillAll() {
+    for (int i = 0; i < 800; i++) {
+      enqueue(new NewJob("filler-" + lastSerial, "filler", "f", 0, 0, Map.of(), new byte[100_000]));
+    }
+    world.runFor(4_000);
+    assertThat(hosts).noneMatch(host -> host.drive().list("spill").isEmpty());
+  }
+
   void cancel(String queue, String id) {
     askShard(
         JobKey.hashOf(id),
@@ -153,14 +162,17 @@ final class SmallCluster {
   }
 
   List<LeaseToken> lease(List<String> types, int jobsMax, long leaseMillis) {
+    return deliveries(types, jobsMax, leaseMillis).stream().map(Delivery::lease).toList();
+  }
+
+  List<Delivery> deliveries(List<String> types, int jobsMax, long leaseMillis) {
     int dispatcher =
         anyNode().topology().dispatchersOf(QUEUE, 1).stream()
             .filter(id -> host(id).isUp())
             .findFirst()
             .orElseThrow();
     var poll = new WorkerRequest.Poll(1, QUEUE, types, jobsMax, 3_000, leaseMillis);
-    return ((WorkerReply.Deliveries) ask(dispatcher, poll))
-        .jobs().stream().map(Delivery::lease).toList();
+    return ((WorkerReply.Deliveries) ask(dispatcher, poll)).jobs();
   }
 
   Outcome.Status tellDispatcher(Outcome outcome) {

@@ -40,7 +40,8 @@ public sealed interface Answer {
       int attempt,
       @Nullable String key,
       long leaseMillis,
-      String token) {}
+      String token,
+      @Nullable Standing standing) {}
 
   /** A job as a look-up or a listing shows it, with when it is due, its lease ends or it died. */
   record View(
@@ -51,7 +52,8 @@ public sealed interface Answer {
       Shown state,
       int attempts,
       long atMillis,
-      String error) {}
+      String error,
+      Standing standing) {}
 
   enum Shown {
     WAITING,

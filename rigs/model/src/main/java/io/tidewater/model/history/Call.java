@@ -12,7 +12,8 @@ public sealed interface Call {
       String payload,
       long delayMillis,
       @Nullable Long expiresInMillis,
-      boolean runAgain)
+      boolean runAgain,
+      Standing standing)
       implements Call {}
 
   /**
@@ -80,6 +81,7 @@ public sealed interface Call {
   record Filter(
       @Nullable String queue,
       @Nullable String type,
+      @Nullable String tenant,
       @Nullable List<String> keys,
       long fromMillis,
       long toMillis) {}

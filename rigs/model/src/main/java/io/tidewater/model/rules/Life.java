@@ -51,7 +51,9 @@ final class Life {
     if (exchange.answer() instanceof Answer.NoRoom) {
       return when(timeline.mayLackRoom() && (job == null || call.runAgain()), state);
     }
-    if (job != null && call.runAgain() && !call.type().equals(job.type())) {
+    if (job != null
+        && call.runAgain()
+        && !(call.type().equals(job.type()) && call.standing().equals(job.standing()))) {
       return when(exchange.allows(new Answer.Invalid()), state);
     }
     if (job != null) {
@@ -69,7 +71,8 @@ final class Life {
     Span held = heldUntil(state, state.dead(), now);
     boolean mayBeHeld = !call.runAgain() && held.mayBeAfter(now);
     boolean mayBeFree = call.runAgain() || held.mayBeBy(now);
-    Job fresh = new Job(call.type(), null, payload, Tries.none(due), Waiting.from(now));
+    Job fresh =
+        new Job(call.type(), call.standing(), null, payload, Tries.none(due), Waiting.from(now));
     return Stream.concat(
         when(
             mayBeHeld
@@ -97,6 +100,7 @@ final class Life {
     if (job == null
         || !mayStart(job, poll, now)
         || !offer.type().equals(job.type())
+        || (offer.standing() != null && !offer.standing().equals(job.standing()))
         || !offer.payload().equals(job.payload().text())
         || offer.attempt() != job.tries().used() + 1
         || leaseLengths(job, poll, now).noneMatch(millis -> millis == offer.leaseMillis())
@@ -215,7 +219,13 @@ final class Life {
   }
 
   State addCopy(State state, Offer original, Exchange exchange) {
-    Job copy = Job.dueAtOnce(original.type(), original.payload(), null, timeline.of(exchange));
+    Job copy =
+        Job.dueAtOnce(
+            original.type(),
+            Objects.requireNonNull(original.standing()),
+            original.payload(),
+            null,
+            timeline.of(exchange));
     return exchange.allows(new Answer.Ok()) ? state.with(copy) : state;
   }
 

@@ -79,7 +79,8 @@ final class Operations {
         .map(letter -> {
           Payload old = letter.payload();
 
-          Job job = Job.dueAtOnce(letter.type(), old.text(), old.expiresIn(), now);
+          Job job =
+              Job.dueAtOnce(letter.type(), letter.standing(), old.text(), old.expiresIn(), now);
           return new Counted(state.without(letter).takenBy(job), 1);
         });
   }

@@ -17,6 +17,7 @@ record Scan(Filter filter, long racedFromMillis) {
   /** Yes, no, or both where the job's time is too near a bound to tell. */
   Stream<Boolean> selects(Job job) {
     if ((filter.type() != null && !filter.type().equals(job.type()))
+        || (filter.tenant() != null && !filter.tenant().equals(job.standing().tenant()))
         || (filter.keys() != null && (job.key() == null || !filter.keys().contains(job.key())))) {
       return Stream.of(false);
     }

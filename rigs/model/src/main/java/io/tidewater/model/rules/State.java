@@ -1,6 +1,7 @@
 package io.tidewater.model.rules;
 
 import io.tidewater.model.history.Span;
+import io.tidewater.model.history.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,26 +18,33 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
   static final State FREE = new State(null, List.of(), Span.LONG_AGO);
 
   /** The key is null until an answer has shown it. */
-  record Job(String type, @Nullable String key, Payload payload, Tries tries, Phase phase) {
-    static Job dueAtOnce(String type, String text, @Nullable Long expiresIn, Span now) {
+  record Job(
+      String type,
+      Standing standing,
+      @Nullable String key,
+      Payload payload,
+      Tries tries,
+      Phase phase) {
+    static Job dueAtOnce(
+        String type, Standing standing, String text, @Nullable Long expiresIn, Span now) {
       Payload payload = new Payload(text, now, now, expiresIn, List.of());
-      return new Job(type, null, payload, Tries.none(now), Waiting.from(now));
+      return new Job(type, standing, null, payload, Tries.none(now), Waiting.from(now));
     }
 
     Job in(Phase next) {
-      return new Job(type, key, payload, tries, next);
+      return new Job(type, standing, key, payload, tries, next);
     }
 
     Job with(Payload next) {
-      return new Job(type, key, next, tries, phase);
+      return new Job(type, standing, key, next, tries, phase);
     }
 
     Job with(Tries next) {
-      return new Job(type, key, payload, next, phase);
+      return new Job(type, standing, key, payload, next, phase);
     }
 
     Job keyed(@Nullable String next) {
-      return new Job(type, next, payload, tries, phase);
+      return new Job(type, standing, next, payload, tries, phase);
     }
   }
 

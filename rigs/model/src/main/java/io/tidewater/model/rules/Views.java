@@ -67,6 +67,7 @@ final class Views {
   private Stream<State> see(State state, Job job, View view, Span now) {
     return when(
         view.type().equals(job.type())
+            && view.standing().equals(job.standing())
             && view.payload().equals(job.payload().text())
             && mayHaveKey(state, job, view.key())
             && mayShow(job, view, now),

@@ -34,6 +34,7 @@ public final class Grammar {
   private static final Option ID = new Option("id", 50, "b c long");
   private static final Option QUEUE = new Option("queue", 6, "r");
   private static final Option TYPE = new Option("type", 15, String.join(" ", TYPES));
+  private static final Option TENANT = new Option("tenant", 15, "x y");
   private static final Option BESIDE = new Option("&", 20, "");
   private static final Option BACK = new Option("back", 15, "1 2 3");
   private static final Option CLEAR = new Option("clear", 15, "");
@@ -42,6 +43,7 @@ public final class Grammar {
   private static final Option[] BULK = {
     QUEUE,
     TYPE,
+    TENANT,
     OLDER,
     NEWER,
     new Option("keys", 20, "a a b c"),
@@ -69,6 +71,8 @@ public final class Grammar {
               ID,
               QUEUE,
               TYPE,
+              TENANT,
+              new Option("priority", 15, "high low"),
               new Option("delay", 15, TIMES),
               new Option("expires", 20, TIMES),
               new Option("run-again", 35, ""),
@@ -98,8 +102,8 @@ public final class Grammar {
           new Verb("retry-now", 8, BULK),
           new Verb("redrive", 7, BULK),
           new Verb("delete-dead", 4, BULK),
-          new Verb("list-dead", 3, QUEUE, TYPE, OLDER, NEWER),
-          new Verb("list-waiting", 3, QUEUE, TYPE, OLDER, NEWER),
+          new Verb("list-dead", 3, QUEUE, TYPE, TENANT, OLDER, NEWER),
+          new Verb("list-waiting", 3, QUEUE, TYPE, TENANT, OLDER, NEWER),
           new Verb("count-unfinished", 2, QUEUE, TYPE),
           new Verb("count-dead", 2, QUEUE, TYPE),
           new Verb("wait", 12, new Option("for", 100, "1 5 30 300 1100 2500")),
@@ -170,6 +174,11 @@ public final class Grammar {
   /** As {@link Step#features} names them. */
   public static Set<String> features() {
     return FEATURES;
+  }
+
+  /** Whether a cluster that is being upgraded refuses it. */
+  public static boolean needsNewestFormat(String feature) {
+    return feature.endsWith(" tenant") || feature.endsWith(" priority");
   }
 
   /** The script of this seed, among those that have only the allowed features. */

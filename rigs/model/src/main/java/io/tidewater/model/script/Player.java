@@ -6,6 +6,7 @@ import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Call.Action;
 import io.tidewater.model.history.Exchange;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.history.Standing;
 import io.tidewater.model.rules.Mismatch;
 import io.tidewater.model.rules.Model;
 import io.tidewater.model.rules.Undecided;
@@ -122,7 +123,8 @@ public final class Player {
               "p" + number + ".".repeat((int) step.number("bytes", 0)),
               step.number("delay", 0),
               step.number("expires"),
-              step.has("run-again"));
+              step.has("run-again"),
+              new Standing(step.text("tenant"), step.text("priority", "normal")));
       case "poll" ->
           new Call.Poll(
               queue,
@@ -193,9 +195,9 @@ public final class Player {
             : Long.MAX_VALUE;
     String id = step.text("keys");
     if (id == null) {
-      return new Call.Filter(queue, step.text("type"), null, from, to);
+      return new Call.Filter(queue, step.text("type"), step.text("tenant"), null, from, to);
     }
-    return new Call.Filter(queue, null, keysOf(nameOf(queue, id)), from, to);
+    return new Call.Filter(queue, null, step.text("tenant"), keysOf(nameOf(queue, id)), from, to);
   }
 
   private List<String> keysOf(Name name) {

@@ -40,9 +40,13 @@ public record Scenario(
     int minorQueues,
     boolean denseBacklog,
     boolean lopsidedEdits,
+    boolean tenants,
     Upgrade upgrade) {
   /** Lower seeds have none, so that those which once failed keep their workloads. */
   public static final long FIRST_SEED_WITH_LOPSIDED_EDITS = 1_000_000_000;
+
+  /** Likewise, for tenants and priorities. */
+  public static final long FIRST_SEED_WITH_TENANTS = 300_000_000_000L;
 
   public static final long FIRST_HELD_SEED = 4_000_000_000_000L;
   public static final long FIRST_RAISED_SEED = 5_000_000_000_000L;
@@ -108,6 +112,7 @@ public record Scenario(
         minorQueues,
         random.nextInt(4) == 0,
         seed >= FIRST_SEED_WITH_LOPSIDED_EDITS && seed % 2 == 0,
+        seed >= FIRST_SEED_WITH_TENANTS && seed < FIRST_HELD_SEED && seed % 3 != 2,
         seed < FIRST_HELD_SEED
             ? Upgrade.DONE
             : seed < FIRST_RAISED_SEED ? Upgrade.HELD : Upgrade.RAISED);

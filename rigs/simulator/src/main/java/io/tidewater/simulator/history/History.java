@@ -6,6 +6,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.world.Describe;
 import io.tidewater.world.World;
@@ -67,7 +68,13 @@ public final class History {
   }
 
   /** Makes a job with a payload of its own, and notes that its enqueue is being called. */
-  public Submission submit(String id, String queue, Kind kind, long delayMillis, int payloadBytes) {
+  public Submission submit(
+      String id,
+      String queue,
+      Kind kind,
+      long delayMillis,
+      int payloadBytes,
+      @Nullable Standing standing) {
     int serial = submissions.size();
     byte[] payload = new byte[Integer.BYTES + payloadBytes];
     world.random().nextBytes(payload);
@@ -88,7 +95,8 @@ public final class History {
             payload,
             plainBytes,
             expiresInMillis,
-            kind == Kind.EDITED);
+            kind == Kind.EDITED,
+            standing);
     submissions.add(new Submission(serial, job, now()));
     if (kind == Kind.EDITED) {
       edits.called(submissions.getLast());

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.load;
 
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Standing;
 import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.history.Kind;
@@ -8,7 +10,9 @@ import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +83,7 @@ final class Mix {
       return beacon();
     }
     if (kind == Kind.EDITED && scenario.lopsidedEdits()) {
-      return history.submit(
+      return submit(
           "edited-" + world.random().nextInt(24),
           queueFor(kind),
           kind,
@@ -88,8 +92,7 @@ final class Mix {
     }
     if (kind == Kind.EDITED) {
       int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
-      return history.submit(
-          "edited-" + world.random().nextInt(4), queueFor(kind), kind, 0, payloadBytes);
+      return submit("edited-" + world.random().nextInt(4), queueFor(kind), kind, 0, payloadBytes);
     }
     String queue = name != null && world.chance(0.6) ? name.queue : queueFor(kind);
     String id = name != null ? name.id : world.chance(0.2) ? "" : newName(queue, kind);
@@ -98,7 +101,23 @@ final class Mix {
         scenario.denseBacklog() && kind == Kind.BACKLOG
             ? world.random().nextInt(5_000, 12_000)
             : world.random().nextInt(scenario.payloadBytesMax());
-    return history.submit(id, queue, kind, delayMillis, payloadBytes);
+    return submit(id, queue, kind, delayMillis, payloadBytes);
+  }
+
+  private Submission submit(
+      String id, String queue, Kind kind, long delayMillis, int payloadBytes) {
+    Standing standing = scenario.tenants() && kind != Kind.BEACON ? standingFor(id, kind) : null;
+    return history.submit(id, queue, kind, delayMillis, payloadBytes, standing);
+  }
+
+  /** Tenants are uneven, and most jobs are normal. An edit cannot change either. */
+  private @Nullable Standing standingFor(String id, Kind kind) {
+    RandomGenerator random =
+        kind == Kind.EDITED ? new SplittableRandom(id.hashCode()) : world.random();
+    int tenant = random.nextInt(1 << random.nextInt(8));
+    return Standing.of(
+        tenant == 1 ? null : "tenant-" + tenant,
+        random.nextBoolean() ? Priority.NORMAL : Priority.ALL.get(random.nextInt(3)));
   }
 
   List<String> minorQueues() {
@@ -106,7 +125,7 @@ final class Mix {
   }
 
   Submission beacon() {
-    return history.submit("", BEACONS, Kind.BEACON, 0, 20);
+    return submit("", BEACONS, Kind.BEACON, 0, 20);
   }
 
   /** An ID that was used lately, or at any time. */

@@ -11,6 +11,7 @@ import io.tidewater.client.core.Sweep;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.history.Standing;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
@@ -24,6 +25,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerTag;
@@ -31,6 +33,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -151,7 +154,8 @@ public final class NativeCalls {
                 0,
                 Map.of(SUM, sumOf(call.payload())),
                 call.payload().getBytes(UTF_8))
-            .withOptions(requireNonNullElse(call.expiresInMillis(), 0L), call.runAgain()),
+            .withOptions(requireNonNullElse(call.expiresInMillis(), 0L), call.runAgain())
+            .with(standingOf(call)),
         new ClientCore.EnqueueListener() {
           @Override
           public void saved(String id, EnqueueResult result) {
@@ -197,11 +201,12 @@ public final class NativeCalls {
     List<String> keys = requireNonNullElse(filter.keys(), List.of());
     Selection selection =
         new Selection(
-            requireNonNullElse(filter.queue(), ""),
-            requireNonNullElse(filter.type(), ""),
-            filter.fromMillis(),
-            filter.toMillis(),
-            keys.stream().map(JobKey::parse).toList());
+                requireNonNullElse(filter.queue(), ""),
+                requireNonNullElse(filter.type(), ""),
+                filter.fromMillis(),
+                filter.toMillis(),
+                keys.stream().map(JobKey::parse).toList())
+            .ofTenant(filter.tenant());
     return new Sweep(operation, selection, dryRun);
   }
 
@@ -245,7 +250,8 @@ public final class NativeCalls {
         lease.attempt(),
         lease.key().toString(),
         delivery.leaseMillis(),
-        lease.toString());
+        lease.toString(),
+        standingOf(job));
   }
 
   private static Answer jobsOf(Stream<JobView> views) {
@@ -260,7 +266,8 @@ public final class NativeCalls {
                     Answer.Shown.valueOf(view.state().name()),
                     view.attempts(),
                     view.atMillis(),
-                    view.lastError()))
+                    view.lastError(),
+                    standingOf(view.job())))
             .toList());
   }
 
@@ -268,6 +275,15 @@ public final class NativeCalls {
   private static String payloadOf(Job job) {
     String text = new String(job.payload(), UTF_8);
     return sumOf(text).equals(job.headers().get(SUM)) ? text : text + job.headers();
+  }
+
+  private static io.tidewater.protocol.@Nullable Standing standingOf(Call.Enqueue call) {
+    Priority priority = Objects.requireNonNull(Priority.ofWord(call.standing().priority()));
+    return io.tidewater.protocol.Standing.of(call.standing().tenant(), priority);
+  }
+
+  private static Standing standingOf(Job job) {
+    return new Standing(job.tenant(), job.priority().word());
   }
 
   private static Name nameOf(Job job) {

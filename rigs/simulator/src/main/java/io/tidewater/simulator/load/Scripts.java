@@ -162,7 +162,7 @@ final class Scripts implements Door {
   @SuppressWarnings("FutureReturnValueIgnored") // A failure is thrown outside the future.
   private void playAnother() {
     // The run would have to wait for whatever lasts long.
-    String text = Grammar.draw(world.random().nextLong(), Scripts::allows).toString();
+    String text = Grammar.draw(world.random().nextLong(), this::allows).toString();
     Script script =
         Script.parse(text.replace("60000", "8000").replaceFirst("\n", "\nset-lease to=8000\n"));
     players.add(new Player(script, this, History.SCRIPTED + players.size()));
@@ -173,8 +173,10 @@ final class Scripts implements Door {
   }
 
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
-  private static boolean allows(String feature) {
-    return !Grammar.UPSETS.contains(feature) && !feature.equals("enqueue bytes");
+  private boolean allows(String feature) {
+    return !Grammar.UPSETS.contains(feature)
+        && (scenario.upgrade() == Scenario.Upgrade.DONE || !Grammar.needsNewestFormat(feature))
+        && !feature.equals("enqueue bytes");
   }
 
   private void ended(CompletableFuture<?> played) {
@@ -199,7 +201,7 @@ final class Scripts implements Door {
     }
     List<CompletableFuture<Answer>> calls = new ArrayList<>();
     for (String type : Grammar.TYPES) {
-      Call.Filter all = new Call.Filter(null, type, null, 0, nowNanos() / 1_000_000);
+      Call.Filter all = new Call.Filter(null, type, null, null, 0, nowNanos() / 1_000_000);
       calls.add(send(new Call.Bulk(Call.Sweep.PURGE, all, false)));
       calls.add(
           calls

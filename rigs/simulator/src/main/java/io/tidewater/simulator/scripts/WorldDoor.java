@@ -6,6 +6,7 @@ import io.tidewater.client.core.Sweep;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
+import io.tidewater.model.history.Standing;
 import io.tidewater.model.script.Door;
 import io.tidewater.model.script.Player;
 import io.tidewater.model.script.Script;
@@ -132,7 +133,9 @@ public final class WorldDoor implements Door {
       long bound = nowNanos() / 1_000_000 + skewMillis();
       Call purge =
           new Call.Bulk(
-              Call.Sweep.PURGE, new Call.Filter(NativeCalls.FILLER, null, null, 0, bound), false);
+              Call.Sweep.PURGE,
+              new Call.Filter(NativeCalls.FILLER, null, null, null, 0, bound),
+              false);
       return nodes.call(core -> NativeCalls.send(core, purge));
     }
     return nodes
@@ -142,7 +145,8 @@ public final class WorldDoor implements Door {
                     .mapToObj(_ -> new Name(NativeCalls.FILLER, "f" + fillers++))
                     .map(name ->
                         NativeCalls.send(
-                            core, new Call.Enqueue(name, "f", "", 600_000, null, false)))
+                            core,
+                            new Call.Enqueue(name, "f", "", 600_000, null, false, Standing.NONE)))
                     .toArray(CompletableFuture<?>[]::new)))
         .thenCompose(_ -> nodes.until(() -> true))
         .thenCompose(_ -> fillUntil(spilled));

@@ -30,7 +30,7 @@ class WitnessTest {
     History history = new History(world);
     var relays = new RelayAudit(history, (_, _) -> 0);
     var witness = new Witness(1, history, new RunAudit(history, world), relays);
-    NewJob job = history.submit("id", "q", Kind.BACKLOG, 0, 10).job;
+    NewJob job = history.submit("id", "q", Kind.BACKLOG, 0, 10, null).job;
     Link client = new IdleLink();
 
     long firstAt = history.now();

@@ -142,7 +142,8 @@ final class CheckpointWriter {
             0,
             job.length(),
             job.enqueuedAtMillis(),
-            false);
+            false,
+            job.tenantIfAny());
     uncount(
         slot.sequence(),
         slot.lane(),
@@ -245,7 +246,8 @@ final class CheckpointWriter {
           slot.hash(),
           slot.lane(),
           slot.enqueuedAtMillis(),
-          !file.withStatus().contains(file.bit(slot.sequence())));
+          !file.withStatus().contains(file.bit(slot.sequence())),
+          slot.tenantIfAny());
     }
     plan.slots().add(file, writer.write(damaged), _ -> file.id(), changes);
     changes.add(index.put(file.toRow(marksSalvaged)));
@@ -290,7 +292,8 @@ final class CheckpointWriter {
         ref.hash(),
         lanes.numberOf(ref.name()),
         ref.enqueuedAtMillis(),
-        ref.status() == null);
+        ref.status() == null,
+        ref.tenantIfAny());
   }
 
   private void count(Rows.Slot slot, @Nullable Status status) {

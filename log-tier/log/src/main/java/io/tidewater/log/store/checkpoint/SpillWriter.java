@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one spill file: a header, then records grouped by type, so that a type drains in runs. The
@@ -51,10 +52,17 @@ final class SpillWriter {
   }
 
   /** Jobs are added in order of sequence number. */
-  void add(Extent source, long hash, int lane, long enqueuedAtMillis, boolean plain) {
+  void add(
+      Extent source,
+      long hash,
+      int lane,
+      long enqueuedAtMillis,
+      boolean plain,
+      @Nullable Long tenant) {
     sources.add(source);
     unplaced.add(
-        new Rows.Slot(source.sequence(), hash, lane, 0, source.length(), enqueuedAtMillis, plain));
+        new Rows.Slot(
+            source.sequence(), hash, lane, 0, source.length(), enqueuedAtMillis, plain, tenant));
   }
 
   /**

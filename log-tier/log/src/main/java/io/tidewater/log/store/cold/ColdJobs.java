@@ -344,6 +344,7 @@ public final class ColdJobs {
         slot.enqueuedAtMillis(),
         stored.status(),
         stored.file(),
-        slot.offset());
+        slot.offset(),
+        slot.tenantIfAny());
   }
 }

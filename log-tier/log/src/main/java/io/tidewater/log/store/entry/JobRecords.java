@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A job's bytes, which are the same in a log entry, a spill file and a transfer: a CRC32C of the
- * rest, the whole length, the sequence number, its shard's {@link Seals seal} if it has one, and
- * the {@link Job}.
+ * rest, the whole length, the sequence number, its shard's {@link Seals seal} if it has one, its
+ * priority and {@linkplain Tenants tenant} if it has either, and the {@link Job}.
  */
 public final class JobRecords {
   private static final int LENGTH_AT = 4;
@@ -24,6 +25,11 @@ public final class JobRecords {
 
   /** Set beside the sequence number if a seal follows. */
   private static final long SEALED = 1L << 62;
+
+  /** Likewise, if its standing follows: the priority's position above the tenant's number. */
+  private static final long STANDS = 1L << 61;
+
+  private static final long NO_STANDING = standingOf(Priority.NORMAL, Tenants.NONE);
 
   private static final Codec<Job> JOB = Codec.of(Job.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
@@ -36,19 +42,50 @@ public final class JobRecords {
 
   public static void append(ByteBuf out, long sequence, @Nullable Long seal, Job job) {
     int start = out.writerIndex();
-    out.writeLong(0).writeLong(seal == null ? sequence : sequence | SEALED);
-    if (seal != null) {
-      out.writeLong(seal);
-    }
+    writeHeader(out, sequence, seal, standingOf(job.priority(), Tenants.numberOf(job.tenant())));
     JOB.write(out, job);
     int length = out.writerIndex() - start;
     out.setInt(start + LENGTH_AT, length);
     out.setInt(start, Checksums.ofRest(out.nioBuffer(start, length), 0, length));
   }
 
+  private static void writeHeader(ByteBuf out, long sequence, @Nullable Long seal, long standing) {
+    long flags = (seal == null ? 0 : SEALED) | (standing == NO_STANDING ? 0 : STANDS);
+    out.writeLong(0).writeLong(sequence | flags);
+    if (seal != null) {
+      out.writeLong(seal);
+    }
+    if (standing != NO_STANDING) {
+      out.writeLong(standing);
+    }
+  }
+
+  private static long standingOf(Priority priority, long tenant) {
+    return (long) priority.position() << Tenants.BITS | tenant;
+  }
+
+  public static Priority priorityAt(byte[] bytes, int offset) {
+    return Priority.ALL.get((int) (standingAt(bytes, offset) >>> Tenants.BITS));
+  }
+
+  public static long tenantAt(byte[] bytes, int offset) {
+    return standingAt(bytes, offset) & ((1L << Tenants.BITS) - 1);
+  }
+
+  private static long standingAt(byte[] bytes, int offset) {
+    return has(STANDS, bytes, offset)
+        ? ByteBuffer.wrap(bytes).getLong(bodyAt(bytes, offset) - Long.BYTES)
+        : NO_STANDING;
+  }
+
+  private static int bodyAt(byte[] bytes, int offset) {
+    long flags = ByteBuffer.wrap(bytes).getLong(offset + SEQUENCE_AT) & (SEALED | STANDS);
+    return offset + JOB_AT + Long.BYTES * Long.bitCount(flags);
+  }
+
   /** Of the job's record, with a seal. */
   public static int lengthOf(Job job) {
-    return JOB_AT + Long.BYTES + JOB.encode(job).length;
+    return JOB_AT + (job.standing() == null ? 1 : 2) * Long.BYTES + JOB.encode(job).length;
   }
 
   public static int lengthAt(byte[] bytes, int offset) {
@@ -56,15 +93,15 @@ public final class JobRecords {
   }
 
   public static long sequenceAt(byte[] bytes, int offset) {
-    return ByteBuffer.wrap(bytes).getLong(offset + SEQUENCE_AT) & ~SEALED;
+    return ByteBuffer.wrap(bytes).getLong(offset + SEQUENCE_AT) & ~(SEALED | STANDS);
   }
 
   public static @Nullable Long sealAt(byte[] bytes, int offset) {
-    return isSealed(bytes, offset) ? ByteBuffer.wrap(bytes).getLong(offset + JOB_AT) : null;
+    return has(SEALED, bytes, offset) ? ByteBuffer.wrap(bytes).getLong(offset + JOB_AT) : null;
   }
 
-  private static boolean isSealed(byte[] bytes, int offset) {
-    return (ByteBuffer.wrap(bytes).getLong(offset + SEQUENCE_AT) & SEALED) != 0;
+  private static boolean has(long flag, byte[] bytes, int offset) {
+    return (ByteBuffer.wrap(bytes).getLong(offset + SEQUENCE_AT) & flag) != 0;
   }
 
   /**
@@ -72,7 +109,8 @@ public final class JobRecords {
    * the same length and no ID, and is never intact. The ID's hash is its last eight bytes.
    */
   public static byte[] placeholderOf(JobRef job) {
-    ByteBuf out = Unpooled.buffer(job.length()).writeLong(0).writeLong(job.sequence());
+    ByteBuf out = Unpooled.buffer(job.length());
+    writeHeader(out, job.sequence(), null, standingOf(job.name().priority(), job.tenant()));
     HEAD.write(
         out,
         new Head(
@@ -111,10 +149,6 @@ public final class JobRecords {
 
   public static Job jobAt(byte[] bytes, int offset) {
     return JOB.decode(bytes, bodyAt(bytes, offset), offset + lengthAt(bytes, offset));
-  }
-
-  private static int bodyAt(byte[] bytes, int offset) {
-    return offset + JOB_AT + (isSealed(bytes, offset) ? Long.BYTES : 0);
   }
 
   public static boolean anyIn(byte[] entry) {

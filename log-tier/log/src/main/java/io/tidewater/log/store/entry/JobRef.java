@@ -7,6 +7,7 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.Lease;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Extension;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param length of its record
  * @param file the spill file that holds the record at {@code offset}, or 0 if that is not known
+ * @param name of its lane
+ * @param tenantIfAny see {@link #tenant}
  */
 public record JobRef(
     long sequence,
@@ -24,7 +27,8 @@ public record JobRef(
     long enqueuedAtMillis,
     @Nullable Status status,
     long file,
-    int offset) {
+    int offset,
+    @Extension(744) @Nullable Long tenantIfAny) {
   public static final Comparator<JobRef> BY_DUE_TIME =
       Comparator.comparingLong(JobRef::atMillis).thenComparingLong(JobRef::sequence);
 
@@ -37,12 +41,19 @@ public record JobRef(
   }
 
   public JobRef with(Status changed) {
-    return new JobRef(sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0);
+    return new JobRef(sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0, tenantIfAny);
+  }
+
+  /** Its number, as {@link Tenants} gives them. */
+  public long tenant() {
+    return tenantIfAny == null ? Tenants.NONE : tenantIfAny;
   }
 
   /** About what it takes in a log entry or a message, and no less. */
   public int encodedBytes() {
-    return 96 + 3 * (name.queue().length() + name.type().length()) + Status.errorBytesOf(status);
+    return (tenantIfAny == null && name.level() == null ? 96 : 128)
+        + 3 * (name.queue().length() + name.type().length())
+        + Status.errorBytesOf(status);
   }
 
   public Status statusOrInitial() {

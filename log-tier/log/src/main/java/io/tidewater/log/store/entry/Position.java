@@ -19,6 +19,14 @@ public record Position(long atMillis, long sequence) implements Comparable<Posit
     return compareTo(other) <= 0 ? this : other;
   }
 
+  public Position max(Position other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+
+  public Position next() {
+    return new Position(atMillis, sequence + 1);
+  }
+
   @Override
   public int compareTo(Position other) {
     return atMillis != other.atMillis

@@ -22,7 +22,8 @@ public record Purge(TypeName name, long firstMillis, long lastMillis, long atMil
     Map<TypeName, Purge> byName = new LinkedHashMap<>();
     earlier.forEach(purge -> byName.merge(purge.name, purge, Purge::and));
     for (JobRef job : jobs) {
-      Purge own = new Purge(job.name(), job.enqueuedAtMillis(), job.enqueuedAtMillis(), nowMillis);
+      Purge own =
+          new Purge(job.name().whole(), job.enqueuedAtMillis(), job.enqueuedAtMillis(), nowMillis);
       Purge before = byName.remove(own.name);
       byName.put(own.name, before == null ? own : before.and(own));
     }

@@ -3,6 +3,7 @@ package io.tidewater.log.store.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -41,8 +42,9 @@ public final class TypeTable<R extends TypeTable.Row> {
       return name;
     }
 
-    private boolean isFor(byte[] queue, byte[] type) {
-      return Arrays.equals(utf8, 0, queueBytes, queue, 0, queue.length)
+    private boolean isFor(byte[] queue, byte[] type, Priority priority) {
+      return name.priority() == priority
+          && Arrays.equals(utf8, 0, queueBytes, queue, 0, queue.length)
           && Arrays.equals(utf8, queueBytes, utf8.length, type, 0, type.length);
     }
   }
@@ -55,20 +57,22 @@ public final class TypeTable<R extends TypeTable.Row> {
     this.newRow = newRow;
   }
 
+  /** That of the whole type, whichever of its lanes is named. */
   public R rowOf(TypeName name) {
-    return rowOf(name.queue().getBytes(UTF_8), name.type().getBytes(UTF_8));
+    return rowOf(name.queue().getBytes(UTF_8), name.type().getBytes(UTF_8), Priority.NORMAL);
   }
 
   /** Adds the row if it is missing. */
   @SuppressWarnings("unchecked") // Every row came from newRow.
-  public R rowOf(byte[] queue, byte[] type) {
+  public R rowOf(byte[] queue, byte[] type, Priority priority) {
     long hash = hashOf(queue, type);
     for (Row row = byHash.get(hash); row != null; row = row.withSameHash) {
-      if (row.isFor(queue, type)) {
+      if (row.isFor(queue, type, priority)) {
         return (R) row;
       }
     }
-    R added = newRow.apply(new TypeName(new String(queue, UTF_8), new String(type, UTF_8)));
+    R added =
+        newRow.apply(new TypeName(new String(queue, UTF_8), new String(type, UTF_8)).at(priority));
     oldestFirst.add(added);
     link(added);
     return added;

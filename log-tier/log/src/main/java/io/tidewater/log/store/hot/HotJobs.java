@@ -13,6 +13,7 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ public final class HotJobs {
   private long lastOwnHash = Long.MAX_VALUE;
   private long errorBytes;
   private long salvagedCount;
-  private long extraIdBytes;
+  private long extraBytes;
 
   public HotJobs(int rowsPerPage) {
     this.rowsPerPage = rowsPerPage;
@@ -81,15 +82,22 @@ public final class HotJobs {
   }
 
   public void add(
-      long sequence, JobRecords.Head head, long hash, int length, long index, long walPosition) {
+      long sequence,
+      JobRecords.Head head,
+      long hash,
+      int length,
+      long index,
+      long walPosition,
+      Priority priority,
+      long tenant) {
     if (pages.isEmpty() || pages.getLast().isFull()) {
       pages.add(new HotPage(sequence, rowsPerPage));
     }
     HotPage page = pages.getLast();
-    extraIdBytes -= page.extraIdBytes();
-    int row = page.append(sequence, head.id());
-    extraIdBytes += page.extraIdBytes();
-    int lane = lanes.numberOf(head.queue(), head.type());
+    extraBytes -= page.extraBytes();
+    int row = page.append(sequence, head.id(), tenant);
+    extraBytes += page.extraBytes();
+    int lane = lanes.numberOf(head.queue(), head.type(), priority);
 
     page.set(row, HASH, hash);
     page.set(row, WAL_POSITION, walPosition);
@@ -143,7 +151,7 @@ public final class HotJobs {
     }
     clear(page, row);
     if (page.live() == 0 && page.isFull()) {
-      extraIdBytes -= pages.remove(at).extraIdBytes();
+      extraBytes -= pages.remove(at).extraBytes();
     }
     return true;
   }
@@ -186,7 +194,7 @@ public final class HotJobs {
     pages
         .subList(0, pageOf(throughSequence) + 1)
         .removeIf(page -> page.live() == 0 && page.isFull());
-    extraIdBytes = pages.stream().mapToLong(HotPage::extraIdBytes).sum();
+    extraBytes = pages.stream().mapToLong(HotPage::extraBytes).sum();
     // Once spilling has caught up with a burst, a new index is quick to make and far smaller.
     if (byHash != null && byHash.peakSize() > 4 * FEW_JOBS && lanes.total().jobs() <= FEW_JOBS) {
       indexIds(true);
@@ -413,7 +421,7 @@ public final class HotJobs {
         pages.isEmpty() || (pages.size() == 1 && pages.getFirst().live() == 0)
             ? 0
             : (pages.size() - 1L) * rowsPerPage + pages.getLast().rows();
-    return (rows == 0 ? 0 : rows * HotPage.BYTES_PER_ROW + extraIdBytes)
+    return (rows == 0 ? 0 : rows * HotPage.BYTES_PER_ROW + extraBytes)
         + (long) statuses.size() * BYTES_PER_STATUS
         + errorBytes
         + lanes.memoryBytes();

@@ -5,6 +5,7 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.log.store.index.LaneRows;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,12 +64,12 @@ public final class HotLanes {
   private int forgetAtSize = IDLE_LANES_MIN;
 
   /** The number is good until its lane has no jobs. */
-  int numberOf(byte[] queue, byte[] type) {
+  int numberOf(byte[] queue, byte[] type, Priority priority) {
     if (byName.size() >= forgetAtSize) {
       byName.removeIf(this::freeIfIdle);
       forgetAtSize = Math.max(IDLE_LANES_MIN, 2 * byName.size());
     }
-    return byName.rowOf(queue, type).number;
+    return byName.rowOf(queue, type, priority).number;
   }
 
   private Lane newLane(TypeName name) {

@@ -5,6 +5,7 @@ import static io.tidewater.platform.Invariant.check;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Tenants;
 import io.tidewater.protocol.TypeName;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ final class HotPage {
   static final int BYTES_PER_ROW = 160;
 
   private static final int TYPICAL_ID_BYTES = 36;
+
+  /** Its number, and the job's place among the leader's turns. */
+  private static final int BYTES_PER_TENANT = 88;
 
   static final int SEQUENCE = 0;
   static final int HASH = 1;
@@ -44,6 +48,9 @@ final class HotPage {
   /** A spill reads old rows from another thread while new ones arrive. */
   private volatile byte[] ids;
 
+  /** Null until a row has one. */
+  private volatile long @Nullable [] tenants;
+
   HotPage(long first, int capacity) {
     this.first = first;
     cells = new long[capacity * COLUMNS];
@@ -62,9 +69,10 @@ final class HotPage {
     return live;
   }
 
-  /** What long IDs take beyond {@link #BYTES_PER_ROW}. */
-  int extraIdBytes() {
-    return ids.length - cells.length / COLUMNS * TYPICAL_ID_BYTES;
+  /** What long IDs and tenants take beyond {@link #BYTES_PER_ROW}. */
+  int extraBytes() {
+    int capacity = cells.length / COLUMNS;
+    return ids.length + capacity * ((tenants == null ? 0 : BYTES_PER_TENANT) - TYPICAL_ID_BYTES);
   }
 
   boolean isFull() {
@@ -72,7 +80,7 @@ final class HotPage {
   }
 
   /** Returns the new row, whose other cells the caller fills. */
-  int append(long sequence, byte[] id) {
+  int append(long sequence, byte[] id, long tenant) {
     check(rows == 0 || get(rows - 1, SEQUENCE) < sequence, "hot jobs ascend", this);
     int idStart = idStart(rows);
     if (idStart + id.length > ids.length) {
@@ -82,6 +90,12 @@ final class HotPage {
     System.arraycopy(id, 0, ids, idStart, id.length);
     set(rows, SEQUENCE, sequence);
     set(rows, ID_END, (long) idStart + id.length);
+    if (tenant != Tenants.NONE) {
+      long[] all = tenants;
+      all = all != null ? all : new long[cells.length / COLUMNS];
+      all[rows] = tenant;
+      tenants = all;
+    }
     live++;
     return rows++;
   }
@@ -108,8 +122,17 @@ final class HotPage {
   }
 
   JobRef ref(int row, TypeName name, int length, @Nullable Status status) {
+    long[] all = tenants;
     return new JobRef(
-        get(row, SEQUENCE), get(row, HASH), name, length, get(row, ENQUEUED_AT), status, 0, 0);
+        get(row, SEQUENCE),
+        get(row, HASH),
+        name,
+        length,
+        get(row, ENQUEUED_AT),
+        status,
+        0,
+        0,
+        all == null ? null : Tenants.orNull(all[row]));
   }
 
   /** Returns false once it meets a later segment. A job that came from a peer is in none. */

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run of an {@link IdTable}'s entries. Each has all that it takes to answer a repeat of its ID: a
  * head, a byte that gives the length of the rest, the job's lane, length and enqueue time, and its
- * ID. An entry is named by where it starts.
+ * ID. A lane that is negated has the job's tenant after it. An entry is named by where it starts.
  */
 public final class IdEntries {
   /** A longer ID is left out, and compared in its job's record. A UUID with a short prefix fits. */
   private static final int ID_BYTES_MAX = 48;
 
   private static final int REST_AT = Long.BYTES + 1;
-  private static final int VARINT_BYTES_MAX = 5 + 5 + 10;
+  private static final int VARINT_BYTES_MAX = 5 + Long.BYTES + 5 + 10;
 
   /** {@code id} is null if the entry leaves it out. */
   public record Described(Rows.Slot slot, @Nullable String id) {}
@@ -48,7 +48,10 @@ public final class IdEntries {
       Listed job = ids.get(i);
       out.writeLong(table.headOf(table.keyOf(job.queue(), slot.hash()), slot.sequence()))
           .writeByte(0);
-      Varints.write(out, slot.lane());
+      Varints.write(out, slot.tenantIfAny() == null ? slot.lane() : -slot.lane());
+      if (slot.tenantIfAny() != null) {
+        out.writeLong(slot.tenant());
+      }
       Varints.write(out, slot.length());
       Varints.write(out, slot.enqueuedAtMillis());
       if (job.id().length <= ID_BYTES_MAX) {
@@ -75,9 +78,10 @@ public final class IdEntries {
   public Described describe(int entry, long sequence, long hash) {
     ByteBuf rest = Unpooled.wrappedBuffer(bytes.array()).setIndex(entry + REST_AT, after(entry));
     int lane = (int) Varints.read(rest);
+    Long tenant = lane < 0 ? rest.readLong() : null;
     int length = (int) Varints.read(rest);
     return new Described(
-        new Rows.Slot(sequence, hash, lane, 0, length, Varints.read(rest), false),
+        new Rows.Slot(sequence, hash, Math.abs(lane), 0, length, Varints.read(rest), false, tenant),
         rest.isReadable()
             ? new String(
                 bytes.array(), rest.readerIndex(), rest.readableBytes(), StandardCharsets.UTF_8)

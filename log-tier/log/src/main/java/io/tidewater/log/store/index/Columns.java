@@ -23,6 +23,7 @@ public final class Columns {
   private final int[] starts;
   private final byte[] widths;
 
+  /** Columns that the bytes lack at the end are all zero. */
   public Columns(byte[] bytes, int columns) {
     this.bytes = bytes;
     bases = new long[columns];
@@ -30,7 +31,7 @@ public final class Columns {
     widths = new byte[columns];
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     rows = (int) Varints.read(in);
-    for (int column = 0; column < columns; column++) {
+    for (int column = 0; column < columns && in.isReadable(); column++) {
       bases[column] = Varints.read(in);
       widths[column] = in.readByte();
       starts[column] = in.readerIndex();

@@ -101,8 +101,8 @@ public final class LaneRows {
                 ByteBuffer.wrap(row.value()).getInt()));
   }
 
-  /** A queue's next lanes in order of type, and the last type read if more may follow. */
-  public record Page(List<Integer> numbers, @Nullable String last) {}
+  /** A queue's next lanes in order of type, and the last one read if more may follow. */
+  public record Page(List<Integer> numbers, @Nullable TypeName last) {}
 
   /** No type is empty, so all follow the empty one. */
   public Page listAfter(TypeName after, int count) throws IOException {
@@ -115,7 +115,7 @@ public final class LaneRows {
     byte[] last = rows.size() < count ? null : rows.getLast().key();
     return new Page(
         rows.stream().map(row -> ByteBuffer.wrap(row.value()).getInt()).toList(),
-        last == null ? null : new String(last, queue.length, last.length - queue.length, UTF_8));
+        last == null ? null : TypeName.ofKey(last, keys.of(Keys.LANE_NAME).length));
   }
 
   public void forEachQueue(Consumer<String> visitor) throws IOException {

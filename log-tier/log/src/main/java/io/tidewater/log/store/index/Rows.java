@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.entry.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;
@@ -80,7 +81,10 @@ public final class Rows {
   /** The store has state from this epoch that the log lacks until it has applied the index. */
   public record Lead(long epoch, long index) {}
 
-  /** A type that has cold jobs. Its number stands for it in keys, and is never used again. */
+  /**
+   * A type that has cold jobs of one priority. Its number stands for it in keys, and is never used
+   * again.
+   */
   public record Lane(
       int number, TypeName name, Tally tally, @Extension(540) Cut.@Nullable Part part) {
     public Lane(int number, TypeName name, Tally tally) {
@@ -123,9 +127,15 @@ public final class Rows {
       int offset,
       int length,
       long enqueuedAtMillis,
-      boolean plain) {
+      boolean plain,
+      @Extension(745) @Nullable Long tenantIfAny) {
+    public long tenant() {
+      return tenantIfAny == null ? Tenants.NONE : tenantIfAny;
+    }
+
     public Slot at(int newOffset) {
-      return new Slot(sequence, hash, lane, newOffset, length, enqueuedAtMillis, plain);
+      return new Slot(
+          sequence, hash, lane, newOffset, length, enqueuedAtMillis, plain, tenantIfAny);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's rows in the node's index. Its reads block, so only background tasks make them. */
@@ -106,15 +107,26 @@ public final class ShardIndex {
   public List<Rows.Stored> readTimed(int lane, Position from, long nowMillis, int count)
       throws IOException {
     List<Rows.Stored> found = new ArrayList<>();
-    index.scan(
-        keys.of(Keys.DUE, lane, from.atMillis(), from.sequence()),
-        keys.of(Keys.DUE, lane + 1L),
-        row -> {
-          found.add(STORED_ROW.decode(row.value()));
-          return found.size() < count
-              && Objects.requireNonNull(found.getLast().status()).atMillis() <= nowMillis;
-        });
+    visitTimed(
+        lane,
+        from,
+        Position.END,
+        row ->
+            found.add(row)
+                && found.size() < count
+                && Objects.requireNonNull(row.status()).atMillis() <= nowMillis);
     return found;
+  }
+
+  /** Visits a lane's jobs from one place to below another, while the visitor returns true. */
+  void visitTimed(int lane, Position from, Position to, Predicate<Rows.Stored> visitor)
+      throws IOException {
+    if (from.compareTo(to) < 0) {
+      index.scan(
+          keys.of(Keys.DUE, lane, from.atMillis(), from.sequence()),
+          keys.of(Keys.DUE, lane, to.atMillis(), to.sequence()),
+          row -> visitor.test(STORED_ROW.decode(row.value())));
+    }
   }
 
   public Index.Change put(Rows.Shard row) {

@@ -1,5 +1,6 @@
 package io.tidewater.log.store.index;
 
+import io.tidewater.log.store.entry.Tenants;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
@@ -21,7 +22,11 @@ public final class SlotRow {
   private static final int HASH = 4;
   private static final int OFFSET_AND_PLAIN = 5;
   private static final int ENQUEUED_AT = 6;
-  private static final int COLUMNS = 7;
+
+  /** Left out of a row in which no job has one. */
+  private static final int TENANT = 7;
+
+  private static final int COLUMNS = 8;
 
   private final Columns cells;
 
@@ -37,7 +42,8 @@ public final class SlotRow {
 
   public static byte[] encode(
       IntToLongFunction filesOrRanks, List<Rows.Slot> slots, boolean brief) {
-    long[][] cells = new long[brief ? BRIEF_COLUMNS : COLUMNS][slots.size()];
+    boolean hasTenants = !brief && slots.stream().anyMatch(slot -> slot.tenantIfAny() != null);
+    long[][] cells = new long[brief ? BRIEF_COLUMNS : hasTenants ? COLUMNS : TENANT][slots.size()];
     for (int index = 0; index < slots.size(); index++) {
       Rows.Slot slot = slots.get(index);
       cells[SEQUENCE][index] = slot.sequence() - index;
@@ -48,6 +54,9 @@ public final class SlotRow {
         cells[HASH][index] = slot.hash();
         cells[OFFSET_AND_PLAIN][index] = 2L * slot.offset() + (slot.plain() ? 1 : 0);
         cells[ENQUEUED_AT][index] = slot.enqueuedAtMillis();
+      }
+      if (hasTenants) {
+        cells[TENANT][index] = slot.tenant();
       }
     }
     return Columns.encode(cells);
@@ -67,6 +76,10 @@ public final class SlotRow {
 
   public int lengthAt(int index) {
     return (int) cells.get(LENGTH, index);
+  }
+
+  long tenantAt(int index) {
+    return cells.get(TENANT, index);
   }
 
   int rankAt(int index) {
@@ -95,7 +108,8 @@ public final class SlotRow {
             offsetAt(index),
             lengthAt(index),
             cells.get(ENQUEUED_AT, index),
-            isPlainAt(index));
+            isPlainAt(index),
+            Tenants.orNull(tenantAt(index)));
     return new Rows.Stored(slot, cells.get(FILE_OR_RANK, index), null);
   }
 

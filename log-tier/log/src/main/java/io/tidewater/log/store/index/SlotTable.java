@@ -1,14 +1,17 @@
 package io.tidewater.log.store.index;
 
+import io.tidewater.protocol.wire.Extension;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What memory knows of one spill file's slots. They are in one blob of the index: first all in full
- * rows, in order of {@link #placeOf}, and then in brief rows by sequence number.
+ * rows, in order of {@link #placeOf}, and then in brief rows by sequence number. A {@link
+ * TenantTable} may follow.
  */
 final class SlotTable {
   static final int SLOTS_PER_ROW = 128;
@@ -22,7 +25,13 @@ final class SlotTable {
    * @param plainLanes a bitmap of the lanes that have plain slots here
    */
   record Summary(
-      long file, long first, long last, byte[] plainLanes, byte[] fullRows, byte[] briefRows) {}
+      long file,
+      long first,
+      long last,
+      byte[] plainLanes,
+      byte[] fullRows,
+      byte[] briefRows,
+      @Extension(749) TenantTable.@Nullable Summary tenants) {}
 
   record Encoded(Summary summary, byte[] blob) {}
 
@@ -34,7 +43,7 @@ final class SlotTable {
     private final Columns cells;
     private final int start;
 
-    private Fences(byte[] bytes, int start) {
+    Fences(byte[] bytes, int start) {
       cells = new Columns(bytes, 2);
       this.start = start;
     }
@@ -57,7 +66,7 @@ final class SlotTable {
     }
   }
 
-  private interface RowEncoder {
+  interface RowEncoder {
     byte[] encode(int from, int to);
   }
 
@@ -67,6 +76,12 @@ final class SlotTable {
   private final RoaringBitmap plainLanes;
   private final Fences fullRows;
   private final Fences briefRows;
+  private final @Nullable TenantTable tenants;
+
+  /**
+   * The jobs that may exist, counted from the first; null for all. It is replaced, never changed.
+   */
+  private volatile @Nullable RoaringBitmap live;
 
   /** The jobs that may have a status row, counted from the first. It is replaced, never changed. */
   private volatile RoaringBitmap withStatus = new RoaringBitmap();
@@ -78,6 +93,10 @@ final class SlotTable {
     plainLanes = Bitmaps.fromBytes(summary.plainLanes());
     fullRows = new Fences(summary.fullRows(), 0);
     briefRows = new Fences(summary.briefRows(), fullRows.startOf(fullRows.rows()));
+    tenants =
+        summary.tenants() == null
+            ? null
+            : new TenantTable(summary.tenants(), briefRows.startOf(briefRows.rows()));
   }
 
   long file() {
@@ -110,6 +129,26 @@ final class SlotTable {
 
   void setWithStatus(RoaringBitmap jobs) {
     withStatus = jobs;
+  }
+
+  void setLive(RoaringBitmap jobs) {
+    live = jobs;
+  }
+
+  /** False once a checkpoint has seen the job finish, or get a status. */
+  boolean mayBePlain(long sequence) {
+    RoaringBitmap jobs = live;
+    int bit = (int) (sequence - first);
+    return (jobs == null || jobs.contains(bit)) && !withStatus.contains(bit);
+  }
+
+  @Nullable TenantTable tenants() {
+    return tenants;
+  }
+
+  /** Those with a plain job that has no tenant. */
+  RoaringBitmap untenantedLanes() {
+    return tenants == null ? plainLanes : tenants.untenantedLanes();
   }
 
   /** Plain slots come first, so that a lane's are found without passing over its others. */
@@ -159,14 +198,21 @@ final class SlotTable {
             SLOTS_PER_BRIEF_ROW,
             i -> slots.get(i).sequence(),
             (from, to) -> SlotRow.encode(i -> ranks[from + i], slots.subList(from, to), true));
+    TenantTable.Summary tenants = TenantTable.append(blob, placed, file.first());
     return new Encoded(
         new Summary(
-            file.id(), file.first(), file.last(), Bitmaps.toBytes(plainLanes), fullRows, briefRows),
+            file.id(),
+            file.first(),
+            file.last(),
+            Bitmaps.toBytes(plainLanes),
+            fullRows,
+            briefRows,
+            tenants),
         blob.toByteArray());
   }
 
   /** Returns their fences. */
-  private static byte[] appendRows(
+  static byte[] appendRows(
       ByteArrayOutputStream blob, int slots, int perRow, IntToLongFunction keys, RowEncoder rows) {
     long[][] fences = new long[2][Math.ceilDiv(slots, perRow)];
     for (int row = 0; row * perRow < slots; row++) {

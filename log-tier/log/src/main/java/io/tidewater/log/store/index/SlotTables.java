@@ -10,8 +10,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.agrona.collections.IntIntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -71,7 +73,9 @@ public final class SlotTables {
      */
     public void publish() {
       for (SpillFile file : changed) {
-        Objects.requireNonNull(tableOf(tables, file.first())).setWithStatus(file.withStatus());
+        SlotTable table = Objects.requireNonNull(tableOf(tables, file.first()));
+        table.setWithStatus(file.withStatus());
+        table.setLive(file.live());
       }
       replaced.removeAll(deleted);
       replaced.addAll(dropped);
@@ -89,12 +93,19 @@ public final class SlotTables {
     void visit(SlotRow row, int index, int table);
   }
 
+  interface PlainVisitor {
+    boolean goesOn(SlotRow row, int index);
+  }
+
   private final Index index;
   private final Keys keys;
   private final List<Long> replaced = new ArrayList<>();
 
   /** In order of sequence number. Background tasks read it, so it is replaced whole. */
   private volatile List<SlotTable> tables = List.of();
+
+  /** Those in which any of the tables has a job with a tenant. */
+  private volatile RoaringBitmap tenantLanes = new RoaringBitmap();
 
   SlotTables(Index index, Keys keys) {
     this.index = index;
@@ -116,6 +127,7 @@ public final class SlotTables {
             return replaced.add(table.file());
           }
           table.setWithStatus(file.withStatus().clone());
+          table.setLive(file.live().clone());
           return found.add(table);
         });
     use(found);
@@ -124,6 +136,30 @@ public final class SlotTables {
   private void use(List<SlotTable> unordered) {
     unordered.sort(Comparator.comparingLong(table -> table.first()));
     tables = List.copyOf(unordered);
+    tenantLanes = RoaringBitmap.or(tenantTables().map(TenantTable::lanes).iterator());
+  }
+
+  private Stream<TenantTable> tenantTables() {
+    return tables.stream().map(SlotTable::tenants).filter(Objects::nonNull);
+  }
+
+  public boolean hasTenants() {
+    return !tenantLanes.isEmpty();
+  }
+
+  public boolean hasTenantsIn(int lane) {
+    return tenantLanes.contains(lane);
+  }
+
+  /** Clears every {@link TenantWalk.Mark}. */
+  public void forgetMarks() {
+    tenantTables().forEach(TenantTable::forgetMarks);
+  }
+
+  /** Gives the walk of a lane, over the tables as they are now. */
+  public IntFunction<TenantWalk> walksFrom(TenantWalk.Start start) {
+    List<SlotTable> now = tables;
+    return lane -> new TenantWalk(this, now, lane, start);
   }
 
   /** To be called between checkpoints. */
@@ -152,9 +188,12 @@ public final class SlotTables {
     LongArrayList ranks = new LongArrayList();
     visitBrief(
         now, sequences, (row, at, table) -> ranks.addLong((long) table << 32 | row.rankAt(at)));
+    return readRanked(now, ranks.toLongArray());
+  }
 
-    List<Rows.Stored> found = new ArrayList<>(ranks.size());
-    long[] inOrder = ranks.toLongArray();
+  /** Each is a table's place above 32 bits of a full slot's rank. It sorts them. */
+  List<Rows.Stored> readRanked(List<SlotTable> now, long[] inOrder) throws IOException {
+    List<Rows.Stored> found = new ArrayList<>(inOrder.length);
     Arrays.sort(inOrder);
     for (int next = 0; next < inOrder.length; ) {
       long rowKey = inOrder[next] / SlotTable.SLOTS_PER_ROW;
@@ -226,30 +265,41 @@ public final class SlotTables {
       throws IOException {
     List<SlotTable> all = tables;
     List<Rows.Stored> found = new ArrayList<>();
-    long endPlace = SlotTable.placeOf(true, lane, SpillFile.SPAN_MAX - 1) + 1;
-
     for (int i = indexFrom(all, fromSequence); i < all.size() && found.size() < count; i++) {
-      SlotTable table = all.get(i);
-      if (!table.plainLanes().contains(lane)) {
-        continue;
-      }
-      long fromPlace = SlotTable.placeOf(true, lane, Math.max(0, fromSequence - table.first()));
-      for (int number = table.fullRows().rowFrom(fromPlace);
-          number < table.fullRows().rows() && found.size() < count;
-          number++) {
-        SlotRow row = readFull(table, number);
-        int end = Columns.search(row.size(), at -> table.placeAt(row, at), endPlace);
-        for (int at = Columns.search(end, each -> table.placeAt(row, each), fromPlace);
-            at < end && found.size() < countMax;
-            at++) {
-          found.add(row.get(at));
-        }
-        if (end < row.size()) {
-          break;
-        }
+      if (all.get(i).plainLanes().contains(lane)) {
+        visitPlain(
+            all.get(i),
+            lane,
+            fromSequence,
+            (row, at) ->
+                found.add(row.get(at)) && found.size() < (at + 1 < row.size() ? countMax : count));
       }
     }
     return found;
+  }
+
+  /** Visits a lane's plain slots from a number on. Returns false if the visitor stopped it. */
+  boolean visitPlain(SlotTable table, int lane, long fromSequence, PlainVisitor visitor)
+      throws IOException {
+    long fromPlace = SlotTable.placeOf(true, lane, Math.max(0, fromSequence - table.first()));
+    long endPlace = SlotTable.placeOf(true, lane, SpillFile.SPAN_MAX - 1) + 1;
+    for (int number = table.fullRows().rowFrom(fromPlace);
+        number < table.fullRows().rows();
+        number++) {
+      SlotRow row = readFull(table, number);
+      int end = Columns.search(row.size(), at -> table.placeAt(row, at), endPlace);
+      for (int at = Columns.search(end, each -> table.placeAt(row, each), fromPlace);
+          at < end;
+          at++) {
+        if (!visitor.goesOn(row, at)) {
+          return false;
+        }
+      }
+      if (end < row.size()) {
+        break;
+      }
+    }
+    return true;
   }
 
   /** Visits these jobs' offsets and lengths. False if a checkpoint has replaced the file. */
@@ -275,10 +325,12 @@ public final class SlotTables {
     return new SlotRow(read(table, table.fullRows(), row), false);
   }
 
-  private byte[] read(SlotTable table, SlotTable.Fences rows, int row) throws IOException {
-    return Objects.requireNonNull(
-        index.read(
-            keys.of(Keys.SLOT_BLOB, table.file()), rows.startOf(row), rows.startOf(row + 1)));
+  byte[] read(SlotTable table, SlotTable.Fences rows, int row) throws IOException {
+    return read(table, rows.startOf(row), rows.startOf(row + 1));
+  }
+
+  byte[] read(SlotTable table, int from, int to) throws IOException {
+    return Objects.requireNonNull(index.read(keys.of(Keys.SLOT_BLOB, table.file()), from, to));
   }
 
   private static @Nullable SlotTable tableOf(List<SlotTable> all, long sequence) {
@@ -287,7 +339,7 @@ public final class SlotTables {
   }
 
   /** Of the first table that ends at this number or later. */
-  private static int indexFrom(List<SlotTable> all, long sequence) {
+  static int indexFrom(List<SlotTable> all, long sequence) {
     return Columns.search(all.size(), at -> all.get(at).last(), sequence);
   }
 }

@@ -2,6 +2,7 @@ package io.tidewater.log.store.resend;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /** An ordered set of longs for numbers that mostly join at the end and leave from the front. */
 public class SortedLongs {
@@ -24,6 +25,10 @@ public class SortedLongs {
 
   public long first() {
     return values[Objects.checkIndex(start, end)];
+  }
+
+  public void forEach(LongConsumer visitor) {
+    Arrays.stream(values, start, end).forEach(visitor);
   }
 
   public boolean contains(long value) {

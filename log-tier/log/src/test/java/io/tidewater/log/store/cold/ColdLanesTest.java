@@ -102,12 +102,11 @@ class ColdLanesTest {
             1));
 
     LaneRows.Page first = rows.listAfter(new TypeName("q", ""), 2);
-    LaneRows.Page second =
-        rows.listAfter(new TypeName("q", Objects.requireNonNull(first.last())), 2);
+    LaneRows.Page second = rows.listAfter(Objects.requireNonNull(first.last()), 2);
     List<String> queues = new ArrayList<>();
     rows.forEachQueue(queues::add);
 
-    assertThat(first.last()).isEqualTo("b");
+    assertThat(first.last()).isEqualTo(new TypeName("q", "b"));
     assertThat(second.numbers()).hasSize(1);
     assertThat(second.last()).isNull();
     assertThat(queues).containsExactlyInAnyOrder("q", "qb");

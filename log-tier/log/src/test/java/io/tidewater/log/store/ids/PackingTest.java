@@ -45,7 +45,7 @@ class PackingTest {
       List<Rows.Slot> slots = new ArrayList<>();
       for (int i = 0; i < 100_000; i++) {
         if (table.bucketOf(ScopedId.keyOf(hashes[i])) / table.bucketsPerSlice() == slice) {
-          slots.add(new Rows.Slot(i, hashes[i], 1, 0, 100, 0, true));
+          slots.add(new Rows.Slot(i, hashes[i], 1, 0, 100, 0, true, null));
         }
       }
       var ids = Collections.nCopies(slots.size(), new IdEntries.Listed("q", new byte[0]));

@@ -67,7 +67,8 @@ class SlotTablesTest {
                 random.nextInt(1 << 26),
                 random.nextInt(1 << 20),
                 random.nextLong(1L << 42),
-                random.nextInt(5) > 0));
+                random.nextInt(5) > 0,
+                random.nextInt(50) > 0 ? null : random.nextLong(1, 1L << 62)));
         written.add(new Rows.Stored(slots.getLast(), id, null));
       }
     }

@@ -1,0 +1,138 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.platform.Invariant;
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.TypeName;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One priority of a type: its backlog, and its buffered jobs. Those stand in order of arrival,
+ * except that tenants take turns.
+ */
+public final class Lane {
+  public static final int BYTES = 256;
+
+  /** Lower priorities wait no longer for a pull of this one. */
+  private static final long AWAITED_MAX = 100 * Nanos.MILLI;
+
+  private final JobType type;
+  private final TypeName name;
+  private final Backlog backlog = new Backlog();
+  private int buffered;
+  private @Nullable BufferedJob oldest;
+  private @Nullable BufferedJob newest;
+
+  /** Null until two tenants have jobs here at once. */
+  private @Nullable Rounds rounds;
+
+  private long awaitedSince = Nanos.NEVER;
+
+  Lane(JobType type, TypeName name) {
+    this.type = type;
+    this.name = name;
+  }
+
+  public JobType type() {
+    return type;
+  }
+
+  public TypeName name() {
+    return name;
+  }
+
+  public Priority priority() {
+    return name.priority();
+  }
+
+  public Backlog backlog() {
+    return backlog;
+  }
+
+  public int buffered() {
+    return buffered;
+  }
+
+  /** The first in line. */
+  @Nullable BufferedJob oldest() {
+    return oldest;
+  }
+
+  public @Nullable BufferedJob newest() {
+    return newest;
+  }
+
+  public boolean isBehind(long now) {
+    return oldest != null && now - oldest.dueAt() > JobType.BEHIND;
+  }
+
+  /** Whether retries may be stuck in the log, behind the first attempts that the breaker holds. */
+  public boolean mayHaveRetriesWaiting() {
+    return type.breaker().isOpen() && oldest != null && !oldest.isRetry();
+  }
+
+  /** For an empty lane: whether a lower one should leave the next slot for jobs on their way. */
+  boolean isAwaited(long now) {
+    if (!backlog.isBeingPulled()) {
+      awaitedSince = Nanos.NEVER;
+      return false;
+    }
+    awaitedSince = awaitedSince == Nanos.NEVER ? now : awaitedSince;
+    return now - awaitedSince < AWAITED_MAX;
+  }
+
+  void add(BufferedJob job) {
+    buffered++;
+    awaitedSince = Nanos.NEVER;
+    if (rounds == null && oldest != null && !Objects.equals(oldest.tenant(), job.tenant())) {
+      rounds = new Rounds(oldest);
+    }
+    boolean failing = type.breaker().isOpen();
+    BufferedJob before = rounds == null || failing ? placeByTime(job, failing) : rounds.add(job);
+    BufferedJob after = before == null ? oldest : before.newer();
+    job.linkBetween(before, after);
+    oldest = before == null ? job : oldest;
+    newest = after == null ? job : newest;
+    if (rounds != null && failing) {
+      rounds.addLinked(job);
+    }
+  }
+
+  /** The job that it is to follow. */
+  private @Nullable BufferedJob placeByTime(BufferedJob job, boolean failing) {
+    // While the breaker is open, the jobs that may pass it must stand first.
+    BufferedJob before = failing && job.isRetry() ? null : newest;
+    // A job that went back for its new payload takes its place again.
+    boolean isReplaced = job.relayed().job().version() != null;
+    while (before != null
+        && (failing ? !before.isRetry() : isReplaced)
+        && before.dueAt() > job.dueAt()) {
+      before = before.older();
+    }
+    return before;
+  }
+
+  void remove(BufferedJob job) {
+    if (rounds != null) {
+      rounds.remove(job);
+    }
+    oldest = job.older() == null ? job.newer() : oldest;
+    newest = job.newer() == null ? job.older() : newest;
+    job.unlink();
+    buffered--;
+    rounds = buffered == 0 ? null : rounds;
+    Invariant.check(
+        (buffered == 0) == (oldest == null), "a lane counts the jobs in its line", name);
+  }
+
+  /** Follows the opening of the breaker. */
+  void putRetriesFirst() {
+    for (BufferedJob job = oldest, next; job != null; job = next) {
+      next = job.newer();
+      if (job.isRetry()) {
+        remove(job);
+        add(job);
+      }
+    }
+  }
+}

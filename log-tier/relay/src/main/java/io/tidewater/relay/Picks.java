@@ -1,0 +1,93 @@
+package io.tidewater.relay;
+
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.entry.JobRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs that one pull has chosen, which count as in flight from then on. */
+final class Picks {
+  enum Result {
+    CHOSEN,
+    /** It returns to the lane when whatever has it lets go. */
+    PASSED_OVER,
+    /** It waits on, and so must those behind it. */
+    LEFT
+  }
+
+  private final ShardLeader leader;
+  private final InFlight inFlight;
+  private final QueueLanes queue;
+  private final @Nullable Session session;
+  private final List<JobRef> jobs = new ArrayList<>();
+  private long bytesLeft;
+  private int nextBytes;
+  private boolean outOfRoom;
+
+  Picks(Relay relay, QueueLanes queue, @Nullable Session session, long bytesMax) {
+    this.queue = queue;
+    this.session = session;
+    leader = relay.leader();
+    inFlight = relay.inFlight();
+    bytesLeft = bytesMax;
+  }
+
+  List<JobRef> jobs() {
+    return jobs;
+  }
+
+  /** The weight of a job that was left because it alone is too much; else 0. */
+  int nextBytes() {
+    return nextBytes;
+  }
+
+  boolean isOutOfRoom() {
+    return outOfRoom;
+  }
+
+  /** Chooses a due job, unless there are {@code jobsMax} already. */
+  Result offer(JobRef job, int jobsMax) {
+    Result result = dismiss(job);
+    if (result != null) {
+      return result;
+    }
+    // A later payload's size may be known only when it is loaded.
+    int bytes = job.version() == null ? estimatedWeight(job) : 0;
+    if (jobs.size() >= jobsMax || bytes > bytesLeft) {
+      nextBytes = jobs.isEmpty() && jobsMax > 0 ? bytes : 0;
+      outOfRoom |= jobs.size() < jobsMax;
+      return Result.LEFT;
+    }
+    bytesLeft -= bytes;
+    jobs.add(job);
+    inFlight.add(Objects.requireNonNull(session), queue, job).setLoading(true);
+    return Result.CHOSEN;
+  }
+
+  /** Ends a lease or a job whose time is up. Null if the job may be chosen. */
+  @Nullable Result dismiss(JobRef job) {
+    if (inFlight.contains(job.sequence()) || !leader.mayRelay(job)) {
+      return Result.PASSED_OVER;
+    }
+    if (job.isLeased()) {
+      leader.expiry().endLeaseIfOver(job);
+      return Result.PASSED_OVER;
+    }
+    if (leader.expiry().isOverdue(job)) {
+      return leader.expiry().tryExpire(job) ? Result.PASSED_OVER : Result.LEFT;
+    }
+    return null;
+  }
+
+  /**
+   * Near {@link io.tidewater.protocol.Job#weightBytes}, which is known only once the job is read.
+   */
+  static int estimatedWeight(JobRef job) {
+    return job.length()
+        + (job.tenantIfAny() == null ? 256 : 448)
+        + job.name().queue().length()
+        + job.name().type().length();
+  }
+}
