@@ -10,6 +10,8 @@ public interface Background {
   enum Pool {
     /** One task at a time, in order. */
     WAL,
+    /** Making the log's next file ready. Tasks may overlap. */
+    WAL_FILES,
     /** Short index reads on the path of an enqueue. Tasks may overlap. */
     LOOKUP,
     /** Reads of payloads and index ranges. Tasks may overlap. */

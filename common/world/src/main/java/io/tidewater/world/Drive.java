@@ -375,6 +375,7 @@ public final class Drive implements Disk {
     if (!folderOf(from).equals(folderOf(to))) {
       // A journal never keeps a move and loses what came before it.
       syncFolder(folderOf(from));
+      world.count("file moved to " + folderOf(to));
     }
     change(new NameChange(folderOf(to), from, to, file));
   }

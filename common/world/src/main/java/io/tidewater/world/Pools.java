@@ -79,7 +79,7 @@ final class Pools implements Background {
           switch (pool) {
             case READ -> drive.readQueueNanos;
             case MAINTENANCE -> drive.maintenanceQueueNanos;
-            case WAL, LOOKUP, PROMPT_READ -> 0;
+            case WAL, WAL_FILES, LOOKUP, PROMPT_READ -> 0;
           };
       world.afterNanos(queued + waitNanos(), () -> offThread.accept(this::run));
     }
@@ -113,7 +113,7 @@ final class Pools implements Background {
       return world.latencyNanos(
           switch (pool) {
             case WAL -> half;
-            case MAINTENANCE -> 4 * half;
+            case WAL_FILES, MAINTENANCE -> 4 * half;
             case LOOKUP, READ, PROMPT_READ -> half + drive.readDelayNanos;
           });
     }

@@ -132,6 +132,34 @@ class KeptSegmentsTest {
     assertIntactAfterAPowerCut(i -> i < jobs && i % 50 >= 16);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void theLogWritesOverEmptiedSegmentsAndLosesNothingToPowerCuts(long seed) {
+    LogCluster alone = new LogCluster(seed, QUOTA_BYTES, List.of(1));
+    Host<LogNode> host = alone.host(1);
+    int rounds = 6;
+    for (int round = 0; round < rounds; round++) {
+      alone.enqueueBacklog(round + PREFIX, 1_500);
+      for (int i = 0; round > 0 && i < 1_500; i++) {
+        alone.cancel((round - 1) + PREFIX + i);
+      }
+      alone.enqueueBacklog("late-" + round + PREFIX, 50);
+      if (round % 2 == 1) {
+        host.crashAtDiskOperation(1 + alone.world.random().nextInt(40), true);
+        alone.world.runUntil(() -> !host.isUp(), 5_000);
+        host.powerLoss();
+        host.start();
+      }
+    }
+
+    assertThat(alone.world.counts()).containsKey("file moved to wal");
+    for (int i = 0; i < 1_500; i++) {
+      String id = (rounds - 1) + PREFIX + i;
+      assertThat(alone.lookUp(id).getFirst().job().payload()).isEqualTo(LogCluster.payloadOf(id));
+    }
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+  }
+
   @Test
   void aFewOldJobsPinNoSegments() {
     fill();

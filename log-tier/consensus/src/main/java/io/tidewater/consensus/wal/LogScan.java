@@ -170,7 +170,7 @@ final class LogScan {
     if (first == null) {
       unusedFiles.add(file);
     } else {
-      segments.add(new Segment(file, Segment.sequenceOf(first.position()), first.salt()));
+      segments.add(new Segment(file, Segment.sequenceOf(first.position()), first.salt(), 0));
     }
   }
 

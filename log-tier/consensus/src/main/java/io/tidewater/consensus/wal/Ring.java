@@ -9,7 +9,6 @@ import io.tidewater.platform.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -40,16 +39,11 @@ public final class Ring implements WalReader, WalSegments {
   private static final long USUAL_SEGMENT_BYTES_MIN = 4 << 20;
   private static final long SEGMENT_BYTES_MAX = 16 << 20;
 
-  /**
-   * A file that has left the ring. One that is now a {@code spare} is cleared, any other deleted.
-   */
-  record Retired(SegmentFile file, boolean spare) {}
-
   private final long bytesMax;
   private final Disk disk;
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final ArrayDeque<SegmentFile> spares = new ArrayDeque<>();
-  private final List<Retired> retired = new ArrayList<>();
+  private final FileChores chores;
   private final LongAdder readBytes = new LongAdder();
   private int segmentBytes;
   private int filesWanted;
@@ -60,6 +54,10 @@ public final class Ring implements WalReader, WalSegments {
   /** Those of the reserve for which the disk has had no room since the start. */
   private int missingFiles;
 
+  /** It is being made ready for the next segment. */
+  private @Nullable SegmentFile nextFile;
+
+  private Emptied emptied = () -> null;
   private int lastFileNumber;
   private long pinnedFrom;
   private long durableEnd;
@@ -76,6 +74,7 @@ public final class Ring implements WalReader, WalSegments {
           "the write-ahead log needs at least " + BYTES_MIN + " bytes, got " + bytesMax);
     }
     this.disk = disk;
+    chores = new FileChores(disk);
     this.bytesMax = bytesMax;
     long smallest = Math.min(USUAL_SEGMENT_BYTES_MIN, bytesMax / FILES_MIN);
     long bytes = Math.clamp(bytesMax / 32, smallest, SEGMENT_BYTES_MAX);
@@ -241,6 +240,20 @@ public final class Ring implements WalReader, WalSegments {
     }
   }
 
+  @Override
+  public boolean has(long sequence) {
+    return segments.containsKey(sequence);
+  }
+
+  @Override
+  public void recycle(Emptied files) {
+    emptied = files;
+  }
+
+  FileChores chores() {
+    return chores;
+  }
+
   long readBytes() {
     return readBytes.sum();
   }
@@ -261,10 +274,20 @@ public final class Ring implements WalReader, WalSegments {
   /** Starts a segment. It needs a {@linkplain #freeSegments free} one. */
   Segment advance(long salt) {
     long sequence = segments.isEmpty() ? 1 : segments.lastKey() + 1;
-    Segment segment = new Segment(takeFile(), sequence, salt);
+    SegmentFile file = nextFile != null ? nextFile : takeFile();
+    nextFile = null;
+    Segment segment = new Segment(file, sequence, salt, chores.count());
     segments.put(sequence, segment);
     recount();
     return segment;
+  }
+
+  /** Chooses the next segment's file early, unless room is short enough to change the choice. */
+  void prepareNextFile() {
+    if (nextFile == null && !diskFull && freeSegments() > 2) {
+      nextFile = takeFile();
+      recount();
+    }
   }
 
   /** Under any limit the ring stops growing, and above it gives up idle files. */
@@ -303,13 +326,6 @@ public final class Ring implements WalReader, WalSegments {
     return usableFiles > RESERVE_FILES && idleFiles > 1;
   }
 
-  /** Oldest first, for the next write to see to. */
-  List<Retired> takeRetired() {
-    List<Retired> taken = List.copyOf(retired);
-    retired.clear();
-    return taken;
-  }
-
   void syncedThrough(long position) {
     durableEnd = position;
   }
@@ -333,6 +349,14 @@ public final class Ring implements WalReader, WalSegments {
   /** While the disk is full, the ring makes do with the whole files that it has. */
   void setDiskFull(boolean full) {
     diskFull = full || isLimited() || lacksReserve();
+    if (diskFull && nextFile != null) {
+      if (isWhole(nextFile)) {
+        spares.addFirst(nextFile);
+      } else {
+        chores.unlink(nextFile);
+      }
+      nextFile = null;
+    }
     recount();
   }
 
@@ -371,7 +395,7 @@ public final class Ring implements WalReader, WalSegments {
   }
 
   public long diskBytes() {
-    long bytes = (long) spares.size() * segmentBytes;
+    long bytes = (long) spares.size() * segmentBytes + (nextFile == null ? 0 : nextFile.size());
     for (Segment segment : segments.values()) {
       bytes += segment.file().isGivenAway() ? 0 : segment.file().size();
     }
@@ -388,19 +412,28 @@ public final class Ring implements WalReader, WalSegments {
       }
       SegmentFile oldest = segments.pollFirstEntry().getValue().file();
       boolean reusable = isWhole(oldest) && files() < filesMax;
-      if (reusable && !(savesSpares && spares.size() < RESERVE_FILES)) {
+      if (!reusable) {
+        chores.unlink(oldest);
+        continue;
+      }
+      chores.clear(oldest);
+      if (!savesSpares || spares.size() >= RESERVE_FILES) {
         return oldest;
       }
-      retired.add(new Retired(oldest, reusable));
-      if (reusable) {
-        spares.add(oldest);
-      }
+      spares.add(oldest);
     }
-    return newFile();
+    SegmentFile file = newFile();
+    String old = emptied.take();
+    if (old != null) {
+      chores.recycle(old, file, segmentBytes);
+    }
+    chores.create(file);
+    return file;
   }
 
   private void recount() {
     idleFiles = spares.size() + count(s -> s.sequence() < pinnedFrom && isWhole(s.file()));
+    idleFiles += nextFile != null && isWhole(nextFile) ? 1 : 0;
     pinnedFiles = count(s -> s.sequence() >= pinnedFrom && (!diskFull || isWhole(s.file())));
     int neededFiles = count(s -> s.sequence() >= pinnedFrom) + RESERVE_FILES;
     filesMax = Math.clamp(neededFiles, filesWanted, filesMax);
@@ -409,7 +442,7 @@ public final class Ring implements WalReader, WalSegments {
   }
 
   private int files() {
-    return segments.size() + spares.size();
+    return segments.size() + spares.size() + (nextFile == null ? 0 : 1);
   }
 
   private int count(Predicate<Segment> test) {

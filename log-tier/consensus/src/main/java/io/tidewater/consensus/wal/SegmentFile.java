@@ -61,6 +61,10 @@ final class SegmentFile {
     givenAway = wasLinkedAtStart;
   }
 
+  boolean isOpen() {
+    return file != null;
+  }
+
   void open() throws IOException {
     if (file == null) {
       DiskFile opened = disk.open(name());

@@ -41,6 +41,11 @@ public final class Wal {
   private final List<GroupStore> leaving = new ArrayList<>();
 
   private final List<Runnable> afterRemovals = new ArrayList<>();
+
+  /** That of the last write, unless it failed. */
+  private @Nullable Segment lastSegment;
+
+  private long choresBegun;
   private long durableEnd;
   private long writtenEnd;
   private boolean mayHaveWork = true;
@@ -64,9 +69,7 @@ public final class Wal {
     stores = recovery.stores();
     foundDamage = recovery.foundDamage();
     long incarnation = platform.random().nextLong();
-    writer =
-        new BatchWriter(
-            platform.disk(), platform.clock(), ring.segmentBytes(), incarnation, recovery.end());
+    writer = new BatchWriter(platform.disk(), platform.clock(), ring, incarnation, recovery.end());
     durableEnd = recovery.end();
     writtenEnd = durableEnd;
     batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);
@@ -200,6 +203,7 @@ public final class Wal {
     if (writesUnderWay == 0) {
       deleteExcessFile();
     }
+    beginChores();
     if (!mayHaveWork || time.millis() < retryAtMillis) {
       return;
     }
@@ -261,13 +265,50 @@ public final class Wal {
       writesUnderWay++;
       oneAtATime = true;
       busySinceMillis = time.millis();
-      platform.background().run(Pool.WAL, () -> writer.delete(file), _ -> finished(0, false));
+      ring.chores().unlinkDurably(file);
+      doChores(Pool.WAL, () -> finished(0, false));
     }
+  }
+
+  private void beginChores() {
+    if (choresBegun < ring.chores().count()) {
+      doChores(Pool.WAL_FILES, () -> {});
+    }
+  }
+
+  /** Those that find no room stay in line, for the next call or the writer. */
+  private void doChores(Pool pool, Runnable then) {
+    FileChores chores = ring.chores();
+    long count = chores.count();
+    choresBegun = count;
+    platform
+        .background()
+        .run(
+            pool,
+            () -> {
+              chores.finish(count);
+              return count;
+            },
+            _ -> then.run(),
+            failure -> {
+              noteFull(failure);
+              then.run();
+            });
+  }
+
+  private void wroteTo(Segment segment) {
+    if (lastSegment == null || lastSegment.sequence() != segment.sequence()) {
+      if (lastSegment != null && lastSegment.file().size() < ring.segmentBytes()) {
+        ring.chores().fillOut(lastSegment.file(), ring.segmentBytes());
+      }
+      ring.prepareNextFile();
+      batcher.dropEntriesThatLeftTheRing();
+    }
+    lastSegment = segment;
   }
 
   private void write(Batch batch) {
     Segment target = batcher.segment();
-    List<Ring.Retired> retired = ring.takeRetired();
     long previousEnd = writtenEnd;
     int removalCount = batcher.pendingRemovals();
     boolean grows = !ring.isWhole(target.file());
@@ -281,7 +322,7 @@ public final class Wal {
         .background()
         .run(
             Pool.WAL,
-            () -> writer.write(batch, target, previousEnd, retired, uncached, onlyCopy),
+            () -> writer.write(batch, target, previousEnd, uncached, onlyCopy),
             written -> {
               if (grows && !uncached) {
                 cacheUse.grew(BatchHeader.padded(batch.recordBytes()), written.copyNanos());
@@ -289,6 +330,7 @@ public final class Wal {
               batcher.removalsWritten(removalCount);
               durableEnd = written.end();
               batch.succeeded(writesUnderWay > 1);
+              wroteTo(target);
               finished(batch.recordBytes(), false);
               tellIfRemoved();
             },
@@ -325,11 +367,16 @@ public final class Wal {
     release();
   }
 
-  private void makeDo(IOException failure, Batch batch, boolean inWholeFile) {
+  private void noteFull(IOException failure) {
     if (!(failure instanceof DiskFullException)) {
       throw new UncheckedIOException(failure);
     }
     space.ranOut();
+  }
+
+  private void makeDo(IOException failure, Batch batch, boolean inWholeFile) {
+    noteFull(failure);
+    lastSegment = null;
     retryAtMillis = inWholeFile ? time.millis() + FULL_DISK_RETRY_MILLIS : retryAtMillis;
     batcher.failed(batch, inWholeFile);
     batch.failed();

@@ -69,6 +69,17 @@ class WalTest {
     }
   }
 
+  @Test
+  void theNextFileIsThereBeforeTheLogComesToIt() {
+    Cluster cluster = Cluster.ofOneGroup(1, 1, WAL_BYTES);
+    cluster.commit(1, 30, 5_000);
+    cluster.world.runFor(100);
+    int newest = Objects.requireNonNull(wal(cluster, 1).ring().newest()).file().number();
+    assertThat(cluster.host(1).drive().fileSizes())
+        .containsEntry("wal/" + (newest - 1), wal(cluster, 1).ring().segmentBytes())
+        .containsEntry("wal/" + (newest + 1), 0);
+  }
+
   @Seeds
   void aFailedSyncStopsTheNode(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 1, WAL_BYTES);

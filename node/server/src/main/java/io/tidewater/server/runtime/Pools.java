@@ -19,6 +19,7 @@ public final class Pools implements Background, AutoCloseable {
   public Pools(NodeLoop loop, int cores) {
     this.loop = loop;
     add(Pool.WAL, 1);
+    add(Pool.WAL_FILES, 1);
     add(Pool.LOOKUP, Math.clamp(cores / 2, 1, 2));
     // Readers mostly wait for the disk, so even one core has use for several.
     add(Pool.READ, Math.clamp(2L * cores, 4, 8));

@@ -85,6 +85,7 @@ public final class KeptSegments {
     segmentsPerGroup = (int) Math.max(1, 5L * fileBytesMax / 2 / wal.segmentBytes());
     compaction = new KeptCompaction(space);
     deleter = new SegmentDeleter(platform, wal);
+    wal.recycle(deleter);
   }
 
   /** A shard's hot jobs count when a group is judged. */
