@@ -7,6 +7,7 @@ import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.copy.CatchUp;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
+import io.tidewater.log.copy.PageStreams;
 import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
@@ -59,6 +60,7 @@ final class Replica implements StateMachine {
   private final Checkpointer checkpointer;
   private final Provenance provenance;
   private final CatchUp catchUp;
+  private final PageStreams pageStreams;
   private final Repair repair;
   private final PendingRequests pending;
   private @Nullable ShardLeader leader;
@@ -84,6 +86,9 @@ final class Replica implements StateMachine {
             context.quota()::hasMemory,
             context.quota());
     group.admitBySpace(context.quota());
+    pageStreams =
+        new PageStreams(
+            new PageSource(store, group), context.sizes().pageBytes(), platform.network());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
     pending = new PendingRequests(group, platform, () -> topology().map().version());
   }
@@ -241,11 +246,14 @@ final class Replica implements StateMachine {
     if (request.giveAway() && leader != null && leader.isOpen()) {
       leader.hashRange().giveAway(request.firstHash());
     }
+    if (request.asker() == shard) {
+      pageStreams.serve(from, request);
+      return;
+    }
     // A split's page becomes one log entry of the child.
-    int pageBytes =
-        request.asker() == shard ? context.sizes().pageBytes() : 2 * context.sizes().entryBytes();
     new PageSource(store, group)
-        .serve(request, pageBytes, page -> platform.network().send(from, page));
+        .serve(
+            request, 2 * context.sizes().entryBytes(), page -> platform.network().send(from, page));
   }
 
   void tick() {

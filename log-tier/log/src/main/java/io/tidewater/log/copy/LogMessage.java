@@ -34,6 +34,7 @@ public sealed interface LogMessage extends Message {
    * @param wantJobs false if the asker has no room, and only wants to hear what has finished
    * @param firstHash jobs with lower hashes are left out
    * @param giveAway the child is nearly level, so the parent should stop serving its hashes
+   * @param window so many pages may be on their way, counting this one
    */
   @Tag(160)
   record PageRequest(
@@ -45,8 +46,14 @@ public sealed interface LogMessage extends Message {
       long sinceIndex,
       boolean wantJobs,
       long firstHash,
-      boolean giveAway)
-      implements LogMessage {}
+      boolean giveAway,
+      @Extension(value = 601, advisory = true) @Nullable Integer window)
+      implements LogMessage {
+    PageRequest startingAt(long first) {
+      return new PageRequest(
+          shard, asker, id, first, haveBelow, sinceIndex, wantJobs, firstHash, giveAway, window);
+    }
+  }
 
   /**
    * The jobs numbered from {@code from} and below {@code to}, each as of some moment from {@code

@@ -19,6 +19,12 @@ import org.roaringbitmap.RoaringBitmap;
 final class Pass {
   private static final long RETRY_MILLIS = 1_000;
 
+  /** Only a far source sends ahead. A near one would just take more from its enqueues. */
+  private static final long ROUND_TRIP_MILLIS_PER_PAGE = 20;
+
+  private static final int TIMED_PAGES = 4;
+  private static final int PAGES_PER_WIDENING = 16;
+
   private final ShardStore store;
   private final Platform platform;
   private final long sinceIndex;
@@ -28,6 +34,10 @@ final class Pass {
   private LogMessage.@Nullable PageRequest asked;
   private long retryAtMillis = Long.MIN_VALUE;
   private @Nullable Checkpoint place;
+  private int pages;
+  private int windowMax = PageStreams.WINDOW_MAX;
+  private long askedAtMillis;
+  private long roundTripMillis = Long.MAX_VALUE;
 
   Pass(ShardStore store, Platform platform, long sinceIndex) {
     this.store = store;
@@ -39,10 +49,19 @@ final class Pass {
   void ask(int node, int source, int asker, boolean wantJobs, long firstHash, boolean giveAway) {
     long now = platform.clock().monotonicMillis();
     if (now >= retryAtMillis || (requestId != 0 && node != askedNode)) {
+      if (retryAtMillis != Long.MIN_VALUE) {
+        // The link may be thin and not long, and pages sent ahead would then only be sent twice.
+        windowMax = Math.ceilDiv(windowMax, 2);
+      }
       // A slow answer to the last try still counts.
       requestId = requestId != 0 ? requestId : platform.random().nextLong() | 1;
       askedNode = node;
+      askedAtMillis = now;
       retryAtMillis = now + RETRY_MILLIS;
+      long window =
+          source == asker && wantJobs && pages >= TIMED_PAGES
+              ? Math.min(windowMax, 1 + roundTripMillis / ROUND_TRIP_MILLIS_PER_PAGE)
+              : 1;
       asked =
           new LogMessage.PageRequest(
               source,
@@ -53,7 +72,8 @@ final class Pass {
               sinceIndex,
               wantJobs,
               firstHash,
-              giveAway);
+              giveAway,
+              window > 1 ? (int) window : null);
       platform.network().send(node, asked);
     }
   }
@@ -73,12 +93,19 @@ final class Pass {
   }
 
   boolean awaits(Page page) {
-    return page.id() == requestId;
+    return page.id() == requestId && page.from() == from;
   }
 
   /** Moves past the page, and returns the jobs here that the source no longer has. */
   long[] advance(Page page) {
-    requestId = 0;
+    if (pages % PAGES_PER_WIDENING == 0) {
+      windowMax = Math.min(windowMax + 1, PageStreams.WINDOW_MAX);
+    }
+    if (pages++ < TIMED_PAGES) {
+      roundTripMillis =
+          Math.min(roundTripMillis, platform.clock().monotonicMillis() - askedAtMillis);
+    }
+    requestId = asked != null && asked.window() != null ? requestId : 0;
     if (page.to() > from || page.ending() != null) {
       retryAtMillis = Long.MIN_VALUE;
     }

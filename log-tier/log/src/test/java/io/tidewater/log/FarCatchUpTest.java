@@ -1,0 +1,48 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.log.copy.LogMessage;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FarCatchUpTest {
+  private static final int JOBS = 3_000;
+  private static final String PREFIX = "a-job-of-three-kilobytes-";
+
+  @ParameterizedTest(name = "{0} us away, losing one page in {1}")
+  @CsvSource({"200,1000,false", "40000,1000,true", "40000,50,true"})
+  void onlyAFarReplicaIsSentPagesAhead(long latencyMicros, int lostOneIn, boolean ahead) {
+    LogCluster cluster = new LogCluster(1, 24_000_000);
+    cluster.lead(1);
+    cluster.enqueueBacklog(PREFIX, JOBS);
+    cluster.host(3).powerLoss();
+    cluster.host(3).drive().wipe();
+    TreeSet<Long> asked = new TreeSet<>();
+    int[] pages = {0, 0};
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> {
+          if (message instanceof LogMessage.PageRequest request) {
+            asked.add(request.from());
+          } else if (message instanceof LogMessage.Page page) {
+            pages[1] += asked.contains(page.from()) ? 0 : 1;
+            return ++pages[0] % lostOneIn != 0;
+          }
+          return !(message instanceof LogMessage.Fetch);
+        });
+    cluster.world.network().setLatencyMicros(latencyMicros);
+    cluster.host(3).start();
+    cluster.world.await("node 3 to fill", () -> cluster.unfinishedOn(3) == JOBS, 60_000);
+
+    assertThat(pages[1] > pages[0] / 2).isEqualTo(ahead);
+    cluster.world.network().setLatencyMicros(200);
+    cluster.lead(3);
+    for (int i = 0; i < JOBS; i++) {
+      assertThat(cluster.lookUp(PREFIX + i).getFirst().job().payload())
+          .isEqualTo(LogCluster.payloadOf(PREFIX + i));
+    }
+  }
+}
