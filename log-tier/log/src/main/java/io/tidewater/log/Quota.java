@@ -144,7 +144,9 @@ final class Quota implements Space, SpaceAdmission {
         lendsBallast()
             ? bytesToSpillAll(used) + consensus.walSegmentBytes() + sizes.fileBytes()
             : 0;
-    long spareBytes = leftBesideBallast(used) - used.writingBytes() - workingBytes;
+    // A log that was written under a larger quota gives its files up only one by one.
+    long oldLogBytes = Math.max(0, consensus.walBytes() - walRoomBytes());
+    long spareBytes = leftBesideBallast(used) - used.writingBytes() - workingBytes - oldLogBytes;
     // An overdrawn node has to drain in order to fit, and on a full disk only the ballast lets it.
     ballastWantedBytes = overdrawn ? ballastBytes() : Math.clamp(spareBytes, 0, ballastBytes());
     // Statuses take none of the reserve. The index's room, free and as ballast, is part of that.

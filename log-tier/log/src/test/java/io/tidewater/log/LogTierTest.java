@@ -344,7 +344,9 @@ class LogTierTest {
       cluster.cancel("no such job");
     }
     churn(cluster, "none", 0, 1);
-    assertThat(cluster.unfinishedOn(1)).isEqualTo(500);
+    // Any node may lead by now, and its followers hear of the last commit with the next heartbeat.
+    cluster.world.runFor(200);
+    assertThat(List.of(1, 2, 3)).allMatch(node -> cluster.unfinishedOn(node) == 500);
   }
 
   @Test

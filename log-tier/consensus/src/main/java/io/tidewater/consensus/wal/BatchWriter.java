@@ -25,8 +25,7 @@ final class BatchWriter {
   /** It tells of a part of the log that is lost, and must not do so again after a power cut. */
   private boolean markIsAhead;
 
-  BatchWriter(Disk disk, Clock clock, Ring ring, long incarnation, long end)
-      throws IOException {
+  BatchWriter(Disk disk, Clock clock, Ring ring, long incarnation, long end) throws IOException {
     mark = new WriteMark(disk.open(SegmentFile.FOLDER + WriteMark.SUFFIX));
     markIsAhead = mark.read() > end;
     this.end = end;

@@ -103,7 +103,9 @@ final class FileChores {
     }
   }
 
-  /** Does the first so many, and blocks. After a {@link DiskFullException} it may be tried again. */
+  /**
+   * Does the first so many, and blocks. After a {@link DiskFullException} it may be tried again.
+   */
   void finish(long count) throws IOException {
     while (done < count) {
       doNext(count);
