@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * send each other arrives together. A clock that is wrong costs only that.
  */
 public final class NodePace implements Pace {
-  private static final long PERIOD_NANOS = 1 << 26;
+  private static final long PERIOD_NANOS = 1 << 27;
   private static final long BEAT_NANOS_MIN = 1 << 19;
   private static final long BEAT_NANOS_MAX = 1 << 23;
 
@@ -25,6 +25,7 @@ public final class NodePace implements Pace {
   private static final double BUSY_READS_PER_SECOND = 8_000;
 
   private final int beatsPerVisit;
+  private final LongSupplier harmlessNanos;
   private final LongSupplier wallNanos;
   private volatile long beatNanos;
   private long periodStartNanos = System.nanoTime();
@@ -33,13 +34,20 @@ public final class NodePace implements Pace {
   private int clients;
   private int reads;
 
-  /** At least {@code beatsPerVisit} beats pass between two reads from the average client. */
-  public NodePace(int beatsPerVisit) {
-    this(beatsPerVisit, () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) * 1_000);
+  /**
+   * At least {@code beatsPerVisit} beats pass between two reads from the average client, unless the
+   * owner knows a longer beat to be harmless.
+   */
+  public NodePace(int beatsPerVisit, LongSupplier harmlessNanos) {
+    this(
+        beatsPerVisit,
+        harmlessNanos,
+        () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) * 1_000);
   }
 
-  NodePace(int beatsPerVisit, LongSupplier wallNanos) {
+  NodePace(int beatsPerVisit, LongSupplier harmlessNanos, LongSupplier wallNanos) {
     this.beatsPerVisit = beatsPerVisit;
+    this.harmlessNanos = harmlessNanos;
     this.wallNanos = wallNanos;
   }
 
@@ -73,12 +81,11 @@ public final class NodePace implements Pace {
 
   private long beatAfter(long elapsedNanos) {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
-    long nanos =
-        clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN
-            ? Math.min(elapsedNanos * clients / reads / beatsPerVisit, BEAT_NANOS_MAX)
-            : 0;
+    boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
+    long ofVisit = isCrowd ? elapsedNanos * clients / reads / beatsPerVisit : 0;
+    long nanos = Math.max(ofVisit, reads == 0 ? 0 : harmlessNanos.getAsLong());
     if (nanos >= BEAT_NANOS_MIN) {
-      return Long.highestOneBit(nanos);
+      return Long.highestOneBit(Math.min(nanos, BEAT_NANOS_MAX));
     }
     return readsPerSecond >= BUSY_READS_PER_SECOND ? BEAT_NANOS_MIN : 0;
   }

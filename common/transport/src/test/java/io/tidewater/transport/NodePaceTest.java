@@ -23,7 +23,7 @@ final class NodePaceTest {
     "a busy crowd, 300, 15000, 2097152"
   })
   void theBeatFollowsHowSoonClientsComeBack(String who, int clients, int perSecond, long beat) {
-    var pace = new NodePace(6, () -> now);
+    var pace = new NodePace(6, () -> 0, () -> now);
     play(pace, clients, perSecond);
     assertThat(pace.beatNanos()).isEqualTo(beat);
 
@@ -32,9 +32,22 @@ final class NodePaceTest {
   }
 
   @Test
+  void aBeatThatIsKnownToBeHarmlessLastsWhileAnyoneIsHeard() {
+    var pace = new NodePace(16, () -> 5_000_000, () -> now);
+    play(pace, 30, 10_000);
+    assertThat(pace.beatNanos()).isEqualTo(1 << 22);
+
+    for (int i = 0; i < 2; i++) {
+      now += SECOND;
+      pace.nextBeat(now, 0, now);
+    }
+    assertThat(pace.beatNanos()).isZero();
+  }
+
+  @Test
   void beatsFallOnTheWallClock() {
     long aheadNanos = 123_456_789;
-    var pace = new NodePace(6, () -> now + aheadNanos);
+    var pace = new NodePace(6, () -> 0, () -> now + aheadNanos);
     play(pace, 300, 15_000);
 
     long next = pace.nextBeat(now, 0, now);

@@ -96,7 +96,7 @@ final class Life implements AutoCloseable {
               security.clusterSecret(),
               limits);
 
-      clients = new Clients(log, dispatch, loops.producers(), limits);
+      clients = new Clients(log, dispatch, loops, limits);
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
       open(loops.front().listen(Addresses.parse(config.listen()), listening, acceptor));

@@ -181,6 +181,9 @@ final class ClientLink implements Link {
 
   @Override
   public void send(Message message, Runnable gone) {
+    if (message instanceof WorkerReply.Deliveries deliveries && !deliveries.jobs().isEmpty()) {
+      desk.delivered.accept(deliveries.slackMillis());
+    }
     sendThen(message, gone);
     release(answer(message));
   }

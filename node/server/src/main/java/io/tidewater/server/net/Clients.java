@@ -5,11 +5,11 @@ import io.tidewater.protocol.access.Tokens;
 import io.tidewater.relay.DrainMeter;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.runtime.DrainGovernor;
+import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
-import io.tidewater.transport.Transport;
 import io.tidewater.transport.TransportException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +24,7 @@ public final class Clients {
 
   final Desk logDesk;
   final Desk dispatchDesk;
-  private final Transport producerTransport;
+  private final Loops loops;
   private final NetLimits limits;
   private final Seats seats;
   private final DrainGovernor governor = new DrainGovernor();
@@ -35,12 +35,11 @@ public final class Clients {
   private long ticks;
   private long stallTicksMax = STALL_TICKS_AT_FIRST;
 
-  /** A connection moves to the threads of {@code producerTransport} at its first enqueue. */
-  public Clients(Strand log, Strand dispatch, Transport producerTransport, NetLimits limits) {
-    logDesk = new Desk(log, limits.largeReplies());
-    dispatchDesk = new Desk(dispatch, 0);
+  public Clients(Strand log, Strand dispatch, Loops loops, NetLimits limits) {
+    logDesk = new Desk(log, limits.largeReplies(), _ -> {});
+    dispatchDesk = new Desk(dispatch, 0, loops.slack()::delivered);
     seats = new Seats(limits.connectionsMax(), () -> System.nanoTime() / 1_000_000);
-    this.producerTransport = producerTransport;
+    this.loops = loops;
     this.limits = limits;
     enqueues = new ByteBudget(limits.unansweredEnqueueBytes());
     partialFrames = new ByteBudget(limits.partialFrameBytes());
@@ -97,6 +96,7 @@ public final class Clients {
   }
 
   public void tickDispatchSide() {
+    loops.slack().tick();
     dispatchDesk.tick();
   }
 
@@ -124,7 +124,7 @@ public final class Clients {
   }
 
   void moveToProducerThreads(Connection connection) {
-    producerTransport.adopt(connection);
+    loops.producers().adopt(connection);
   }
 
   void add(ClientLink link) {

@@ -4,15 +4,21 @@ import io.tidewater.server.runtime.Strand;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** What the client links of one strand share. For that strand's thread. */
 final class Desk {
   final Strand strand;
   final EnqueueTurns turns = new EnqueueTurns(System::nanoTime);
+
+  /** Is told each delivery's slack. */
+  final IntConsumer delivered;
+
   private final Set<ClientLink> watched = new LinkedHashSet<>();
   private int largeRepliesFree;
 
-  Desk(Strand strand, int largeReplies) {
+  Desk(Strand strand, int largeReplies, IntConsumer delivered) {
+    this.delivered = delivered;
     this.strand = strand;
     largeRepliesFree = largeReplies;
   }

@@ -2,11 +2,13 @@ package io.tidewater.server.runtime;
 
 import io.tidewater.platform.Component;
 import io.tidewater.transport.NodePace;
+import io.tidewater.transport.Pace;
 import io.tidewater.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /**
  * A node's threads, which its cores fix at the start. The log's loop owns the sockets of peers and
@@ -20,6 +22,7 @@ public final class Loops implements AutoCloseable {
   private static final int BEATS_PER_WORKERS_VISIT = 16;
 
   private final List<Transport> transports = new ArrayList<>();
+  private final WorkerSlack slack = new WorkerSlack();
   private final Transport peers;
   private final Transport producers;
   private final Transport front;
@@ -27,17 +30,19 @@ public final class Loops implements AutoCloseable {
   private final NodeLoop dispatch;
 
   public Loops(int cores) {
-    peers = open("log", 1, BEATS_PER_PRODUCERS_VISIT);
-    producers = cores >= 8 ? open("producers", 1, BEATS_PER_PRODUCERS_VISIT) : peers;
-    Transport own = open("dispatch", 1, BEATS_PER_WORKERS_VISIT);
+    Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
+    Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
+    peers = open("log", 1, ofProducers);
+    producers = cores >= 8 ? open("producers", 1, ofProducers) : peers;
+    Transport own = open("dispatch", 1, ofWorkers);
     int workerThreads = Math.min(cores / 4, 3);
-    front = workerThreads > 0 ? open("workers", workerThreads, BEATS_PER_WORKERS_VISIT) : own;
+    front = workerThreads > 0 ? open("workers", workerThreads, ofWorkers) : own;
     main = new NodeLoop(peers.threads().getFirst(), producers.threads());
     dispatch = new NodeLoop(own.threads().getFirst(), front.threads());
   }
 
-  private Transport open(String name, int threads, int beatsPerVisit) {
-    transports.add(Transport.ofNode(name, threads, () -> new NodePace(beatsPerVisit)));
+  private Transport open(String name, int threads, Supplier<Pace> paces) {
+    transports.add(Transport.ofNode(name, threads, paces));
     return transports.getLast();
   }
 
@@ -47,6 +52,10 @@ public final class Loops implements AutoCloseable {
 
   public NodeLoop dispatch() {
     return dispatch;
+  }
+
+  public WorkerSlack slack() {
+    return slack;
   }
 
   public Transport peers() {
