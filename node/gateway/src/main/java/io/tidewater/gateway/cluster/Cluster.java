@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Cluster(
     Tidewater client,
+    Enqueuer enqueuer,
     @Nullable Token token,
     Caller caller,
     LongSupplier clock,
@@ -91,7 +92,7 @@ public record Cluster(
   }
 
   public CompletableFuture<List<Receipt>> passOn(List<NewJob> jobs, List<Origin> origins) {
-    return client.passOn(jobs, origins, caller);
+    return enqueuer.passOn(jobs, origins, caller);
   }
 
   /** A poll's jobs, whose leases were granted no sooner than so long after it began. */

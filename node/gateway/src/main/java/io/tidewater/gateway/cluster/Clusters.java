@@ -1,7 +1,9 @@
 package io.tidewater.gateway.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client for each token and event loop that have been used, so that a request stays on the
- * thread that read it. Thread-safe.
+ * thread that read it. Only the jobs of small enqueues leave it, for one client of their token, so
+ * that they share batches. Thread-safe.
  */
 public final class Clusters implements AutoCloseable {
   private static final String CUT_OFF =
@@ -29,6 +32,7 @@ public final class Clusters implements AutoCloseable {
 
   private final Supplier<Tokens> tokens;
   private final Transport transport;
+  private final List<EventLoop> loops = new ArrayList<>();
   private final TypeLists typeLists = new TypeLists(Runtime.getRuntime().maxMemory() / 16);
   private final Semaphore moveBytes =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 128 << 20));
@@ -48,6 +52,7 @@ public final class Clusters implements AutoCloseable {
     this.tokens = tokens;
     this.transport = transport;
     this.builders = builders;
+    transport.group().forEach(loop -> loops.add((EventLoop) loop));
   }
 
   public Tokens tokens() {
@@ -56,9 +61,17 @@ public final class Clusters implements AutoCloseable {
 
   /** The token is one of {@link #tokens}, or null if they are open. */
   public Cluster of(@Nullable Token token, Request request) {
-    Key key = new Key(token == null ? "" : token.secret(), nearestLoop());
+    String secret = token == null ? "" : token.secret();
+    EventLoop loop = nearestLoop();
+    Tidewater nearest = clientOf(secret, loop);
+    // The jobs leave after the loop's reads, which show a hang-up that came with the request.
+    Enqueuer gathered =
+        (jobs, origins, caller) ->
+            completedFuture(clientOf(secret, gatheringLoopOf(token)))
+                .thenComposeAsync(client -> client.passOn(jobs, origins, caller), loop);
     return new Cluster(
-        clients.computeIfAbsent(key, this::connect),
+        nearest,
+        request.mayBeOvertaken() ? gathered : nearest::passOn,
         token,
         new HttpCaller(request),
         clock,
@@ -102,10 +115,20 @@ public final class Clusters implements AutoCloseable {
     clients.values().forEach(Tidewater::abort);
   }
 
+  private Tidewater clientOf(String secret, EventLoop loop) {
+    Key key = new Key(secret, loop);
+    Tidewater known = clients.get(key);
+    return known != null ? known : clients.computeIfAbsent(key, this::connect);
+  }
+
+  private EventLoop gatheringLoopOf(@Nullable Token token) {
+    return loops.get(token == null ? 0 : Math.floorMod(token.name().hashCode(), loops.size()));
+  }
+
   private EventLoop nearestLoop() {
-    for (EventExecutor loop : transport.group()) {
+    for (EventLoop loop : loops) {
       if (loop.inEventLoop()) {
-        return (EventLoop) loop;
+        return loop;
       }
     }
     return transport.group().next();
