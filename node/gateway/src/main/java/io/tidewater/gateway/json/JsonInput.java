@@ -1,6 +1,5 @@
 package io.tidewater.gateway.json;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.protocol.Limits;
@@ -40,7 +39,7 @@ public final class JsonInput {
   private static final int FIELD_OVERHEAD_BYTES = 48;
 
   private static final JsonFactory FACTORY =
-      JsonFactory.builder()
+      new PayloadParser.Factory(JsonFactory.builder()
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(NESTING_MAX)
@@ -48,12 +47,13 @@ public final class JsonInput {
                   .maxNumberLength(64)
                   .maxTokenCount(TOKENS_MAX)
                   .build())
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
 
   private final JsonParser parser;
+  private final int length;
 
-  private JsonInput(JsonParser parser) {
+  private JsonInput(JsonParser parser, int length) {
+    this.length = length;
     this.parser = parser;
   }
 
@@ -64,7 +64,7 @@ public final class JsonInput {
     }
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), bytes, 0, length)) {
       parser.nextToken();
-      T value = reader.apply(new JsonInput(parser));
+      T value = reader.apply(new JsonInput(parser, length));
       if (parser.nextToken() != null) {
         throw new BadJsonException("malformed JSON: there is more after the end of the object");
       }
@@ -86,17 +86,19 @@ public final class JsonInput {
    * too, as telling it apart would cost as much as parsing.
    */
   public static long overheadOf(byte[] json, int from, int to) {
-    String text = new String(json, from, to - from, ISO_8859_1);
-    return OBJECT_OVERHEAD_BYTES * count(text, '{') + FIELD_OVERHEAD_BYTES * count(text, ':');
-  }
-
-  /** A string's search is vectorised, and a loop over bytes is not. */
-  private static long count(String text, char wanted) {
-    long count = 0;
-    for (int at = text.indexOf(wanted); at >= 0; at = text.indexOf(wanted, at + 1)) {
-      count++;
+    long objects = 0;
+    long fields = 0;
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      long word = Words.get(json, at);
+      objects += Long.bitCount(Words.equalTo(word, '{'));
+      fields += Long.bitCount(Words.equalTo(word, ':'));
     }
-    return count;
+    for (; at < to; at++) {
+      objects += json[at] == '{' ? 1 : 0;
+      fields += json[at] == ':' ? 1 : 0;
+    }
+    return OBJECT_OVERHEAD_BYTES * objects + FIELD_OVERHEAD_BYTES * fields;
   }
 
   /** Enters an object. Returns the name of its first field that is not null, or null if none. */
@@ -161,7 +163,7 @@ public final class JsonInput {
 
   /** Such a string is never copied out of the parser, and can only be passed over. */
   public boolean isOverlongString() {
-    return isString() && parser.getStringLength() > STRING_CHARS_MAX;
+    return isString() && length > STRING_CHARS_MAX && parser.getStringLength() > STRING_CHARS_MAX;
   }
 
   private void expectString() {
@@ -190,6 +192,10 @@ public final class JsonInput {
   /** A string as UTF-8, or null if it has half a surrogate pair and so has no such form. */
   public byte @Nullable [] utf8() {
     expectString();
+    byte[] taken = parser instanceof PayloadParser own ? own.takeUtf8() : null;
+    if (taken != null) {
+      return taken;
+    }
     try {
       ByteBuffer bytes =
           UTF_8
