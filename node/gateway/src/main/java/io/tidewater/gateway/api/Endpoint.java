@@ -75,7 +75,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   }
 
   public boolean isAboutSettings() {
-    return Stream.of("/v1/policies", "/v1/limits", "/v1/schedules").anyMatch(path::startsWith);
+    return path.startsWith("/v1/policies") || path.startsWith("/v1/limits") || path.startsWith("/v1/schedules");
   }
 
   public Route.Kind kind() {

@@ -44,6 +44,10 @@ final class BodyBudget {
   }
 
   private List<Runnable> admitWaiters() {
+    if (waiting.isEmpty()) {
+      leastWantedBytes = Long.MAX_VALUE;
+      return List.of();
+    }
     List<Runnable> granted = new ArrayList<>();
     Iterator<Map.Entry<Claim, Wish>> line = waiting.entrySet().iterator();
     while (line.hasNext()
@@ -62,8 +66,12 @@ final class BodyBudget {
   final class Claim {
     private long bytes;
 
+    /** Most claims never ask, and all event loops share the lock. Only its owner touches this. */
+    private boolean holdsOrWaits;
+
     /** Whether it now holds so much in all. If not, {@code granted} runs once it does. */
     boolean growTo(long total, Runnable granted) {
+      holdsOrWaits = true;
       synchronized (BodyBudget.this) {
         if (take(total)) {
           waiting.remove(this);
@@ -77,6 +85,10 @@ final class BodyBudget {
 
     /** An overdraft ends once the rest fits. */
     void shrinkTo(long most) {
+      if (!holdsOrWaits) {
+        return;
+      }
+      holdsOrWaits = most > 0;
       List<Runnable> granted;
       synchronized (BodyBudget.this) {
         long kept = Math.min(bytes, most);
