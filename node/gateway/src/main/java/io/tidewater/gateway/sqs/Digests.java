@@ -1,6 +1,5 @@
 package io.tidewater.gateway.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -31,11 +30,11 @@ final class Digests {
     return HexFormat.of().formatHex(sha256.digest());
   }
 
-  static byte[] hmacSha256(byte[] key, String text) {
+  static Mac hmacSha256(byte[] key) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(key, "HmacSHA256"));
-      return mac.doFinal(text.getBytes(UTF_8));
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has HmacSHA256", e);
     }

@@ -1,5 +1,7 @@
 package io.tidewater.gateway.sqs;
 
+import org.jspecify.annotations.Nullable;
+import javax.crypto.Mac;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,6 +38,29 @@ final class SignatureV4 {
   /** Without the last, a captured request could be replayed as another action. */
   private static final List<String> MUST_BE_SIGNED = List.of("host", "x-amz-date", "x-amz-target");
 
+  /** Making one costs more than the rest of a check, and a token's requests of one second share it. */
+  private static final ThreadLocal<@Nullable Signer> LAST_SIGNER = new ThreadLocal<>();
+
+  private record Signer(Token token, String scope, String time, Instant signedAt, Mac mac) {
+    static Signer of(Token token, String scope, String time) {
+      Instant signedAt;
+      try {
+        signedAt = TIME.parse(time, Instant::from);
+      } catch (DateTimeParseException e) {
+        throw SqsError.of(400, "IncompleteSignature", "X-Amz-Date must be like 20270105T140000Z");
+      }
+      Mac mac = Digests.hmacSha256(("AWS4" + token.secret()).getBytes(UTF_8));
+      for (String step : scope.split("/", -1)) {
+        mac = Digests.hmacSha256(mac.doFinal(step.getBytes(UTF_8)));
+      }
+      return new Signer(token, scope, time, signedAt, mac);
+    }
+
+    boolean isFor(Token other, String otherScope, String otherTime) {
+      return token.secret().equals(other.secret()) && scope.equals(otherScope) && time.equals(otherTime);
+    }
+  }
+
   private SignatureV4() {}
 
   /** Returns the token that signed the request. */
@@ -59,16 +84,23 @@ final class SignatureV4 {
           403, "InvalidClientTokenId", "the access key ID is not the name of a token");
     }
     String time = head.headers().get("x-amz-date", "");
-    checkTime(time, parts.group("scope"), now);
-
-    byte[] key = ("AWS4" + token.secret()).getBytes(UTF_8);
-    for (String step : parts.group("scope").split("/", -1)) {
-      key = Digests.hmacSha256(key, step);
+    String scope = parts.group("scope");
+    Signer signer = LAST_SIGNER.get();
+    if (signer == null || !signer.isFor(token, scope, time)) {
+      signer = Signer.of(token, scope, time);
+      LAST_SIGNER.set(signer);
     }
-    String requestHash = Digests.sha256Of(ISO_8859_1.encode(canonicalRequest(head, signed, body)));
-    byte[] expected =
-        Digests.hmacSha256(
-            key, String.join("\n", "AWS4-HMAC-SHA256", time, parts.group("scope"), requestHash));
+    if (!scope.startsWith(time.substring(0, 8))
+        || Duration.between(signer.signedAt(), now).abs().compareTo(SKEW_MAX) > 0) {
+      throw SqsError.of(
+          403,
+          "RequestExpired",
+          "X-Amz-Date must be within " + SKEW_MAX.toMinutes() + " minutes of " + now);
+    }
+    String requestHash =
+        Digests.sha256Of(ByteBuffer.wrap(canonicalRequest(head, signed, body).getBytes(ISO_8859_1)));
+    String text = String.join("\n", "AWS4-HMAC-SHA256", time, scope, requestHash);
+    byte[] expected = signer.mac().doFinal(text.getBytes(UTF_8));
     if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(parts.group("signature")))) {
       throw SqsError.of(
           403,
@@ -76,22 +108,6 @@ final class SignatureV4 {
           "the signature is wrong; the secret key must be the token's secret");
     }
     return token;
-  }
-
-  private static void checkTime(String time, String scope, Instant now) {
-    Instant signedAt;
-    try {
-      signedAt = TIME.parse(time, Instant::from);
-    } catch (DateTimeParseException e) {
-      throw SqsError.of(400, "IncompleteSignature", "X-Amz-Date must be like 20270105T140000Z");
-    }
-    if (!scope.startsWith(time.substring(0, 8))
-        || Duration.between(signedAt, now).abs().compareTo(SKEW_MAX) > 0) {
-      throw SqsError.of(
-          403,
-          "RequestExpired",
-          "X-Amz-Date must be within " + SKEW_MAX.toMinutes() + " minutes of " + now);
-    }
   }
 
   private static String canonicalRequest(HttpRequest head, List<String> signed, ByteBuffer body) {
