@@ -75,7 +75,9 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   }
 
   public boolean isAboutSettings() {
-    return path.startsWith("/v1/policies") || path.startsWith("/v1/limits") || path.startsWith("/v1/schedules");
+    return path.startsWith("/v1/policies")
+        || path.startsWith("/v1/limits")
+        || path.startsWith("/v1/schedules");
   }
 
   public Route.Kind kind() {

@@ -1,8 +1,7 @@
 package io.tidewater.gateway.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.ArrayList;
-import java.util.List;
+
 import io.netty.channel.EventLoop;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.http.HttpError;
@@ -10,6 +9,8 @@ import io.tidewater.gateway.http.Request;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;

@@ -39,15 +39,16 @@ public final class JsonInput {
   private static final int FIELD_OVERHEAD_BYTES = 48;
 
   private static final JsonFactory FACTORY =
-      new PayloadParser.Factory(JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(NESTING_MAX)
-                  .maxNameLength(8 << 10)
-                  .maxNumberLength(64)
-                  .maxTokenCount(TOKENS_MAX)
-                  .build())
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
+      new PayloadParser.Factory(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(NESTING_MAX)
+                      .maxNameLength(8 << 10)
+                      .maxNumberLength(64)
+                      .maxTokenCount(TOKENS_MAX)
+                      .build())
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
 
   private final JsonParser parser;
   private final int length;

@@ -1,6 +1,5 @@
 package io.tidewater.gateway.sqs;
 
-
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

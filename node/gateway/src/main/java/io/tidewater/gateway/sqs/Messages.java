@@ -1,11 +1,11 @@
 package io.tidewater.gateway.sqs;
 
-import io.tidewater.gateway.json.Words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.gateway.json.Words;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;

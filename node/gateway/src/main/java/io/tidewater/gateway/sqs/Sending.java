@@ -1,7 +1,7 @@
 package io.tidewater.gateway.sqs;
 
-import io.tidewater.client.core.Caller;
 import io.tidewater.client.Receipt;
+import io.tidewater.client.core.Caller;
 import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Failures;
@@ -52,7 +52,10 @@ final class Sending {
   private static CompletableFuture<List<Result>> enqueue(Cluster cluster, List<Message> messages) {
     return cluster
         .enqueuer()
-        .passOn(Batches.map(messages, Message::job), Batches.map(messages, Message::origin), Caller.PATIENT)
+        .passOn(
+            Batches.map(messages, Message::job),
+            Batches.map(messages, Message::origin),
+            Caller.PATIENT)
         .thenApply(answers ->
             IntStream.range(0, messages.size())
                 .mapToObj(i -> resultOf(messages.get(i), answers.get(i)))

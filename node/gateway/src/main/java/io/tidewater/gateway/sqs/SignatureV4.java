@@ -1,7 +1,5 @@
 package io.tidewater.gateway.sqs;
 
-import org.jspecify.annotations.Nullable;
-import javax.crypto.Mac;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks an AWS Signature Version 4, whose access key ID is a token's name and whose key is its
@@ -38,7 +38,9 @@ final class SignatureV4 {
   /** Without the last, a captured request could be replayed as another action. */
   private static final List<String> MUST_BE_SIGNED = List.of("host", "x-amz-date", "x-amz-target");
 
-  /** Making one costs more than the rest of a check, and a token's requests of one second share it. */
+  /**
+   * Making one costs more than the rest of a check, and a token's requests of one second share it.
+   */
   private static final ThreadLocal<@Nullable Signer> LAST_SIGNER = new ThreadLocal<>();
 
   private record Signer(Token token, String scope, String time, Instant signedAt, Mac mac) {
@@ -57,7 +59,9 @@ final class SignatureV4 {
     }
 
     boolean isFor(Token other, String otherScope, String otherTime) {
-      return token.secret().equals(other.secret()) && scope.equals(otherScope) && time.equals(otherTime);
+      return token.secret().equals(other.secret())
+          && scope.equals(otherScope)
+          && time.equals(otherTime);
     }
   }
 
@@ -98,7 +102,8 @@ final class SignatureV4 {
           "X-Amz-Date must be within " + SKEW_MAX.toMinutes() + " minutes of " + now);
     }
     String requestHash =
-        Digests.sha256Of(ByteBuffer.wrap(canonicalRequest(head, signed, body).getBytes(ISO_8859_1)));
+        Digests.sha256Of(
+            ByteBuffer.wrap(canonicalRequest(head, signed, body).getBytes(ISO_8859_1)));
     String text = String.join("\n", "AWS4-HMAC-SHA256", time, scope, requestHash);
     byte[] expected = signer.mac().doFinal(text.getBytes(UTF_8));
     if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(parts.group("signature")))) {

@@ -1,6 +1,5 @@
 package io.tidewater.gateway.json;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,15 +15,46 @@ import org.junit.jupiter.api.Test;
 class PayloadParserTest {
   private static final List<String> SOUND =
       Stream.of(
-              "a", "plain words", "{:}", "\\\"", "\\\\", "\\/", "\\n", "\\b\\f\\r\\t", "é", "中", "😀",
-              "\177", "\\u0000", "\\u007f", "\\u0080", "\\u07FF", "\\u0800", "\\uffff", "\\ufffd",
-              "\\ud83d\\ude00", "\\udbff\\udfff")
+              "a",
+              "plain words",
+              "{:}",
+              "\\\"",
+              "\\\\",
+              "\\/",
+              "\\n",
+              "\\b\\f\\r\\t",
+              "é",
+              "中",
+              "😀",
+              "\177",
+              "\\u0000",
+              "\\u007f",
+              "\\u0080",
+              "\\u07FF",
+              "\\u0800",
+              "\\uffff",
+              "\\ufffd",
+              "\\ud83d\\ude00",
+              "\\udbff\\udfff")
           .map(piece -> new String(piece.getBytes(UTF_8), ISO_8859_1))
           .toList();
   private static final List<String> FAULTY =
       List.of(
-          "\"", "\\", "\\x", "\n", "\0", "\\u12", "\\ug000", "\\ud800", "\\udc00", "\200", "\303",
-          "\344\270", "\300\200", "\355\240\200", "\377");
+          "\"",
+          "\\",
+          "\\x",
+          "\n",
+          "\0",
+          "\\u12",
+          "\\ug000",
+          "\\ud800",
+          "\\udc00",
+          "\200",
+          "\303",
+          "\344\270",
+          "\300\200",
+          "\355\240\200",
+          "\377");
 
   /** A leading space sends a document to Jackson's own parser. */
   @Test
