@@ -47,6 +47,9 @@ public interface Group {
   /** The latest voters that this replica knows to be committed. */
   List<Integer> voters();
 
+  /** Whether this replica's log holds a change of the voters that has yet to end. */
+  boolean isRegrouping();
+
   /** The last applied place. During {@link StateMachine#apply} that is the entry being applied. */
   Checkpoint applied();
 

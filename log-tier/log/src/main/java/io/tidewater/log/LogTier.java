@@ -437,6 +437,13 @@ public final class LogTier implements Component {
     return activity;
   }
 
+  /** The bytes of the jobs in each open replica. */
+  public Map<Integer, Long> shardBytes() {
+    Map<Integer, Long> bytes = new TreeMap<>();
+    replicas.forEach((shard, replica) -> bytes.put(shard, replica.ownedBytes()));
+    return bytes;
+  }
+
   public long unfinishedLed() {
     return replicas.values().stream().mapToLong(Replica::unfinishedLed).sum();
   }

@@ -351,6 +351,10 @@ final class Replica implements StateMachine {
         openLeader().map(open -> open.hashRange().served().last()).orElse(null));
   }
 
+  long ownedBytes() {
+    return store.ownedBytes();
+  }
+
   long unfinishedLed() {
     return leadsOpenShard() ? store.unfinishedCount() : 0;
   }

@@ -31,6 +31,7 @@ public sealed interface ControlMessage extends Message {
    * @param shardsKept of how many it has a replica or set-aside files; null from earlier releases
    * @param inForce at the shards that it led when a version was last awaited; null likewise
    * @param holdsFormat present if it runs with {@code --hold-format}
+   * @param shardBytes of the jobs in each of its replicas; null from earlier releases
    */
   @Tag(75)
   record Heartbeat(
@@ -51,10 +52,15 @@ public sealed interface ControlMessage extends Message {
       @Extension(value = 146, advisory = true) @Nullable Integer shardsKept,
       @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits,
       @Extension(value = 490, advisory = true) @Nullable List<InForce> inForce,
-      @Extension(value = 401, advisory = true) @Nullable Boolean holdsFormat)
+      @Extension(value = 401, advisory = true) @Nullable Boolean holdsFormat,
+      @Extension(value = 670, advisory = true) @Nullable Map<Integer, Long> shardBytes)
       implements Beat {
     int shardsKeptOrNone() {
       return shardsKept == null ? 0 : shardsKept;
+    }
+
+    Map<Integer, Long> shardBytesOrNone() {
+      return shardBytes == null ? Map.of() : shardBytes;
     }
   }
 
@@ -76,7 +82,7 @@ public sealed interface ControlMessage extends Message {
       long lagMicros,
       long commitMicros) {}
 
-  /** A group that the sender leads. */
+  /** A group that the sender leads. It names no voters while it is changing them. */
   record Led(int group, long term, List<Integer> voters) {}
 
   /**

@@ -119,6 +119,37 @@ final class Draft {
             + reason);
   }
 
+  /** A node that is new to the group must be the last of the target. */
+  void move(Shard group, List<Integer> target, int leader) {
+    List<Integer> leaving = outside(target, group);
+    List<Integer> replicas = Stream.concat(leaving.stream(), target.stream()).toList();
+    put(
+        new Shard(group.id(), group.firstHash(), group.lastHash(), replicas, leader, leaving),
+        "moves from " + group.target() + " to " + target);
+  }
+
+  /** The node that was arriving stays last, and so no other is taken to be arriving. */
+  void undoMove(Shard group, List<Integer> target, int leader) {
+    List<Integer> leaving = outside(target, group);
+    put(
+        new Shard(
+            group.id(), group.firstHash(), group.lastHash(), group.replicas(), leader, leaving),
+        "stays on " + target);
+  }
+
+  private static List<Integer> outside(List<Integer> target, Shard group) {
+    return group.replicas().stream().filter(node -> !target.contains(node)).toList();
+  }
+
+  /** How many of the nodes are in the zone. */
+  int crowding(String zone, List<Integer> nodes) {
+    int count = 0;
+    for (int node : nodes) {
+      count += member(node).zone().equals(zone) ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Whether the group's voters are to change in this draft. */
   boolean isRegrouped(int id) {
     return regrouped.contains(id);
@@ -132,6 +163,28 @@ final class Draft {
     return founderBoots.entrySet().stream()
         .map(entry -> new Forming(group(entry.getKey()), entry.getValue()))
         .toList();
+  }
+
+  /** The shard that owns the range which a forming group is to take, unless it is a first shard. */
+  @Nullable Shard parentOf(Shard forming) {
+    for (Shard shard : base.shards()) {
+      if (shard.lastHash() == forming.lastHash()) {
+        return group(shard.id());
+      }
+    }
+    return null;
+  }
+
+  /** The shards that are splitting, or about to. */
+  Set<Integer> parents() {
+    Set<Integer> parents = new TreeSet<>();
+    for (Forming child : forming()) {
+      Shard parent = parentOf(child.shard());
+      if (parent != null) {
+        parents.add(parent.id());
+      }
+    }
+    return parents;
   }
 
   /** The first of the replicas founds the group. */

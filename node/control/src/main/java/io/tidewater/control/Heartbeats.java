@@ -214,7 +214,8 @@ final class Heartbeats {
             replicas.shardsKept(),
             calledOff.isEmpty() ? null : calledOff,
             inForce,
-            holdsFormat ? true : null);
+            holdsFormat ? true : null,
+            tiers.shardBytes());
     deputies.send(node, last);
   }
 

@@ -41,13 +41,9 @@ final class LeaderPlan {
   private void relieveUnwillingLeaders() {
     for (Shard shard : draft.shards()) {
       ClusterMap.Member leader = draft.member(shard.preferredLeader());
-      if (leader.duty() != ClusterMap.Duty.ACTIVE
-          || leader.isSlow()
-          || (leader.down() && survey.isLost(leader.id()))) {
+      if (leader.duty() != ClusterMap.Duty.ACTIVE || leader.isSlow() || survey.isDown(leader)) {
         shard.target().stream()
-            .filter(node ->
-                canLead(node)
-                    && (shard.leaving().isEmpty() || !node.equals(shard.replicas().getLast())))
+            .filter(node -> canLead(node) && node != Placement.arrivingAt(shard))
             .min(Comparator.comparingDouble(this::loadOf))
             .ifPresent(node -> carryOut(new Handover(shard, node)));
       }
@@ -55,9 +51,9 @@ final class LeaderPlan {
   }
 
   private void balance() {
-    Set<Integer> splitting = ShardPlan.parents(draft);
+    Set<Integer> splitting = draft.parents();
     for (Shard shard : draft.shards()) {
-      if (MovePlan.isSteady(shard, draft, survey) && !splitting.contains(shard.id())) {
+      if (survey.isSteady(shard, draft) && !splitting.contains(shard.id())) {
         movable.computeIfAbsent(shard.preferredLeader(), _ -> new ArrayList<>()).add(shard);
       }
     }

@@ -30,6 +30,12 @@ public record Pacing(
     int shardsMin,
     int shardsPerNode,
     int circles) {
+  /** Among more, no one node is much of the traffic, and each shard costs every client a route. */
+  private static final int PIECES_MAX = 256;
+
+  /** What a larger cluster starts with, as most of its nodes may never have work. */
+  private static final int FEW = 32;
+
   public static final Pacing DEFAULT =
       new Pacing(
           30_000,
@@ -38,7 +44,16 @@ public record Pacing(
           512L << 30,
           true,
           new QueueLoad(3_000, 200, 800),
-          32,
+          64,
           2,
           Topology.CIRCLES);
+
+  /** Where every node has every shard, one each is even, and more would only mean more entries. */
+  int shardsUnderLoad(int nodes, int copies) {
+    return nodes <= copies ? nodes : Math.max(nodes, Math.min(nodes * shardsPerNode, PIECES_MAX));
+  }
+
+  int shardsWithoutLoad(int nodes, int copies) {
+    return nodes <= shardsMin ? shardsUnderLoad(nodes, copies) : Math.min(shardsMin, FEW);
+  }
 }

@@ -1,13 +1,10 @@
 package io.tidewater.control;
 
-import static io.tidewater.protocol.ClusterMap.CONTROL_GROUP;
-
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,21 +13,32 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
- * How loaded each node is, and so where the next replica should go. Hashing makes a shard's traffic
- * and its bytes both follow its share of the hashes, so that share is the one measure of load.
+ * How loaded and how full each node will be once the copies under way have ended, and so where the
+ * next replica should go. Hashing makes a shard's traffic follow its share of the hashes, so that
+ * share is the measure of load. Bytes say what a copy costs, and whether it fits.
  */
 final class Placement {
-  private static final double ROOMY = 0.7;
+  /** A node takes a replica that nothing forces on it only if it stays below this of its quota. */
+  static final double ROOMY = 0.7;
+
+  /** From here on a node's room is worth a copy. */
+  private static final double FILLED = 0.6;
+
+  /** The same while the backlog grows, so that the copy is over long before the disk is full. */
+  private static final double FILLING = 0.3;
+
+  /** A shard this small is copied in a second or two, which harms no one. */
+  static final long CHEAP_BYTES = 64 << 20;
 
   /** Shares that differ only by rounding count as equal. */
   static final double ROUNDING = 1e-9;
 
   private final Draft draft;
   private final Survey survey;
-  private final double bytesPerCopy;
-  private final boolean massOutage;
+  private final double diskBytesPerCopy;
   private final Map<Integer, Double> loads = new HashMap<>();
-  private final Map<Integer, Integer> copiesUnderWay = new HashMap<>();
+  private final Map<Integer, Long> arrivingBytes = new HashMap<>();
+  private final Map<Integer, Long> leavingBytes = new HashMap<>();
   private final Comparator<Integer> byLoad =
       Comparator.<Integer>comparingLong(node -> Math.round(loadOf(node) / ROUNDING))
           .thenComparingInt(node -> node);
@@ -39,28 +47,30 @@ final class Placement {
   Placement(Draft draft, Survey survey) {
     this.draft = draft;
     this.survey = survey;
-    for (Shard group : draft.groups()) {
-      group.target().forEach(node -> loads.merge(node, shareOf(group), Double::sum));
-      // A copy to a silent node is not under way, and must not hold up its own replacement.
-      if (group.id() != CONTROL_GROUP
-          && !group.leaving().isEmpty()
-          && survey.isResponsive(group.replicas().getLast())) {
-        countCopy(group.preferredLeader(), List.of(group.replicas().getLast()));
+    List<Shard> shards = draft.shards();
+    for (Shard shard : shards) {
+      shard.target().forEach(node -> loads.merge(node, shareOf(shard), Double::sum));
+    }
+    for (ClusterMap.Forming child : draft.forming()) {
+      double share = shareOf(child.shard());
+      child.shard().target().forEach(node -> loads.merge(node, share, Double::sum));
+      Shard parent = draft.parentOf(child.shard());
+      if (parent != null) {
+        parent.target().forEach(node -> loads.merge(node, -share, Double::sum));
+      }
+    }
+    diskBytesPerCopy = diskBytesPerCopy(loads, survey);
+    for (Shard shard : shards) {
+      shard.leaving().forEach(node -> leavingBytes.merge(node, roomFor(shard), Long::sum));
+      if (arrivingAt(shard) != 0) {
+        expect(arrivingAt(shard), shard);
       }
     }
     for (ClusterMap.Forming child : draft.forming()) {
-      Shard parent = ShardPlan.parentOf(child.shard(), draft);
-      if (parent != null) {
-        parent.target().forEach(node -> loads.merge(node, -shareOf(child.shard()), Double::sum));
-        if (child.shard().replicas().stream().allMatch(survey::isResponsive)) {
-          countCopy(parent.preferredLeader(), child.shard().replicas());
-        }
-      }
+      child.shard().target().forEach(node -> expect(node, child.shard()));
     }
-    bytesPerCopy = bytesPerCopy(loads, survey);
-    massOutage = isMassOutage();
     for (Member member : draft.members()) {
-      if (member.log() && isAvailable(member.id())) {
+      if (member.log() && survey.isAvailable(member)) {
         candidatesByZone
             .computeIfAbsent(member.zone(), _ -> new TreeSet<>(byLoad))
             .add(member.id());
@@ -72,27 +82,14 @@ final class Placement {
     return ((double) (group.lastHash() - group.firstHash()) + 1) / 0x1p63;
   }
 
-  /** Whether the node can be given more work. */
-  boolean isAvailable(int node) {
-    return draft.member(node).takesWork() && survey.isResponsive(node);
+  /** The node to which a replica is moving, or 0. */
+  static int arrivingAt(Shard group) {
+    int last = group.replicas().getLast();
+    return group.leaving().isEmpty() || group.leaving().contains(last) ? 0 : last;
   }
 
-  boolean isLost(Member member) {
-    return member.down() && survey.isLost(member.id());
-  }
-
-  /** Whether its shards are to be copied anew. Nodes that vanish together are awaited longer. */
-  boolean isGivenUp(Member member) {
-    return isLost(member)
-        && (!massOutage || survey.silenceOf(member.id()) >= survey.pacing().massOutageMillis());
-  }
-
-  /** More than two nodes with replicas are silent, and over a tenth of all that have any. */
-  private boolean isMassOutage() {
-    Set<Integer> holders = new HashSet<>();
-    draft.shards().forEach(shard -> holders.addAll(shard.target()));
-    long silent = holders.stream().filter(node -> !survey.isResponsive(node)).count();
-    return silent > Math.max(2, holders.size() / 10);
+  static List<Integer> without(List<Integer> nodes, int node) {
+    return nodes.stream().filter(other -> other != node).toList();
   }
 
   /** The available log nodes, in order of ID. */
@@ -104,6 +101,14 @@ final class Placement {
     return loads.getOrDefault(node, 0.0);
   }
 
+  /** The load of a node if the most loaded zone shared out its own evenly. */
+  double evenLoad() {
+    return candidatesByZone.values().stream()
+        .mapToDouble(zone -> zone.stream().mapToDouble(this::loadOf).average().orElse(0))
+        .max()
+        .orElse(0);
+  }
+
   void addLoad(int node, double share) {
     TreeSet<Integer> zone = candidatesByZone.get(draft.member(node).zone());
     boolean candidate = zone != null && zone.remove(node);
@@ -113,30 +118,51 @@ final class Placement {
     }
   }
 
-  /** How many copies of shards the node is sending or receiving. */
-  int copiesAt(int node) {
-    return copiesUnderWay.getOrDefault(node, 0);
+  void move(Shard shard, int from, int to) {
+    addLoad(from, -shareOf(shard));
+    addLoad(to, shareOf(shard));
+    leavingBytes.merge(from, roomFor(shard), Long::sum);
+    expect(to, shard);
   }
 
-  void countCopy(int source, List<Integer> destinations) {
-    copiesUnderWay.merge(source, 1, Integer::sum);
-    destinations.forEach(node -> copiesUnderWay.merge(node, 1, Integer::sum));
+  /** Sets room aside for what the node lacks of the shard. */
+  void expect(int node, Shard shard) {
+    long lacking = Math.max(0, roomFor(shard) - survey.bytesAt(node, shard).orElse(0));
+    arrivingBytes.merge(node, lacking, Long::sum);
   }
 
   /** How many of the others are in the node's zone. */
   int crowding(int node, List<Integer> others) {
-    return crowding(draft.member(node).zone(), others);
+    return draft.crowding(draft.member(node).zone(), others);
+  }
+
+  /** What a copy of the shard sends. Nodes of the last release do not say. */
+  long costOf(Shard shard) {
+    return shard.replicas().stream()
+        .flatMapToLong(node -> survey.bytesAt(node, shard).stream())
+        .max()
+        .orElseGet(() -> usualBytesOf(shard));
+  }
+
+  boolean isCheap(Shard shard) {
+    return costOf(shard) <= CHEAP_BYTES;
+  }
+
+  /** What a replica takes on a disk, with its index and its part of the log. */
+  long roomFor(Shard shard) {
+    return Math.max(costOf(shard), usualBytesOf(shard));
   }
 
   /**
    * Estimated from the disk use of all the nodes that hold shards. One node's would not do: part of
-   * it is no shard's, so a shard that has a node to itself would seem no smaller after a split.
+   * it is no shard's, so a shard that has a node to itself would seem no smaller after a split. Nor
+   * would the shard's own bytes, which may all be under one hash.
    */
-  long bytesOf(Shard shard) {
-    return (long) (bytesPerCopy * shareOf(shard));
+  long usualBytesOf(Shard shard) {
+    return (long) (diskBytesPerCopy * shareOf(shard));
   }
 
-  private static double bytesPerCopy(Map<Integer, Double> loads, Survey survey) {
+  private static double diskBytesPerCopy(Map<Integer, Double> loads, Survey survey) {
     double bytes = 0;
     double copies = 0;
     for (Map.Entry<Integer, Double> load : loads.entrySet()) {
@@ -148,35 +174,53 @@ final class Placement {
     return copies == 0 ? 0 : bytes / copies;
   }
 
-  /** The part of its quota that a responsive node would use with that many bytes more. */
-  double fullness(int node, long moreBytes) {
-    Survey.Node report = survey.node(node);
-    return (double) (report.diskBytes() + moreBytes) / Math.max(1, report.diskQuotaBytes());
+  /** The part of its quota that a responsive node will use once its replicas have come and gone. */
+  double finalFullness(int node) {
+    return peakFullness(node, -leavingBytes.getOrDefault(node, 0L));
+  }
+
+  /** The same with that many bytes more, and before any has gone. */
+  double peakFullness(int node, long moreBytes) {
+    return survey.node(node).fullness(arrivingBytes.getOrDefault(node, 0L) + moreBytes);
+  }
+
+  boolean needsRoom(int node) {
+    boolean growing = survey.trends().backlog() == Survey.Backlog.GROWING;
+    return finalFullness(node) > (growing ? FILLING : FILLED);
   }
 
   /** Whether a responsive node's quota could take the shard at all. */
   boolean fits(int node, Shard shard) {
-    return fullness(node, bytesOf(shard)) < 1;
+    return peakFullness(node, roomFor(shard)) < 1;
   }
 
   /** Whether a responsive node would be far from full with that many bytes more. */
   boolean isRoomy(int node, long moreBytes) {
     // Its file system may be smaller than its quota.
-    return fullness(node, moreBytes) < ROOMY && moreBytes < survey.node(node).roomBytes();
+    return peakFullness(node, moreBytes) < ROOMY
+        && arrivingBytes.getOrDefault(node, 0L) + moreBytes < survey.node(node).roomBytes();
   }
 
   /**
    * The best log node to join the others in a group: by zone first, then by load. 0 if none fits.
    */
   int pick(List<Integer> others, IntPredicate fits) {
+    return pickBelow(Double.MAX_VALUE, others, fits);
+  }
+
+  /** The same among the nodes with less than that load. */
+  int pickBelow(double load, List<Integer> others, IntPredicate fits) {
     int best = 0;
     int bestCrowding = Integer.MAX_VALUE;
     for (Map.Entry<String, TreeSet<Integer>> zone : candidatesByZone.entrySet()) {
-      int crowding = crowding(zone.getKey(), others);
+      int crowding = draft.crowding(zone.getKey(), others);
       if (crowding > bestCrowding) {
         continue;
       }
       for (int node : zone.getValue()) {
+        if (loadOf(node) >= load) {
+          break;
+        }
         if (!others.contains(node) && fits.test(node)) {
           if (crowding < bestCrowding || byLoad.compare(node, best) < 0) {
             best = node;
@@ -187,31 +231,5 @@ final class Placement {
       }
     }
     return best;
-  }
-
-  /** As {@link #pick}, but 0 rather than a worse zone while the right nodes are merely busy. */
-  int pickIdle(List<Integer> others, IntPredicate fits, int copiesMax) {
-    int best = pick(others, fits);
-    int idle = pick(others, node -> copiesAt(node) < copiesMax && fits.test(node));
-    return idle != 0 && crowding(idle, others) == crowding(best, others) ? idle : 0;
-  }
-
-  /** The best member of any role to join the others in the control group, or 0. */
-  int pickForControl(List<Integer> others) {
-    return draft.members().stream()
-        .map(Member::id)
-        .filter(node -> isAvailable(node) && !others.contains(node))
-        .min(
-            Comparator.<Integer>comparingInt(node -> crowding(node, others))
-                .thenComparingInt(node -> node))
-        .orElse(0);
-  }
-
-  private int crowding(String zone, List<Integer> others) {
-    int count = 0;
-    for (int other : others) {
-      count += draft.member(other).zone().equals(zone) ? 1 : 0;
-    }
-    return count;
   }
 }

@@ -9,23 +9,28 @@ final class Planner {
     MemberPlan.plan(draft, taken);
     // The first node of a batch to join ends the calm at once, not at the next plan.
     Survey survey = draft.delta().members().isEmpty() ? taken : taken.disturbed();
-    MovePlan.finishMoves(draft, survey);
+    Copies.finishMoves(draft, survey);
     Placement placement = new Placement(draft, survey);
-    MovePlan moves = new MovePlan(draft, survey, placement);
-    ShardPlan shards = new ShardPlan(draft, survey, placement);
-    moves.sizeControlGroup();
-    moves.replaceLostReplicas();
-    shards.foundFirstShards();
-    shards.advanceFormingShards();
-    if (draft.base().coversAllHashes()) {
-      if (!survey.pacing().splits() || !shards.startSplits()) {
-        moves.balance();
-      }
-      LeaderPlan.plan(draft, survey);
-      if (survey.pacing().splits() && !draft.hasChanges()) {
-        shards.splitForEvenness();
-      }
-      WidthPlan.plan(draft, survey);
+    Zones zones = new Zones(draft, survey, placement);
+    new ControlSeats(draft, survey, zones).plan();
+    NewShards newShards = new NewShards(draft, survey, placement, zones);
+    newShards.foundFirstShards();
+    newShards.advanceFormingShards();
+    if (!draft.base().coversAllHashes()) {
+      return;
     }
+    Layout layout = new Layout(draft, survey);
+    Copies copies = new Copies(draft, survey);
+    Splits splits = new Splits(draft, survey, layout);
+    layout.needed().forEach(copies::start);
+    // A split puts half a shard where it is wanted, and a move before it would copy that twice.
+    if (!copies.startSplits(splits.needed())) {
+      layout.balancing().forEach(copies::start);
+    }
+    LeaderPlan.plan(draft, survey);
+    if (!draft.hasChanges()) {
+      copies.startSplits(splits.forStrainedLeaders());
+    }
+    WidthPlan.plan(draft, survey);
   }
 }

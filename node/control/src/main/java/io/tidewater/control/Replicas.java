@@ -203,7 +203,9 @@ final class Replicas {
     List<ControlMessage.Led> led = new ArrayList<>();
     open.forEach((id, group) -> {
       if (group.leader() == platform.self()) {
-        led.add(new ControlMessage.Led(id, group.term(), List.copyOf(group.voters())));
+        // A move may be undone, and then the old voters must not pass for the final ones.
+        List<Integer> voters = group.isRegrouping() ? List.of() : List.copyOf(group.voters());
+        led.add(new ControlMessage.Led(id, group.term(), voters));
       }
     });
     return led;

@@ -40,6 +40,7 @@ final class Roster {
   private final Map<Integer, Change> changes = new HashMap<>();
   private final QueueWatch queues;
   private final SlowNodes slowNodes;
+  private final TrendWatch trends;
   private final Pacing pacing;
   private final Change start;
   private long membersChangedAtMillis;
@@ -53,6 +54,7 @@ final class Roster {
     membersChangedAtMillis = nowMillis;
     queues = new QueueWatch(nowMillis);
     slowNodes = new SlowNodes(map, pacing, nowMillis);
+    trends = new TrendWatch(pacing);
     map.members().forEach(member -> entries.put(member.id(), new Entry(nowMillis)));
   }
 
@@ -173,6 +175,7 @@ final class Roster {
     Set<Integer> finishedSplits = new TreeSet<>();
     Set<Integer> calledOffSplits = new TreeSet<>();
     Map<Integer, ControlMessage.Load> loads = new TreeMap<>();
+    Map<Integer, Heartbeat> heartbeats = new TreeMap<>();
     entries.forEach((node, entry) -> {
       Heartbeat last = entry.last;
       if (last == null || !isResponsive(node, map, nowMillis)) {
@@ -189,7 +192,9 @@ final class Roster {
               last.roomBytes(),
               last.stopping(),
               last.dispatching(),
-              last.shardsKeptOrNone() > 0));
+              last.shardsKeptOrNone() > 0,
+              last.shardBytesOrNone()));
+      heartbeats.put(node, last);
       finishedSplits.addAll(last.finishedSplits());
       calledOffSplits.addAll(Objects.requireNonNullElse(last.calledOffSplits(), List.of()));
       loads.put(node, last.load());
@@ -233,7 +238,7 @@ final class Roster {
         calledOffSplits,
         queues.queues(),
         slow,
-        loads.values().stream().mapToLong(ControlMessage.Load::intake).sum(),
+        trends.update(topology, heartbeats, nowMillis),
         nowMillis - membersChangedAtMillis,
         nowMillis - start.atMillis(),
         pacing);

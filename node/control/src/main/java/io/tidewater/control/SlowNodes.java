@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlowNodes {
   /** Below these a node harms no one, however quick the others are. */
-  private static final long LAG_MICROS_MIN = 3_000;
+  static final long LAG_MICROS_MIN = 3_000;
 
   private static final long COMMIT_MICROS_MIN = 10_000;
 

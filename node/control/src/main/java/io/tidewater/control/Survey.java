@@ -1,9 +1,12 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Duty;
+import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.ClusterMap.Shard;
 import io.tidewater.protocol.QueueLoad;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -17,7 +20,6 @@ import java.util.Set;
  * @param calledOffSplits children that will never get their range
  * @param queues the busy ones
  * @param slow the nodes that others should lead and dispatch for
- * @param intake jobs a second that the shards take in
  * @param calmMillis since a member last joined or changed
  * @param watchedMillis since this leader took over
  */
@@ -30,20 +32,42 @@ record Survey(
     Set<Integer> calledOffSplits,
     Map<String, Queue> queues,
     Set<Integer> slow,
-    double intake,
+    Trends trends,
     long calmMillis,
     long watchedMillis,
     Pacing pacing) {
   /** A node as it describes itself. */
   record Node(
-      ClusterMap.Member member,
+      Member member,
       long boot,
       long diskBytes,
       long diskQuotaBytes,
       long roomBytes,
       boolean stopping,
       boolean dispatching,
-      boolean keepsJobs) {}
+      boolean keepsJobs,
+      Map<Integer, Long> shardBytes) {
+    /** The part of its quota that it would use with that many bytes more. */
+    double fullness(long moreBytes) {
+      return (double) (diskBytes + moreBytes) / Math.max(1, diskQuotaBytes);
+    }
+  }
+
+  /** Whether the bytes held have changed steadily, as they do in an incident. */
+  enum Backlog {
+    STILL,
+    GROWING,
+    DRAINING
+  }
+
+  /**
+   * What has lasted.
+   *
+   * @param intake jobs a second that the shards take in, as far as they spread over the hashes
+   * @param lagging nodes whose threads do not keep up
+   * @param sinceOutageMillis since many nodes were last silent together
+   */
+  record Trends(double intake, Set<Integer> lagging, Backlog backlog, long sinceOutageMillis) {}
 
   /** {@code widthMin} is what its dispatchers' lag has shown it to need. */
   record Queue(QueueLoad load, int widthMin) {}
@@ -59,7 +83,7 @@ record Survey(
         calledOffSplits,
         queues,
         slow,
-        intake,
+        trends,
         0,
         watchedMillis,
         pacing);
@@ -80,6 +104,53 @@ record Survey(
   /** Whether the node has been silent for so long that it is not merely restarting. */
   boolean isLost(int node) {
     return silenceOf(node) >= pacing.downMillis();
+  }
+
+  /** Whether the map says so too. */
+  boolean isDown(Member member) {
+    return member.down() && isLost(member.id());
+  }
+
+  /**
+   * Whether its shards are to be copied anew. Nodes that vanish together are awaited longer, and
+   * the last of them have their usual time once the others are back.
+   */
+  boolean isGivenUp(Member member) {
+    return isDown(member)
+        && (trends.sinceOutageMillis() >= pacing.downMillis()
+            || silenceOf(member.id()) >= pacing.massOutageMillis());
+  }
+
+  /** Nodes tend to be removed in batches, and a replica should not move to the next to go. */
+  boolean mayDrain(Member member) {
+    return isCalm() || isLost(member.id());
+  }
+
+  boolean mustGiveUpShards(Member member) {
+    return (member.duty() == Duty.ACTIVE && member.log()) ? isGivenUp(member) : mayDrain(member);
+  }
+
+  /** Whether the node can be given more work. */
+  boolean isAvailable(Member member) {
+    return member.takesWork() && isResponsive(member.id());
+  }
+
+  /** A group with no majority cannot change its members, and would only hold up other moves. */
+  boolean canCommit(Shard group) {
+    return 2 * group.replicas().stream().filter(this::isResponsive).count() > group.target().size();
+  }
+
+  boolean isSteady(Shard group, Draft draft) {
+    return group.leaving().isEmpty()
+        && settled.contains(group.id())
+        && !draft.isRegrouped(group.id())
+        && group.target().stream().allMatch(this::isResponsive);
+  }
+
+  /** The bytes of the jobs in the node's replica, if it answers and has said. */
+  OptionalLong bytesAt(int node, Shard shard) {
+    Long bytes = isResponsive(node) ? node(node).shardBytes().get(shard.id()) : null;
+    return bytes == null ? OptionalLong.empty() : OptionalLong.of(bytes);
   }
 
   long silenceOf(int node) {

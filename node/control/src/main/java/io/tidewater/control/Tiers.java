@@ -58,6 +58,9 @@ public interface Tiers {
   /** How much more this node would take in jobs. */
   long roomBytes();
 
+  /** The bytes of the jobs in each open replica. */
+  Map<Integer, Long> shardBytes();
+
   /** Without the types of its shards. */
   NodeStats stats(boolean withTypes);
 

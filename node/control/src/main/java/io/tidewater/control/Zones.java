@@ -29,13 +29,13 @@ final class Zones {
     this.placement = placement;
   }
 
-  boolean allowMove(Shard group, List<Integer> target) {
+  boolean allowMove(Shard group, List<Integer> before, List<Integer> after) {
     return allow(
-        group.target(),
-        target,
+        before,
+        after,
         member ->
             group.id() == CONTROL_GROUP
-                ? !placement.isLost(member)
+                ? !survey.isDown(member)
                 : mayHoldCopies(member) && !isTooFullFor(group, member.id()));
   }
 
@@ -47,7 +47,7 @@ final class Zones {
   }
 
   private boolean mayHoldCopies(Member member) {
-    return member.log() && !placement.isGivenUp(member);
+    return member.log() && !survey.isGivenUp(member);
   }
 
   private boolean isTooFullFor(Shard shard, int node) {

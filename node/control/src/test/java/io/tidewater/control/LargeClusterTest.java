@@ -133,7 +133,9 @@ class LargeClusterTest {
     assertThat(cluster.map().shards()).hasSize(2);
 
     for (int tenths = 0; tenths < 100; tenths++) {
-      cluster.node(12).intake += 500;
+      for (ClusterMap.Shard shard : cluster.map().shards()) {
+        cluster.node(shard.preferredLeader()).intake += Math.round(500 * Placement.shareOf(shard));
+      }
       cluster.world.runFor(100);
     }
 

@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
-/** The planner in a world where whatever it orders is done by its next step. */
+/** The planner in a world where copies cost nothing, and are done by its next step. */
 final class PlannedCluster {
   static final long QUOTA_BYTES = 8L << 40;
 
@@ -26,10 +26,14 @@ final class PlannedCluster {
   final Map<Integer, Long> diskBytes = new TreeMap<>();
   final Map<String, Survey.Queue> queues = new TreeMap<>();
   final Set<Integer> slow = new TreeSet<>();
+  final Set<Integer> unsettled = new TreeSet<>();
   private long roomBytes = QUOTA_BYTES;
   ClusterMap map;
   boolean ordersComplete = true;
+
+  /** Any is lasting, and makes every node lag. */
   double intake;
+
   int moves;
   int copiesAtOneNodeMax;
 
@@ -107,6 +111,12 @@ final class PlannedCluster {
   /** Returns whether the planner changed anything. */
   boolean step() {
     map.removed().forEach(running::remove);
+    Map<Integer, Map<Integer, Long>> shardBytes = new HashMap<>();
+    for (Shard shard : map.shards()) {
+      for (int node : shard.replicas()) {
+        shardBytes.computeIfAbsent(node, _ -> new HashMap<>()).put(shard.id(), 0L);
+      }
+    }
     Map<Integer, Survey.Node> responsive = new TreeMap<>();
     running.forEach((id, member) ->
         responsive.put(
@@ -119,11 +129,13 @@ final class PlannedCluster {
                 roomBytes,
                 false,
                 false,
-                false)));
+                false,
+                shardBytes.getOrDefault(id, Map.of()))));
     Set<Integer> settled = new TreeSet<>();
     Set<Integer> finished = new TreeSet<>();
     if (ordersComplete) {
       map.groups().forEach(group -> settled.add(group.id()));
+      settled.removeAll(unsettled);
       map.splits().forEach(split -> finished.add(split.child()));
     }
     Draft draft = new Draft(map);
@@ -139,7 +151,11 @@ final class PlannedCluster {
             Set.of(),
             queues,
             slow,
-            intake,
+            new Survey.Trends(
+                intake,
+                intake > 0 ? running.keySet() : Set.of(),
+                Survey.Backlog.GROWING,
+                TrendWatch.isMassOutage(map, running.keySet()) ? 0 : Long.MAX_VALUE),
             60_000,
             60_000,
             Pacing.DEFAULT));

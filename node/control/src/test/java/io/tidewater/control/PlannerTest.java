@@ -9,6 +9,7 @@ import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +20,7 @@ class PlannerTest {
   private static final int EACH = Pacing.DEFAULT.shardsPerNode();
 
   @ParameterizedTest(name = "{0} nodes in {1} zones")
-  @CsvSource({"3,1", "3,3", "5,1", "12,3", "30,3", "31,1", "32,4"})
+  @CsvSource({"3,1", "3,3", "5,1", "12,3", "30,3", "31,1", "32,4", "60,3", "64,1"})
   void foundingGivesEachNodeItsShardsToLeadAndAnEvenLoad(int nodes, int zones) {
     PlannedCluster cluster = PlannedCluster.founded(nodes, zones);
 
@@ -33,6 +34,19 @@ class PlannerTest {
     assertEven(cluster.leaderLoads(), 0.01);
     assertEven(cluster.replicaLoads(), 0.01);
     assertThat(cluster.map.controlNodes()).hasSize(nodes < 20 ? 3 : 5);
+  }
+
+  @ParameterizedTest(name = "{0} nodes in {1} zones")
+  @CsvSource({"6,1", "15,3", "27,3", "24,4"})
+  void foundersFormTeamsOfThreeAndEachLeadsNeighbouringRanges(int nodes, int zones) {
+    List<Shard> shards = PlannedCluster.founded(nodes, zones).map.shards();
+
+    assertThat(shards.stream().map(shard -> Set.copyOf(shard.replicas())).distinct())
+        .hasSize(nodes / 3);
+    for (int i = 0; i < shards.size(); i++) {
+      assertThat(shards.get(i).preferredLeader())
+          .isEqualTo(shards.get(i / EACH * EACH).preferredLeader());
+    }
   }
 
   @ParameterizedTest(name = "{0} nodes in {1} zones")
@@ -55,7 +69,7 @@ class PlannerTest {
     PlannedCluster cluster = PlannedCluster.founded(300, 3);
     List<Integer> counts = new ArrayList<>();
     for (double shardsWorth : new double[] {31, 33, 127, 10, 5_000}) {
-      cluster.intake = shardsWorth * ShardPlan.JOBS_PER_SECOND_MAX;
+      cluster.intake = shardsWorth * Splits.JOBS_PER_SECOND_MAX;
       cluster.settle();
       counts.add(cluster.map.shards().size());
     }
@@ -125,7 +139,7 @@ class PlannerTest {
     assertThat(cluster.map.members()).extracting(ClusterMap.Member::id).containsExactly(10, 11, 12);
     assertThat(cluster.map.controlNodes()).containsExactlyInAnyOrder(10, 11, 12);
     assertEven(cluster.leaderLoads(), 0.01);
-    assertThat(cluster.copiesAtOneNodeMax).isLessThanOrEqualTo(MovePlan.REPAIRS_PER_NODE_MAX);
+    assertThat(cluster.copiesAtOneNodeMax).isLessThanOrEqualTo(Copies.PER_NODE_MAX);
   }
 
   @Test
@@ -176,7 +190,10 @@ class PlannerTest {
             .orElseThrow();
     int destination = moving.replicas().getLast();
     cluster.silence(destination, 30_000);
-    cluster.step();
+    // The dead node's other shards have fewer copies left, and may go first.
+    cluster.ordersComplete = true;
+    cluster.unsettled.add(moving.id());
+    cluster.settle();
 
     assertThat(new Draft(cluster.map).group(moving.id()).leaving())
         .containsExactlyInAnyOrder(8, destination);
@@ -197,7 +214,7 @@ class PlannerTest {
     cluster.settle();
     assertThat(cluster.map.shards())
         .allMatch(shard -> Collections.disjoint(shard.replicas(), zone));
-    assertThat(cluster.copiesAtOneNodeMax).isBetween(1, MovePlan.REPAIRS_PER_NODE_MAX);
+    assertThat(cluster.copiesAtOneNodeMax).isBetween(1, Copies.PER_NODE_MAX);
   }
 
   @Test

@@ -257,6 +257,11 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
+  public Map<Integer, Long> shardBytes() {
+    return shards.keySet().stream().collect(Collectors.toMap(shard -> shard, _ -> 0L));
+  }
+
+  @Override
   public long roomBytes() {
     return Long.MAX_VALUE;
   }

@@ -503,6 +503,11 @@ public final class Replica implements Group {
   }
 
   @Override
+  public boolean isRegrouping() {
+    return log.membership().stage() != Membership.Stage.STABLE;
+  }
+
+  @Override
   public Checkpoint applied() {
     return checkpointAt(store.applied());
   }

@@ -469,6 +469,12 @@ public final class ShardStore {
         + (hasStrays() ? cold.lanes().totalBelowCut().unfinished() : cold.unfinishedCount());
   }
 
+  /** Of all its records, but for those that a split has handed over. */
+  public long ownedBytes() {
+    return hot.lanes().owned().bytes()
+        + (hasStrays() ? cold.lanes().totalBelowCut() : cold.total()).bytes();
+  }
+
   public long salvagedCount() {
     Cut cut = hasStrays() ? handedOverAt() : null;
     return hot.salvagedCount()

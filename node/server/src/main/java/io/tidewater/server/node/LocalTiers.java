@@ -106,6 +106,11 @@ record LocalTiers(
   }
 
   @Override
+  public Map<Integer, Long> shardBytes() {
+    return log.shardBytes();
+  }
+
+  @Override
   public boolean holdsJobs() {
     return dispatcher.holdsJobs();
   }
