@@ -4,6 +4,8 @@ import io.tidewater.server.rehearsal.Rehearsal;
 import java.io.FilterOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 
 /** Runs the {@link Rehearsal} beside a starting node, and keeps its lines out of the node's log. */
 final class WarmUp {
@@ -19,7 +21,7 @@ final class WarmUp {
     if (jvm.availableProcessors() < CORES_MIN || jvm.maxMemory() < HEAP_BYTES_MIN) {
       return;
     }
-    Thread rehearsal = Thread.ofPlatform().daemon().name("rehearsal").unstarted(Rehearsal::run);
+    Thread rehearsal = Thread.ofPlatform().daemon().name("rehearsal").unstarted(WarmUp::rehearse);
     PrintStream err = System.err;
     // A failure here says nothing about the node, and must not stop it.
     rehearsal.setUncaughtExceptionHandler(
@@ -35,5 +37,10 @@ final class WarmUp {
         };
     System.setErr(new PrintStream(filtered, true, err.charset()));
     rehearsal.start();
+  }
+
+  private static void rehearse() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    Rehearsal.run(new SpareCore(System::nanoTime, threads::getCurrentThreadCpuTime)::remains);
   }
 }

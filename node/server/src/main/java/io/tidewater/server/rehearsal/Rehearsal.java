@@ -5,6 +5,7 @@ import io.tidewater.server.node.Node;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -24,13 +25,18 @@ public final class Rehearsal {
       IntStream.rangeClosed(1, 3)
           .mapToObj(id -> world.addHost(id, machine -> HostedNode.in("", QUOTA_BYTES, machine)))
           .toList();
-  private final RehearsalLoad load = new RehearsalLoad(world, hosts);
+  private final RehearsalLoad load;
 
-  private Rehearsal() {}
+  private Rehearsal(BooleanSupplier goesOn) {
+    load = new RehearsalLoad(world, hosts, goesOn);
+  }
 
-  /** Takes a few seconds of the calling thread. Returns how many jobs were completed. */
-  public static int run() {
-    return new Rehearsal().play();
+  /**
+   * Takes a few seconds of the calling thread, or ends once {@code goesOn} stays false. Returns how
+   * many jobs were completed.
+   */
+  public static int run(BooleanSupplier goesOn) {
+    return new Rehearsal(goesOn).play();
   }
 
   private int play() {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -37,12 +38,14 @@ final class RehearsalLoad {
 
   private final World world;
   private final List<Host<HostedNode>> hosts;
+  private final BooleanSupplier goesOn;
   private final Map<Integer, Link> links = new TreeMap<>();
   private long lastNumber;
   private int completed;
   private boolean stalled;
 
-  RehearsalLoad(World world, List<Host<HostedNode>> hosts) {
+  RehearsalLoad(World world, List<Host<HostedNode>> hosts, BooleanSupplier goesOn) {
+    this.goesOn = goesOn;
     this.world = world;
     this.hosts = hosts;
   }
@@ -68,7 +71,7 @@ final class RehearsalLoad {
   }
 
   void runFor(int millis, int batchMillisApart) {
-    for (int done = 0; done < millis; done += batchMillisApart) {
+    for (int done = 0; done < millis && goesOn.getAsBoolean(); done += batchMillisApart) {
       enqueueBatch();
       world.runFor(batchMillisApart);
     }
