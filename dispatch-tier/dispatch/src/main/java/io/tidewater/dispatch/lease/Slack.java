@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.lease;
 
+import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.protocol.Delivery;
@@ -12,7 +13,7 @@ import java.util.List;
 final class Slack {
   static final int MILLIS_MAX = 35;
 
-  /** Below this rate there is little to save, and nothing waits. */
+  /** Below this rate of the whole queue there is little to save, and nothing waits. */
   private static final long STARTS_PER_SECOND_MIN = 2_000;
 
   /** The delay may take one in so many of the free slots, and of the busy ones. */
@@ -27,16 +28,19 @@ final class Slack {
     if (pool.key().polled() || taker.hasLimitedJob()) {
       return 0;
     }
-    long millis = millisOf(pool.queue().startsPerSecond(), pool.freeSlots(), pool.running());
+    JobQueue queue = pool.queue();
+    long millis =
+        millisOf(
+            queue.startsPerSecondInAll(), queue.startsPerSecond(), pool.freeSlots(), pool.running());
     for (Delivery job : jobs) {
       millis = Math.min(millis, Math.min(job.leaseMillis(), job.maxRunMillis()) / 20);
     }
     return (int) millis;
   }
 
-  static long millisOf(long startsPerSecond, int freeSlots, int busySlots) {
+  static long millisOf(long startsInAll, long startsPerSecond, int freeSlots, int busySlots) {
     int slots = freeSlots / FREE_SLOTS_PER_SPENT + busySlots / BUSY_SLOTS_PER_SPENT;
-    return startsPerSecond < STARTS_PER_SECOND_MIN
+    return startsInAll < STARTS_PER_SECOND_MIN
         ? 0
         : Math.min(1_000L * slots / startsPerSecond, MILLIS_MAX);
   }

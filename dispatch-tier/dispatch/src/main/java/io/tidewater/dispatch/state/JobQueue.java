@@ -92,6 +92,11 @@ public final class JobQueue {
     return startsPerSecond;
   }
 
+  /** An estimate for all of its dispatchers, whose shares are alike. */
+  public long startsPerSecondInAll() {
+    return startsPerSecond * Math.max(1, peers.width());
+  }
+
   public long loadPerSecond() {
     return loadPerSecond;
   }

@@ -310,7 +310,7 @@ public final class Taker {
   private boolean keepsItsTurn() {
     return jobsInTurn > 0
         && jobsInTurn < TURN_JOBS
-        && pool.queue().startsPerSecond() >= BRISK_STARTS_PER_SECOND
+        && pool.queue().startsPerSecondInAll() >= BRISK_STARTS_PER_SECOND
         && !worker.isDoubtful();
   }
 

@@ -2,6 +2,7 @@ package io.tidewater.dispatch.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +15,11 @@ class SlackTest {
     "30000, 0, 64, 0" // A few workers flat out lose nothing.
   })
   void aDelayTakesOnlySlotsThatCanBeSpared(long starts, int free, int busy, long millis) {
-    assertThat(Slack.millisOf(starts, free, busy)).isEqualTo(millis);
+    assertThat(Slack.millisOf(starts, starts, free, busy)).isEqualTo(millis);
+  }
+
+  @Test
+  void aDispatcherOfABusyQueueGroupsItsMessagesHoweverSmallItsShare() {
+    assertThat(Slack.millisOf(24_000, 1_600, 400, 40)).isEqualTo(31);
   }
 }
