@@ -66,7 +66,7 @@ public final class Player {
   public CompletableFuture<?> play() {
     CompletableFuture<?> done =
         script.steps().stream().anyMatch(step -> step.verb().equals("set-limit"))
-            ? send(-1, new Call.SetLimit(prefix + "limit", 1))
+            ? defineLimit()
             : DONE;
     for (int number : IntStream.range(0, script.steps().size()).toArray()) {
       Step step = script.steps().get(number);
@@ -210,9 +210,22 @@ public final class Player {
         && !step.has("dry-run");
   }
 
-  private CompletableFuture<?> send(int number, Call call) {
+  /** A policy may name it only once it is sure to exist. */
+  private CompletableFuture<Answer> defineLimit() {
+    return send(-1, new Call.SetLimit(prefix + "limit", 1))
+        .thenCompose(answer ->
+            answer instanceof Answer.Unknown
+                ? defineLimit()
+                : CompletableFuture.completedFuture(answer));
+  }
+
+  private CompletableFuture<Answer> send(int number, Call call) {
     long startNanos = door.nowNanos();
-    return door.send(call).thenAccept(answer -> record(number, startNanos, call, answer));
+    return door.send(call)
+        .thenApply(answer -> {
+          record(number, startNanos, call, answer);
+          return answer;
+        });
   }
 
   private synchronized void record(int number, long startNanos, Call call, Answer answer) {
