@@ -86,6 +86,7 @@ public final class Drive implements Disk {
   long maintenanceQueueNanos;
   private long peakBytes;
   private long writtenBytes;
+  private long logSyncs;
   private boolean failNextSync;
   private boolean punches = true;
   private boolean links = true;
@@ -138,6 +139,11 @@ public final class Drive implements Disk {
   /** All that has been written to files, the index aside. */
   public long writtenBytes() {
     return writtenBytes;
+  }
+
+  /** How often a file of the write-ahead log has been synced. */
+  public long logSyncs() {
+    return logSyncs;
   }
 
   /** Every file's size by its full name. */
@@ -576,6 +582,7 @@ public final class Drive implements Disk {
         file.failSync(world);
         throw new SyncFailedException(name);
       }
+      logSyncs += name.startsWith("wal/") ? 1 : 0;
       file.sync();
     }
 

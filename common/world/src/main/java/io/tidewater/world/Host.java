@@ -34,6 +34,7 @@ public final class Host<P extends Program> {
   private Predicate<RuntimeException> expectedStop = _ -> false;
   private List<Connection> orphaned = List.of();
   private long eventCostNanos;
+  private long beatNanos;
   private long wallOffsetMillis;
   private long noticedDownAtNanos;
 
@@ -133,6 +134,14 @@ public final class Host<P extends Program> {
     eventCostNanos = micros * 1_000;
   }
 
+  /**
+   * From its next start, clients are read only this often, as a busy node's are. Hosts whose wall
+   * clocks agree are in step.
+   */
+  public void setBeatMicros(long micros) {
+    beatNanos = micros * 1_000;
+  }
+
   /** For the program to say that its work takes this much longer, while events have a cost. */
   public void spendMicros(long micros) {
     life().processor.spend(micros * 1_000);
@@ -222,8 +231,10 @@ public final class Host<P extends Program> {
   private final class Life implements Clock {
     private final long originNanos = world.random().nextLong(1L << 50) - world.nowNanos();
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> unread = new ArrayDeque<>();
     private final List<Connection> connections = new ArrayList<>();
-    private final Pools pools = new Pools(world, drive, this::guarded, this::execute);
+    private final Beat beat = new Beat(world, beatNanos, this::endBatch);
+    private final Pools pools = new Pools(world, drive, beat, this::guarded, this::execute);
     private final Processor processor =
         new Processor(world, () -> eventCostNanos, this::run, this::endBatch);
     private @Nullable P program;
@@ -252,6 +263,7 @@ public final class Host<P extends Program> {
         throw new UncheckedIOException(e);
       }
       world.afterNanos(world.random().nextLong(Component.TICK_MILLIS * World.MILLI), this::tick);
+      awaitBeat();
     }
 
     void execute(Runnable event) {
@@ -259,7 +271,25 @@ public final class Host<P extends Program> {
     }
 
     void executeForClient(Runnable event) {
-      processor.submit(event, true);
+      if (beat.nanos() == 0) {
+        processor.submit(event, true);
+      } else {
+        unread.add(event);
+      }
+    }
+
+    private void awaitBeat() {
+      if (beat.nanos() > 0 && life == this) {
+        world.afterNanos(beat.nanosToNext(wallOffsetMillis), this::readClients);
+      }
+    }
+
+    private void readClients() {
+      while (!unread.isEmpty()) {
+        processor.submit(unread.remove(), true);
+      }
+      processor.submit(beat::fall, true);
+      awaitBeat();
     }
 
     void run(Runnable event) {
@@ -277,8 +307,13 @@ public final class Host<P extends Program> {
     private void endBatch() {
       flushDue = false;
       if (!paused) {
-        guarded(() -> program().flush());
+        flush();
       }
+    }
+
+    private void flush() {
+      guarded(() -> program().flush());
+      beat.flushed();
     }
 
     private void tick() {
@@ -292,7 +327,7 @@ public final class Host<P extends Program> {
           }
           guarded(() -> program().lagged(processor.lagNanos()));
           guarded(() -> program().tick());
-          guarded(() -> program().flush());
+          flush();
         }
       }
     }

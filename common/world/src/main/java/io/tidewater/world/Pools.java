@@ -15,14 +15,21 @@ final class Pools implements Background {
 
   private final World world;
   private final Drive drive;
+  private final Beat beat;
   private final Consumer<Runnable> offThread;
   private final Consumer<Runnable> onThread;
   private final ArrayDeque<Work<?>> walQueue = new ArrayDeque<>();
   private final Set<Work<?>> started = new LinkedHashSet<>();
 
-  Pools(World world, Drive drive, Consumer<Runnable> offThread, Consumer<Runnable> onThread) {
+  Pools(
+      World world,
+      Drive drive,
+      Beat beat,
+      Consumer<Runnable> offThread,
+      Consumer<Runnable> onThread) {
     this.world = world;
     this.drive = drive;
+    this.beat = beat;
     this.offThread = offThread;
     this.onThread = onThread;
   }
@@ -41,6 +48,21 @@ final class Pools implements Background {
   @Override
   public void later(Runnable action) {
     world.afterNanos(world.latencyNanos(TURN_NANOS), () -> onThread.accept(action));
+  }
+
+  @Override
+  public long beatNanos() {
+    return beat.nanos();
+  }
+
+  @Override
+  public boolean isGathering() {
+    return beat.isGathering();
+  }
+
+  @Override
+  public void flushWithin(long nanos) {
+    beat.flushWithin(nanos);
   }
 
   /** The process is dying: each task that was under way may get through some of its changes. */

@@ -49,6 +49,25 @@ class LazyReplicationTest {
   }
 
   @Seeds
+  void aLightLogIsTrailedOnABeatUntilTheNeededFollowerIsLate(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    for (int node : List.of(3, 2, 1)) {
+      cluster.host(node).setBeatMicros(8_000);
+      cluster.restart(node, _ -> {});
+      cluster.awaitHealthy(5_000);
+    }
+    cluster.aim(1, List.of(1, 2, 3), 1);
+    cluster.startLoad(8, 200);
+    cluster.world.await("node 1 leads", () -> cluster.leader(1) == 1, 10_000);
+    cluster.world.runFor(1_000);
+    assertThat(entriesBehind(cluster, 2)).isLessThan(3);
+    assertThat(entriesBehind(cluster, 3)).isBetween(8L, 20L);
+
+    cluster.host(2).pause();
+    assertThat(cluster.longestStallMillis(1, 1_000)).isLessThan(20);
+  }
+
+  @Seeds
   void aLogThatAbridgingDoesNotShortenIsSeldomTrailed(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.startLoad(1, 20_000);

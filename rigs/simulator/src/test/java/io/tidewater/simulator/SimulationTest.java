@@ -21,8 +21,9 @@ class SimulationTest {
   static LongStream seeds() throws IOException {
     LongStream lopsided =
         LongStream.range(0, 20).map(i -> Scenario.FIRST_SEED_WITH_LOPSIDED_EDITS + 2 * i);
+    LongStream beating = LongStream.range(0, 30).map(i -> Scenario.FIRST_SEED_WITH_BEAT + i);
     LongStream tenants = LongStream.range(0, 30).map(i -> Scenario.FIRST_SEED_WITH_TENANTS + 3 * i);
-    return Stream.of(LongStream.range(0, 200), lopsided, tenants, onceFailed())
+    return Stream.of(LongStream.range(0, 200), lopsided, beating, tenants, onceFailed())
         .flatMapToLong(seeds -> seeds)
         .distinct();
   }

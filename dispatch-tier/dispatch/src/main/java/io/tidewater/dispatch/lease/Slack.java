@@ -31,7 +31,10 @@ final class Slack {
     JobQueue queue = pool.queue();
     long millis =
         millisOf(
-            queue.startsPerSecondInAll(), queue.startsPerSecond(), pool.freeSlots(), pool.running());
+            queue.startsPerSecondInAll(),
+            queue.startsPerSecond(),
+            pool.freeSlots(),
+            pool.running());
     for (Delivery job : jobs) {
       millis = Math.min(millis, Math.min(job.leaseMillis(), job.maxRunMillis()) / 20);
     }

@@ -107,6 +107,7 @@ final class Follower {
       ackDue = true;
     } else {
       take(append);
+      replica.host().sharedSync().followed();
     }
     learnCommit(append.commit());
   }

@@ -19,6 +19,12 @@ final class LazyReplication {
   /** Below this share of a window in the delay, there is little to save. */
   private static final int WINDOW_PARTS_MIN = 32;
 
+  /** A thinner log is trailed for the syncs that it saves, from so many entries in the delay. */
+  private static final int THIN_ENTRIES_MIN = 4;
+
+  /** Those entries go out together this often, on a beat. */
+  private static final long LUMP_MILLIS = DELAY_MILLIS / 2;
+
   private static final long LATE_SLACK_NANOS = 3_000_000;
   private static final long LATE_NANOS_MAX = 100_000_000;
   private static final long PAUSE_MILLIS = 40;
@@ -36,6 +42,9 @@ final class LazyReplication {
   private final RoundTrip ownWrites;
   private long timedThrough;
   private long agedIndex;
+  private long releasedIndex;
+  private long lastLump;
+  private long reviewAtNanos;
   private long pausedUntilMillis;
   private boolean holding;
   private int heldTicks;
@@ -72,7 +81,7 @@ final class LazyReplication {
         || store.log().bytesBetween(agedIndex, store.applied()) > WINDOWS_MAX * host.windowBytes();
   }
 
-  /** No entry through this one is held back. */
+  /** No entry through this one is held back for long. */
   long agedIndex() {
     return agedIndex;
   }
@@ -85,13 +94,43 @@ final class LazyReplication {
       ownWrites.sent(timedThrough);
     }
     holding = isWorthwhile() && host.now() >= pausedUntilMillis;
-    if (holding && !neededFollowersKeepUp()) {
-      holding = false;
-      pausedUntilMillis = host.now() + PAUSE_MILLIS;
+    if (holding) {
+      long patienceNanos = patienceNanos();
+      reviewAtNanos = host.platform().clock().monotonicNanos() + patienceNanos;
+      if (patienceNanos <= 0) {
+        holding = false;
+        pausedUntilMillis = host.now() + PAUSE_MILLIS;
+      }
+    }
+    long lump = host.now() / LUMP_MILLIS;
+    boolean mayAwaitBeat = lump == lastLump + 1 && host.platform().background().isGathering();
+    if (isThick() || (lump != lastLump && !mayAwaitBeat)) {
+      lastLump = lump;
+      releasedIndex = agedIndex;
     }
     for (Progress peer : leadership.peers()) {
-      peer.holdAfter(holding && isSpare(peer) ? agedIndex : Long.MAX_VALUE);
+      peer.holdAfter(holding && isSpare(peer) ? releasedIndex : Long.MAX_VALUE);
     }
+  }
+
+  /** Whether a commit has taken so long that the spare followers may be needed for it. */
+  boolean isReviewDue() {
+    return awaitsCommit() && nanosToReview() <= 0;
+  }
+
+  /** Ends every flush, so that a late commit is not noticed only on the next beat. */
+  void askForReview() {
+    if (awaitsCommit()) {
+      host.platform().background().flushWithin(nanosToReview());
+    }
+  }
+
+  private boolean awaitsCommit() {
+    return holding && store.commit() < store.log().last();
+  }
+
+  private long nanosToReview() {
+    return reviewAtNanos - host.platform().clock().monotonicNanos();
   }
 
   /** An applied proposal, less what later entries have undone. */
@@ -106,7 +145,7 @@ final class LazyReplication {
 
   /** Under a backlog jobs do not finish in time, and the spare copy would be late for nothing. */
   private void weighSaving() {
-    if (keptBytes > wholeBytes * 7 / 8) {
+    if (isThick() && keptBytes > wholeBytes * 7 / 8) {
       pausedUntilMillis = host.now() + restMillis;
       restMillis = Math.min(2 * restMillis, REST_MILLIS_MAX);
     } else {
@@ -118,32 +157,44 @@ final class LazyReplication {
   }
 
   private boolean isWorthwhile() {
-    return store.log().bytesBetween(agedIndex, store.log().last())
-            >= host.windowBytes() / WINDOW_PARTS_MIN
+    return (isThick() || hasEntriesEachBeat())
         && store.commit() >= leadership.firstIndex()
         && store.log().membership().stage() == Membership.Stage.STABLE
         && !leadership.isHandingOver()
         && isSound(replica.health());
   }
 
-  /** A needed follower, or the leader's own disk, may take twice as long as a spare one would. */
-  private boolean neededFollowersKeepUp() {
+  private boolean isThick() {
+    return store.log().bytesBetween(agedIndex, store.log().last())
+        >= host.windowBytes() / WINDOW_PARTS_MIN;
+  }
+
+  /** A node without a beat has callers who wait for each answer, so it takes the quickest copy. */
+  private boolean hasEntriesEachBeat() {
+    return host.platform().background().beatNanos() > 0
+        && store.log().last() - agedIndex >= THIN_ENTRIES_MIN;
+  }
+
+  /**
+   * How much longer the needed followers and the leader's own disk may take. They get twice as long
+   * as a spare follower would need.
+   */
+  private long patienceNanos() {
     long limitNanos = LATE_NANOS_MAX;
+    long usualNanos = ownWrites.usualNanos();
+    long waitedNanos = ownWrites.waitedNanos();
     for (Progress peer : leadership.peers()) {
       if (isSpare(peer)) {
         limitNanos = Math.min(limitNanos, 2 * peer.roundTrip().usualNanos() + LATE_SLACK_NANOS);
+      } else if (isVoter(peer)) {
+        if (!peer.isStreaming() || !isSound(peer.health())) {
+          return 0;
+        }
+        usualNanos = Math.max(usualNanos, peer.roundTrip().usualNanos());
+        waitedNanos = Math.max(waitedNanos, peer.roundTrip().waitedNanos());
       }
     }
-    for (Progress peer : leadership.peers()) {
-      if (isVoter(peer)
-          && !isSpare(peer)
-          && !(peer.isStreaming()
-              && isSound(peer.health())
-              && peer.roundTrip().nanos() < limitNanos)) {
-        return false;
-      }
-    }
-    return ownWrites.nanos() < limitNanos;
+    return usualNanos < limitNanos ? limitNanos - waitedNanos : 0;
   }
 
   /** Leaders need the voters that come next by number, so every node is spared equally often. */

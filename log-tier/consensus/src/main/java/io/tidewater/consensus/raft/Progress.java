@@ -135,6 +135,9 @@ final class Progress {
     heard(ack.health());
     durable = Math.max(durable, ack.durable());
     roundTrip.durable(durable);
+    if (durable > store.durable()) {
+      host.sharedSync().endWait();
+    }
     if (ack.round() == round) {
       received = Math.max(received, ack.received());
       if (received >= sent) {

@@ -15,6 +15,7 @@ public final class RaftNode {
   private final RunningTime time;
   private final Outbox outbox;
   private final Wal wal;
+  private final SharedSync sharedSync;
   private long leavingUntilMillis;
   private boolean sayingFarewell;
 
@@ -24,6 +25,7 @@ public final class RaftNode {
     time = new RunningTime(platform.clock(), platform.network()::lagMillis);
     outbox = new Outbox(platform.network());
     wal = new Wal(platform, time, walBytesMax);
+    sharedSync = new SharedSync(platform);
   }
 
   Platform platform() {
@@ -38,6 +40,10 @@ public final class RaftNode {
     return outbox;
   }
 
+  SharedSync sharedSync() {
+    return sharedSync;
+  }
+
   public Wal wal() {
     return wal;
   }
@@ -45,10 +51,13 @@ public final class RaftNode {
   public void tick() {
     time.tick();
     wal.tick();
+    sharedSync.endWait();
   }
 
   public void flush() {
-    wal.flush();
+    if (!sharedSync.isWaiting()) {
+      wal.flush();
+    }
     outbox.flush();
   }
 

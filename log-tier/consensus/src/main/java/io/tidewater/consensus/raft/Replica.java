@@ -277,13 +277,17 @@ public final class Replica implements Group {
 
   /** Sends what the events since the last call gave rise to. */
   public void send() {
-    if (store.takeDirty() && !farewell.isSaid()) {
+    boolean isDue = leadership != null && leadership.lazyReplication().isReviewDue();
+    if ((store.takeDirty() || isDue) && !farewell.isSaid()) {
       election.flush();
       if (leadership != null) {
         leadership.flush();
       } else {
         follower.flush();
       }
+    }
+    if (leadership != null) {
+      leadership.lazyReplication().askForReview();
     }
   }
 
@@ -330,6 +334,7 @@ public final class Replica implements Group {
   void save(HardState hardState) {
     store.save(hardState);
     host.wal().changed();
+    host.sharedSync().endWait();
     markDirty();
   }
 
@@ -459,6 +464,9 @@ public final class Replica implements Group {
     if (data.length > host.wal().entryBytesMax()) {
       throw new IllegalArgumentException(
           "an entry may have " + host.wal().entryBytesMax() + " bytes, got " + data.length);
+    }
+    if (host.wal().isIdle() && couldHandOver()) {
+      host.sharedSync().proposedToIdleLog();
     }
     return append(Entry.Kind.PROPOSAL, data);
   }

@@ -43,8 +43,8 @@ final class RoundTrip {
     return usualNanos;
   }
 
-  /** The usual time, or that of the present wait if it is longer. */
-  long nanos() {
-    return Math.max(usualNanos, timedIndex == 0 ? 0 : clock.monotonicNanos() - timedFromNanos);
+  /** The length of the present wait, or 0. */
+  long waitedNanos() {
+    return timedIndex == 0 ? 0 : clock.monotonicNanos() - timedFromNanos;
   }
 }

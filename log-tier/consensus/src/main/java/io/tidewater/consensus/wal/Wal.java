@@ -160,6 +160,11 @@ public final class Wal {
     return backlogBytes / Math.clamp(ring.capacityBytes() / 16, 1, BACKLOG_BYTES_MAX);
   }
 
+  /** No entry is being written, or waits to be. */
+  public boolean isIdle() {
+    return !isBusy() && backlogBytes == 0;
+  }
+
   /** It is writing, or has something to write and no room for it. */
   public boolean isBusy() {
     return writesUnderWay > 0 || starved;

@@ -63,6 +63,11 @@ public record HostedNode(Node node) implements Program {
             8 << 20,
             shardForEachNode,
             holdsFormat);
+    return with(settings, machine);
+  }
+
+  /** Each node's address must be its ID. */
+  public static HostedNode with(NodeSettings settings, Platform machine) throws IOException {
     AddressBook book = Node.identify(machine.disk(), settings, machine.random());
     Network network =
         new Network() {

@@ -109,6 +109,7 @@ public final class Cluster {
     Host<WatchedNode> host =
         world.addHost(
             id, platform -> born(id, new WatchedNode(platform, own, audits, this::checkNode)));
+    host.setBeatMicros(scenario.beatMicros());
     host.drive().setLatencyMicros(scenario.diskMicros());
     host.drive().setCapacityBytes(scenario.fileSystemBytes());
     if (id == 2) {

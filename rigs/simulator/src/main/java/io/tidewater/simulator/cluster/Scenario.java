@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param dispatchNodes nodes that only dispatch; with none, every node has both roles
  * @param growing whether nodes join, drain and leave during the run
+ * @param beatMicros how often nodes read their clients, or 0 for at once
  * @param repeatShare the share of enqueues that use an ID again
  * @param asIfLarge whether control acts as among hundreds of nodes: with deputies, and few shards
  * @param minorQueues how many further queues, each with a small worker, compete for dispatch memory
@@ -29,6 +30,7 @@ public record Scenario(
     long dispatchMemoryBytes,
     long networkMicros,
     long diskMicros,
+    long beatMicros,
     boolean encoded,
     long loadMillis,
     int jobsPerSecond,
@@ -44,6 +46,9 @@ public record Scenario(
     Upgrade upgrade) {
   /** Lower seeds have none, so that those which once failed keep their workloads. */
   public static final long FIRST_SEED_WITH_LOPSIDED_EDITS = 1_000_000_000;
+
+  /** From here up to the seeds with tenants, nodes read their clients on a beat. */
+  public static final long FIRST_SEED_WITH_BEAT = 3_000_000_000L;
 
   /** Likewise, for tenants and priorities. */
   public static final long FIRST_SEED_WITH_TENANTS = 300_000_000_000L;
@@ -101,6 +106,9 @@ public record Scenario(
         Math.max(oneOf(random, 64, 128, 4_096), 12 * minorQueues) * 1_024L,
         oneOf(random, 50, 200, 2_000),
         oneOf(random, 100, 500, 4_000),
+        seed >= FIRST_SEED_WITH_BEAT && seed < FIRST_SEED_WITH_TENANTS
+            ? oneOf(random, 2_000, 8_000)
+            : 0,
         random.nextInt(8) == 0,
         oneOf(random, 4_000, 8_000, 14_000),
         oneOf(random, 20, 60, 150),
