@@ -114,14 +114,24 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:G1HeapRegionSize=4m");
   }
 
-  /**
-   * The compiler leaves out branches that have not been taken, and starts again when one is. An
-   * overload takes many, just when a small node has no core to spare.
-   */
+  /** A small node compiles on cores that its jobs need. See journal/cold-start.md. */
   private static List<String> compilerFlags(int cores) {
-    return cores >= 4
-        ? List.of()
-        : List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+    List<String> flags = new ArrayList<>();
+    if (cores < 8) {
+      // Smaller units halve the compiler's work, and their code is a few percent slower.
+      flags.addAll(
+          List.of(
+              "-XX:InlineSmallCode=500",
+              "-XX:FreqInlineSize=100",
+              "-XX:MaxInlineLevel=9",
+              "-XX:LoopUnrollLimit=0"));
+    }
+    if (cores < 4) {
+      // Otherwise it leaves out branches not yet taken, and starts again when an overload takes
+      // them.
+      flags.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    }
+    return flags;
   }
 
   /** Keeps the JVM's own memory within its allowance, however many cores the machine has. */
