@@ -25,13 +25,22 @@ export interface NewJob {
   /** Within a type, tenants with due jobs take turns. */
   tenant?: string;
   priority?: Priority;
+  /** A queue's jobs with one key start in the order in which they were saved, one at a time. */
+  orderKey?: string;
   headers?: Record<string, string>;
 }
 
 export interface Receipt {
+  /** It includes any order key. */
   id: string;
   /** Both mean that the job is saved. */
   status: 'saved' | 'duplicate';
+}
+
+/** Where an ID is. A receipt's ID needs no `orderKey`. */
+export interface Scope {
+  queue?: string;
+  orderKey?: string;
 }
 
 /** A client of one cluster. One is enough for a process. */
@@ -58,8 +67,8 @@ export class Tidewater {
     const id = job.id ?? randomUUID();
     try {
       this.#checkOpen();
-      const { status } = await this.#jobs.send(formOf(id, job));
-      return { id, status: status as Receipt['status'] };
+      const result = await this.#jobs.send(formOf(id, job));
+      return { id: result.id ?? id, status: result.status as Receipt['status'] };
     } catch (error) {
       if (error instanceof TidewaterError) error.jobId = id;
       throw error;
@@ -75,17 +84,17 @@ export class Tidewater {
   }
 
   /** The queue's unfinished job with this ID, or else its latest dead one. */
-  async lookUp(id: string, { queue = 'default', ...unknown }: { queue?: string } = {}): Promise<StoredJob | undefined> {
+  async lookUp(id: string, { queue = 'default', orderKey, ...unknown }: Scope = {}): Promise<StoredJob | undefined> {
     this.#checkOpen();
     refuseUnknown(unknown);
-    return await this.#removals.lookUp(id, queue);
+    return await this.#removals.lookUp(id, scopeOf(queue, orderKey));
   }
 
   /** Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none. */
-  async cancel(id: string, { queue = 'default', key, ...unknown }: { queue?: string; key?: string } = {}): Promise<boolean> {
+  async cancel(id: string, { queue = 'default', orderKey, key, ...unknown }: Scope & { key?: string } = {}): Promise<boolean> {
     this.#checkOpen();
     refuseUnknown(unknown);
-    return await this.#removals.cancel(id, queue, key);
+    return await this.#removals.cancel(id, scopeOf(queue, orderKey), key);
   }
 
   /** Removes the unfinished jobs that are there now, and gives their number. */
@@ -114,8 +123,11 @@ export class Tidewater {
   }
 }
 
+const scopeOf = (queue: string, orderKey?: string): Record<string, string> =>
+  orderKey === undefined ? { queue } : { queue, order_key: orderKey };
+
 function formOf(id: string, job: NewJob): object {
-  const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, tenant, priority, headers, ...unknown } = job;
+  const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, orderKey, tenant, priority, headers, ...unknown } = job;
   refuseUnknown(unknown);
   const numbers = {
     delay_ms: wholeMs('delay_ms', delayMs),
@@ -125,7 +137,7 @@ function formOf(id: string, job: NewJob): object {
   // JSON would write a Map or a Headers as an empty object.
   const pairs = headers && Symbol.iterator in Object(headers) ? Object.fromEntries(headers as unknown as Map<string, string>) : headers;
   const body = payload instanceof Uint8Array ? { payload_base64: Buffer.from(payload).toString('base64') } : { payload };
-  return { id, type, queue, tenant, priority, headers: withTrace(pairs), if_running: ifRunning, ...numbers, ...body };
+  return { id, type, queue, tenant, priority, headers: withTrace(pairs), if_running: ifRunning, order_key: orderKey, ...numbers, ...body };
 }
 
 function wholeMs(name: string, value: number | null | undefined): number | undefined {

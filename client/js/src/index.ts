@@ -1,4 +1,4 @@
-export { type ClientOptions, type NewJob, type Receipt, Tidewater } from './client.js';
+export { type ClientOptions, type NewJob, type Receipt, type Scope, Tidewater } from './client.js';
 export { JobFailure, NotDone, TidewaterError, Unknown } from './errors.js';
 export type { Selection, StoredJob } from './removals.js';
 export type { Handler, Job, Priority } from './run.js';

@@ -15,6 +15,7 @@ export interface Reply {
 }
 
 export interface Result {
+  id?: string | null;
   status: string;
   code?: string;
   message?: string;

@@ -35,17 +35,18 @@ export class Removals {
     this.#timeoutMs = timeoutMs;
   }
 
-  lookUp(id: string, queue: string): Promise<StoredJob | undefined> {
-    return this.#ask<StoredJob>('GET', pathOf(id, { queue }), undefined, 'key', false).catch(ifNotFound);
+  lookUp(id: string, scope: Record<string, string>): Promise<StoredJob | undefined> {
+    return this.#ask<StoredJob>('GET', pathOf(id, scope), undefined, 'key', false).catch(ifNotFound);
   }
 
-  async cancel(id: string, queue: string, key: string | undefined): Promise<boolean> {
-    if (key !== undefined) return Boolean(await this.#ask('DELETE', pathOf(id, { queue, key }), undefined, 'key', true).catch(ifNotFound));
+  async cancel(id: string, scope: Record<string, string>, key: string | undefined): Promise<boolean> {
+    if (key !== undefined)
+      return Boolean(await this.#ask('DELETE', pathOf(id, { ...scope, key }), undefined, 'key', true).catch(ifNotFound));
     for (;;) {
-      const job = await this.lookUp(id, queue);
+      const job = await this.lookUp(id, scope);
       if (!job || job.state === 'dead' || job.key === key) return false;
       ({ key } = job);
-      if (await this.cancel(id, queue, key)) return true;
+      if (await this.cancel(id, scope, key)) return true;
     }
   }
 

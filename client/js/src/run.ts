@@ -27,6 +27,9 @@ export interface Job {
   readonly headers: Readonly<Record<string, string>>;
   /** Starts at 1. */
   readonly attempt: number;
+  readonly orderKey: string | undefined;
+  /** Rises with each job of an order key, so a store can reject a stale worker's write. */
+  readonly sequence: number | undefined;
   /**
    * Aborted when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended.
    * Returning after that does not complete the job.
@@ -42,6 +45,8 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
   payload?: string;
   payload_base64?: string;
   headers?: Record<string, string>;
+  order_key?: string;
+  sequence?: number;
   lease: string;
   lease_ms: number;
   max_run_ms: number;
@@ -152,6 +157,8 @@ export class Run {
       priority,
       attempt,
       headers,
+      orderKey: this.delivery.order_key,
+      sequence: this.delivery.sequence,
       // Node.js makes a signal when it is first asked for, which costs more than the rest of a run.
       get signal() {
         return watch();

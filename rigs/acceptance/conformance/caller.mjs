@@ -11,10 +11,10 @@ const selection = ({ queue, type, tenant, from_ms = 0, to_ms }) => ({
   before: new Date(to_ms),
 });
 const verbs = {
-  enqueue: async ({ delay_ms, expires_in_ms, if_running, ...job }) =>
-    (await client.enqueue({ ...job, delayMs: delay_ms, expiresInMs: expires_in_ms, ifRunning: if_running })).status,
-  look: ({ id, queue }) => client.lookUp(id, { queue }),
-  cancel: async ({ id, queue, key }) => Number(await client.cancel(id, { queue, key })),
+  enqueue: async ({ delay_ms, expires_in_ms, if_running, order_key, ...job }) =>
+    (await client.enqueue({ ...job, delayMs: delay_ms, expiresInMs: expires_in_ms, ifRunning: if_running, orderKey: order_key })).status,
+  look: ({ id, queue, order_key }) => client.lookUp(id, { queue, orderKey: order_key }),
+  cancel: async ({ id, queue, key, order_key }) => Number(await client.cancel(id, { queue, key, orderKey: order_key })),
   purge: (form) => client.purge(selection(form)),
   delete: (form) => client.deleteDead(selection(form)),
 };

@@ -24,10 +24,14 @@ from ._worker import Worker
 
 @dataclass(frozen=True)
 class Receipt:
-    """Either status means that the job is saved."""
+    """Either status means that the job is saved. The ID includes any order key."""
 
     id: str
     status: Literal["saved", "duplicate"]
+
+
+def _scope(queue: str, order_key: str | None) -> dict[str, str]:
+    return {"queue": queue} if order_key is None else {"queue": queue, "order_key": order_key}
 
 
 class _Parts:
@@ -73,6 +77,7 @@ class Tidewater:
         if_running: Literal["run_again"] | None = None,
         tenant: str | None = None,
         priority: Priority | None = None,
+        order_key: str | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> Receipt:
         """Returns once the job is saved, or raises `NotDone` or `Unknown`. Times are in seconds."""
@@ -87,6 +92,7 @@ class Tidewater:
             if_running=if_running,
             tenant=tenant,
             priority=priority,
+            order_key=order_key,
             headers=headers,
         ).result()
 
@@ -103,6 +109,7 @@ class Tidewater:
         if_running: Literal["run_again"] | None = None,
         tenant: str | None = None,
         priority: Priority | None = None,
+        order_key: str | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> Future[Receipt]:
         """The same without waiting, except while 64 MiB of jobs await their results."""
@@ -122,6 +129,7 @@ class Tidewater:
             "if_running": if_running,
             "tenant": tenant,
             "priority": priority,
+            "order_key": order_key,
             "headers": with_trace(headers or {}) or None,
         }
         parts = self._own_parts()
@@ -132,7 +140,7 @@ class Tidewater:
                 result.job_id = job_id
                 receipt.set_exception(result)
             else:
-                receipt.set_result(Receipt(job_id, result["status"]))
+                receipt.set_result(Receipt(result.get("id", job_id), result["status"]))
 
         parts.jobs.send({name: value for name, value in job.items() if value is not None}, done)
         return receipt
@@ -160,13 +168,13 @@ class Tidewater:
         parts.workers.append(worker)
         return worker
 
-    def look_up(self, id: str, *, queue: str = "default") -> Json | None:
+    def look_up(self, id: str, *, queue: str = "default", order_key: str | None = None) -> Json | None:
         """The queue's unfinished job with this ID, or else its latest dead one, as the HTTP API gives it."""
-        return self._own_parts().removals.look_up(id, queue)
+        return self._own_parts().removals.look_up(id, _scope(queue, order_key))
 
-    def cancel(self, id: str, *, queue: str = "default", key: str | None = None) -> bool:
+    def cancel(self, id: str, *, queue: str = "default", order_key: str | None = None, key: str | None = None) -> bool:
         """Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none."""
-        return self._own_parts().removals.cancel(id, queue, key)
+        return self._own_parts().removals.cancel(id, _scope(queue, order_key), key)
 
     def purge(
         self,

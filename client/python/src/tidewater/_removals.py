@@ -21,15 +21,15 @@ class Removals:
         self._nodes = nodes
         self._timeout = timeout
 
-    def look_up(self, job_id: str, queue: str) -> Json | None:
-        return self._ask_about("GET", job_id, {"queue": queue})
+    def look_up(self, job_id: str, scope: dict[str, str]) -> Json | None:
+        return self._ask_about("GET", job_id, scope)
 
-    def cancel(self, job_id: str, queue: str, key: str | None) -> bool:
+    def cancel(self, job_id: str, scope: dict[str, str], key: str | None) -> bool:
         if key is not None:
-            return self._ask_about("DELETE", job_id, {"queue": queue, "key": key}) is not None
-        while (job := self.look_up(job_id, queue)) and job["state"] != "dead" and job["key"] != key:
+            return self._ask_about("DELETE", job_id, {**scope, "key": key}) is not None
+        while (job := self.look_up(job_id, scope)) and job["state"] != "dead" and job["key"] != key:
             key = job["key"]
-            if self.cancel(job_id, queue, key):
+            if self.cancel(job_id, scope, key):
                 return True
         return False
 

@@ -34,7 +34,7 @@ Priority = Literal["high", "normal", "low"]
 class Job:
     """`cancelled` is set when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended.
 
-    Returning after that does not complete the job.
+    Returning after that does not complete the job. `sequence` rises with each job of an order key.
     """
 
     id: str
@@ -46,6 +46,8 @@ class Job:
     cancelled: threading.Event
     tenant: str | None = None
     priority: Priority = "normal"
+    order_key: str | None = None
+    sequence: int | None = None
 
     @property
     def text(self) -> str:
@@ -86,6 +88,8 @@ class Run:
             self._cancelled,
             delivery.get("tenant"),
             delivery.get("priority", "normal"),
+            delivery.get("order_key"),
+            delivery.get("sequence"),
         )
         self._lease: str = delivery["lease"]
         self._extension_ms: int = min(delivery["lease_ms"], EXTENSION_MS_MAX)

@@ -123,6 +123,16 @@ public final class AsyncAdmin {
       String queue, String type, PolicyChange change) {
     TypeName name = new TypeName(queue, type);
     String problem = change.check(name);
+    String setting = change.newSetting();
+    if (problem != null || setting == null) {
+      return changePolicy(name, change, problem);
+    }
+    // A node of an earlier release would leave the setting out, and say nothing.
+    return topology().thenCompose(now -> changePolicy(name, change, now.lacksFormat(setting)));
+  }
+
+  private CompletableFuture<PolicyState> changePolicy(
+      TypeName name, PolicyChange change, @Nullable String problem) {
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
         : edit(

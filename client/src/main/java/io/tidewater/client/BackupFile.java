@@ -92,7 +92,8 @@ final class BackupFile {
           heldUntilMillis,
           expiresFromMillis,
           snoozed,
-          cause);
+          cause,
+          null);
     }
   }
 

@@ -70,7 +70,8 @@ final class Compression {
         job.version(),
         job.redrivenFromMillis(),
         job.lineage(),
-        job.standing());
+        job.standing(),
+        job.sequence());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

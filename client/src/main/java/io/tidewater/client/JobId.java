@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.protocol.OrderedId;
 import java.util.UUID;
 import java.util.function.Supplier;
 
@@ -17,7 +18,7 @@ final class JobId {
 
   /** A hook may have changed the job's ID. */
   synchronized void sending(String given) {
-    if (!given.isEmpty() || !isRevealed) {
+    if (!OrderedId.isUnnamed(given) || !isRevealed) {
       id = given;
     }
   }
@@ -31,8 +32,8 @@ final class JobId {
   }
 
   synchronized String reveal() {
-    if (id.isEmpty()) {
-      id = UUID.randomUUID().toString();
+    if (OrderedId.isUnnamed(id)) {
+      id = OrderedId.whole(OrderedId.keyOf(id), UUID.randomUUID().toString());
     }
     isRevealed = true;
     return id;

@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
 import java.nio.charset.StandardCharsets;
@@ -43,7 +44,21 @@ public final class JobRequest {
   /** While a job with this ID is unfinished, enqueuing it again makes no second one. */
   public JobRequest id(String id) {
     require(Limits.checkId(id));
-    return with(id, job.queue(), job.delayMillis(), job.dueAtMillis(), job.headers());
+    return named(OrderedId.keyOf(job.id()), id);
+  }
+
+  /**
+   * A queue's jobs with one key start in the order in which they were saved, one at a time. The key
+   * becomes part of the job's ID, which its {@link Receipt} has.
+   */
+  public JobRequest orderKey(String key) {
+    OrderedId earlier = OrderedId.parse(job.id());
+    return named(Objects.requireNonNull(key, "key"), earlier == null ? job.id() : earlier.name());
+  }
+
+  private JobRequest named(@Nullable String key, String id) {
+    require(OrderedId.check(key, id));
+    return new JobRequest(job.withId(OrderedId.whole(key, id)));
   }
 
   public JobRequest queue(String queue) {

@@ -3,11 +3,13 @@ package io.tidewater.client;
 import io.tidewater.client.core.Lease;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A job as its handler sees it. */
@@ -60,6 +62,16 @@ public final class LeasedJob {
   /** Unlike the ID, this is never used for another job. */
   public JobKey key() {
     return lease.delivery().lease().key();
+  }
+
+  public Optional<String> orderKey() {
+    return Optional.ofNullable(OrderedId.keyOf(id()));
+  }
+
+  /** It rises with each job of an order key, so a store can reject a stale worker's write. */
+  public OptionalLong sequence() {
+    Long sequence = job().sequence();
+    return sequence == null ? OptionalLong.empty() : OptionalLong.of(sequence);
   }
 
   public Instant enqueuedAt() {

@@ -79,6 +79,15 @@ public final class PolicyEdit {
     return this;
   }
 
+  /**
+   * How many jobs of one order key may be leased at once; 1 by default. It belongs in the policy of
+   * type {@code *}.
+   */
+  public PolicyEdit keyConcurrency(int jobs) {
+    set = set.withKeyConcurrency(jobs);
+    return this;
+  }
+
   /** Makes these fields inherit again. */
   public PolicyEdit clear(PolicyChange.Field... fields) {
     cleared.addAll(List.of(fields));

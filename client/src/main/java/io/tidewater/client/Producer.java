@@ -5,6 +5,7 @@ import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -56,7 +57,8 @@ final class Producer {
     engine.run(() -> {
       ClientCore core = engine.core();
       core.enqueue(
-          job.id().isEmpty() ? job.withId(id.choose(() -> core.newIdFor(job))) : job, hearing);
+          OrderedId.isUnnamed(job.id()) ? job.withId(id.choose(() -> core.newIdFor(job))) : job,
+          hearing);
     });
     return result;
   }

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.EnqueueResult;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What became of one enqueue.
@@ -11,9 +12,20 @@ import io.tidewater.protocol.EnqueueResult;
  * @param type the existing job's, for a duplicate; else empty
  * @param code as {@link TidewaterException#code}; empty if the job is saved
  * @param message why the job is not known to be saved; else empty
+ * @param sequence as {@link EnqueueResult#sequence}
  */
 public record Receipt(
-    String id, Status status, String queue, String type, String code, String message) {
+    String id,
+    Status status,
+    String queue,
+    String type,
+    String code,
+    String message,
+    @Nullable Long sequence) {
+  public Receipt(String id, Status status, String queue, String type, String code, String message) {
+    this(id, status, queue, type, code, message, null);
+  }
+
   /** Done, done before, not done, or not known. */
   public enum Status {
     SAVED,
@@ -58,7 +70,7 @@ public record Receipt(
 
   static Receipt saved(String id, EnqueueResult result) {
     Status status = result.status() == EnqueueResult.Status.SAVED ? Status.SAVED : Status.DUPLICATE;
-    return new Receipt(id, status, result.queue(), result.type(), "", "");
+    return new Receipt(id, status, result.queue(), result.type(), "", "", result.sequence());
   }
 
   static Receipt failed(String id, Failure failure) {

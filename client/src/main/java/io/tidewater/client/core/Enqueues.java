@@ -5,6 +5,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. Jobs with
- * one ID are out in one batch at a time, since a shard may turn a batch away and take the next.
+ * one ID or order key are out in one batch at a time, since a shard may turn a batch away and take
+ * the next.
  */
 final class Enqueues extends Batcher<Enqueues.Pending> {
   private static final long SEARCH_ROUND_MILLIS = 50;
@@ -97,12 +99,13 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   }
 
   String newIdFor(NewJob job) {
-    return homes.nextId(job.queue(), ClientCore.bytesOf(job));
+    return OrderedId.whole(
+        OrderedId.keyOf(job.id()), homes.nextId(job.queue(), ClientCore.bytesOf(job)));
   }
 
   private void enqueue(
       NewJob given, Origin origin, Group group, ClientCore.EnqueueListener listener) {
-    NewJob job = given.id().isEmpty() ? given.withId(newIdFor(given)) : given;
+    NewJob job = OrderedId.isUnnamed(given.id()) ? given.withId(newIdFor(given)) : given;
     String problem = Limits.check(job);
     if (problem != null) {
       Failure failure = new Failure(Failure.INVALID, problem, false);
@@ -123,6 +126,13 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   /** It would be saved just after its caller gave up, and the caller's repeat would be too. */
   @Override
   boolean isTooLate(Pending pending, int shard) {
+    // A leader of an earlier release would take its ID for an ordinary one.
+    String lack =
+        OrderedId.isOne(pending.job.id()) ? cluster.topology().lacksFormat("order_key") : null;
+    if (lack != null) {
+      inFlight.fail(pending, Failure.INVALID, lack);
+      return true;
+    }
     if (pending.mayHaveLanded()) {
       return false;
     }

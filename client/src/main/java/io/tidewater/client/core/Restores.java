@@ -2,6 +2,7 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
@@ -58,6 +59,10 @@ public final class Restores {
     return topology
         .get()
         .thenCompose(map -> {
+          String lack = map.lacksFormat("order_key");
+          if (lack != null && jobs.stream().anyMatch(job -> OrderedId.isOne(job.view.job().id()))) {
+            return CompletableFuture.failedFuture(new Failure(Failure.INVALID, lack, false));
+          }
           Map<Integer, List<Numbered>> byShard = new HashMap<>();
           for (Numbered job : jobs) {
             ClusterMap.Shard owner = map.shardOf(job.view.key().hash());

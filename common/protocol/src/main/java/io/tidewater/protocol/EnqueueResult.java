@@ -1,14 +1,34 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The answer for one job.
  *
  * @param queue the existing job's, for a duplicate; else empty
  * @param type the existing job's, for a duplicate; else empty
  * @param message why the job was not saved; else empty
+ * @param sequence for a job with an order key that was saved just now, its {@link Job#sequence}. A
+ *     repeat gets one that is no lower
  */
-public record EnqueueResult(Status status, String queue, String type, String message) {
+public record EnqueueResult(
+    Status status,
+    String queue,
+    String type,
+    String message,
+    @Extension(value = 704, advisory = true) @Nullable Long sequence) {
   public static final EnqueueResult SAVED = new EnqueueResult(Status.SAVED, "", "", "");
+
+  public EnqueueResult(Status status, String queue, String type, String message) {
+    this(status, queue, type, message, null);
+  }
+
+  public EnqueueResult withSequence(long number) {
+    return status == Status.SAVED || status == Status.DUPLICATE
+        ? new EnqueueResult(status, queue, type, message, number)
+        : this;
+  }
 
   /** The first two mean saved, the next two not saved. */
   public enum Status {

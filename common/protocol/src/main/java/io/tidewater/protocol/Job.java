@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param redrivenFromMillis when its payload was first enqueued, if it has been redriven since
  * @param lineage only where its content does not show that: in a stand-in, and in a copy of a
  *     payload that replaced another
+ * @param sequence only for a job with an {@linkplain OrderedId order key}. It rises with each job
+ *     of that key, and is below 2^53
  */
 public record Job(
     String id,
@@ -32,7 +34,8 @@ public record Job(
     @Extension(87) @Nullable Long version,
     @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis,
     @Extension(value = 570, advisory = true) @Nullable Lineage lineage,
-    @Extension(740) @Nullable Standing standing) {
+    @Extension(740) @Nullable Standing standing,
+    @Extension(value = 700, advisory = true) @Nullable Long sequence) {
   /** What a tenant's objects and its line at a dispatcher take, counted as characters. */
   private static final int TENANT_CHARS = 96;
 
@@ -55,6 +58,7 @@ public record Job(
         headers,
         payload,
         plainBytes,
+        null,
         null,
         null,
         null,
@@ -89,7 +93,8 @@ public record Job(
         null,
         null,
         null,
-        job.standing());
+        job.standing(),
+        null);
   }
 
   public @Nullable String tenant() {
@@ -118,7 +123,8 @@ public record Job(
         number,
         redrivenFromMillis,
         lineage,
-        standing);
+        standing,
+        sequence);
   }
 
   public Job redrivenFrom(@Nullable Long millis) {
@@ -135,7 +141,8 @@ public record Job(
         version,
         millis,
         lineage,
-        standing);
+        standing,
+        sequence);
   }
 
   public Job with(@Nullable Lineage other) {
@@ -152,7 +159,26 @@ public record Job(
         version,
         redrivenFromMillis,
         other,
-        standing);
+        standing,
+        sequence);
+  }
+
+  public Job withSequence(long number) {
+    return new Job(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        version,
+        redrivenFromMillis,
+        lineage,
+        standing,
+        number);
   }
 
   /** This later payload, made to say whose place it has taken, for when it goes on alone. */
@@ -190,7 +216,8 @@ public record Job(
         null,
         null,
         lineage,
-        standing);
+        standing,
+        sequence);
   }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */

@@ -6,13 +6,22 @@ import java.util.HexFormat;
 
 /** The unique name of one job: its ID's hash, which finds its shard, and its number there. */
 public record JobKey(long hash, long sequence) {
-  /** A hash from 0 to {@link Long#MAX_VALUE}. It is part of the stored format. */
+  /**
+   * From 0 to {@link Long#MAX_VALUE}, and part of the stored format. An {@link OrderedId} has its
+   * key's.
+   */
   public static long hashOf(String id) {
     return hashOf(id.getBytes(StandardCharsets.UTF_8));
   }
 
   public static long hashOf(byte[] utf8) {
-    return Hashing.xxh3_64().hashBytesToLong(utf8) >>> 1;
+    long ofKey = OrderedId.keyHashOf(utf8);
+    return ofKey != OrderedId.NO_KEY ? ofKey : hashOf(utf8, 0, utf8.length);
+  }
+
+  /** Of these very bytes. */
+  public static long hashOf(byte[] bytes, int from, int length) {
+    return Hashing.xxh3_64().hashBytesToLong(bytes, from, length) >>> 1;
   }
 
   public static JobKey parse(String text) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiresFromMillis only for a restore: what its expiry counts from, if not {@code atMillis}
  * @param snoozed only for a restore: true if its wait is no backoff, though it may have failed
  * @param cause why a dead letter died. Earlier releases and their backups do not say
+ * @param behind set if other jobs of its order key come first. In a look-up it is the ID of the
+ *     first of them, and elsewhere empty
  */
 public record JobView(
     JobKey key,
@@ -24,9 +26,10 @@ public record JobView(
     @Extension(value = 122, advisory = true) @Nullable Long heldUntilMillis,
     @Extension(value = 203, advisory = true) @Nullable Long expiresFromMillis,
     @Extension(value = 262, advisory = true) @Nullable Boolean snoozed,
-    @Extension(value = 422, advisory = true) @Nullable Cause cause) {
+    @Extension(value = 422, advisory = true) @Nullable Cause cause,
+    @Extension(value = 707, advisory = true) @Nullable String behind) {
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
-    this(key, job, state, attempts, atMillis, lastError, null, null, null, null);
+    this(key, job, state, attempts, atMillis, lastError, null, null, null, null, null);
   }
 
   public JobView(
@@ -37,7 +40,7 @@ public record JobView(
       long atMillis,
       String lastError,
       @Nullable Long heldUntilMillis) {
-    this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null, null, null);
+    this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null, null, null, null);
   }
 
   public JobView withJob(Job changed) {
@@ -51,7 +54,8 @@ public record JobView(
         heldUntilMillis,
         expiresFromMillis,
         snoozed,
-        cause);
+        cause,
+        behind);
   }
 
   public JobView withState(State shown) {
@@ -65,7 +69,8 @@ public record JobView(
         heldUntilMillis,
         expiresFromMillis,
         snoozed,
-        cause);
+        cause,
+        behind);
   }
 
   public JobView withLastError(String error) {
@@ -79,7 +84,8 @@ public record JobView(
         heldUntilMillis,
         expiresFromMillis,
         snoozed,
-        cause);
+        cause,
+        behind);
   }
 
   public JobView withCause(Cause why) {
@@ -93,7 +99,28 @@ public record JobView(
         heldUntilMillis,
         expiresFromMillis,
         snoozed,
-        why);
+        why,
+        behind);
+  }
+
+  public JobView blockedBehind(String id) {
+    return new JobView(
+        key,
+        job,
+        state,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        cause,
+        id);
+  }
+
+  /** Whether it waits for its turn among the jobs of its order key, whatever its state says. */
+  public boolean isBlocked() {
+    return behind != null;
   }
 
   /** Why a job became a dead letter. */

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seal binds the token to its job's queue where access is by token. A node adds it on the
  *     way out and takes it off on the way in, so state machines only ever see zero
- * @param epoch set if the job is under a concurrency or a slow rate. It must then not start until
- *     its lease has been extended once, which puts the lease on record
+ * @param epoch set if the job is under a concurrency or a slow rate, or has an order key. It must
+ *     then not start until its lease has been extended once, which puts the lease on record
  * @param version that of the {@link Job} as it was delivered
  * @param cluster tells the issuing cluster from others, whose keys name other jobs. Older releases
  *     and their clients leave it out

@@ -30,8 +30,19 @@ public final class Limits {
 
   private Limits() {}
 
+  /** The limit is that of the caller's own ID, to which an order key adds. */
   public static @Nullable String checkId(String id) {
-    return checkText("id", id, ID_BYTES_MAX);
+    OrderedId ordered = OrderedId.parse(id);
+    if (ordered == null) {
+      return checkText("id", id, ID_BYTES_MAX);
+    }
+    String problem = checkUnicode("id", id);
+    problem = problem != null ? problem : checkOrderKey(ordered.key());
+    return problem != null ? problem : checkText("id", ordered.name(), ID_BYTES_MAX);
+  }
+
+  public static @Nullable String checkOrderKey(String key) {
+    return checkText("order_key", key, OrderedId.KEY_BYTES_MAX);
   }
 
   public static @Nullable String checkName(String field, String name) {
@@ -108,6 +119,9 @@ public final class Limits {
     }
     if (problem != null) {
       return problem;
+    }
+    if (job.runsAgain() && OrderedId.isOne(job.id())) {
+      return "if_running cannot be combined with an order_key";
     }
     if (job.payload().length > PAYLOAD_BYTES_MAX) {
       return "payload must be at most " + PAYLOAD_BYTES_MAX + " bytes, got " + job.payload().length;

@@ -98,6 +98,7 @@ public record NodeStats(
    *
    * @param oldestDueAtMillis of the jobs that are due and not yet dispatched; 0 if there is none
    * @param leased the jobs whose leases are on record, and so outlive their dispatchers
+   * @param blockedJobs those that wait behind others of their order key; null for none
    */
   public record LogType(
       TypeName name,
@@ -110,7 +111,8 @@ public record NodeStats(
       long completed,
       long failed,
       long removed,
-      @Extension(value = 160, advisory = true) @Nullable Long leased) {
+      @Extension(value = 160, advisory = true) @Nullable Long leased,
+      @Extension(value = 709, advisory = true) @Nullable Long blockedJobs) {
     public LogType(
         TypeName name,
         long unfinished,
@@ -133,6 +135,7 @@ public record NodeStats(
           completed,
           failed,
           removed,
+          null,
           null);
     }
 
@@ -154,6 +157,29 @@ public record NodeStats(
               completed,
               failed,
               removed,
+              count,
+              blockedJobs);
+    }
+
+    public long blocked() {
+      return blockedJobs == null ? 0 : blockedJobs;
+    }
+
+    public LogType withBlocked(long count) {
+      return count == blocked()
+          ? this
+          : new LogType(
+              name,
+              unfinished,
+              delayed,
+              dead,
+              bytes,
+              oldestDueAtMillis,
+              enqueued,
+              completed,
+              failed,
+              removed,
+              leased,
               count);
     }
 

@@ -23,9 +23,10 @@ public record Policy(
     @Nullable Long queueQuotaBytes,
     @Nullable Map<String, String> labels,
     @Extension(83) @Nullable String limit,
-    @Extension(84) @Nullable Long expiresInMillis) {
+    @Extension(84) @Nullable Long expiresInMillis,
+    @Extension(value = 702, advisory = true) @Nullable Integer keyConcurrency) {
   public static final Policy EMPTY =
-      new Policy(null, null, null, null, null, null, null, null, null, null, null, null);
+      new Policy(null, null, null, null, null, null, null, null, null, null, null, null, null);
 
   /** The label of a queue's policy that holds its SQS retention period, in seconds. */
   private static final String RETENTION_LABEL = "sqs:MessageRetentionPeriod";
@@ -89,6 +90,10 @@ public record Policy(
     return Records.with(Policy.class, this, "expiresInMillis", millis);
   }
 
+  public Policy withKeyConcurrency(@Nullable Integer jobs) {
+    return Records.with(Policy.class, this, "keyConcurrency", jobs);
+  }
+
   /** This policy, with its gaps filled from another. */
   public Policy over(Policy base) {
     return new Policy(
@@ -103,6 +108,7 @@ public record Policy(
         queueQuotaBytes != null ? queueQuotaBytes : base.queueQuotaBytes,
         labels != null ? labels : base.labels,
         limit != null ? limit : base.limit,
-        expiresInMillis != null ? expiresInMillis : base.expiresInMillis);
+        expiresInMillis != null ? expiresInMillis : base.expiresInMillis,
+        keyConcurrency != null ? keyConcurrency : base.keyConcurrency);
   }
 }

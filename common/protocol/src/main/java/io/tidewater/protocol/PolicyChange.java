@@ -3,6 +3,7 @@ package io.tidewater.protocol;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -28,7 +29,12 @@ public record PolicyChange(
   /** All policies together, so that the map fits in a frame. Those of that queue count apart. */
   public static final long POLICY_BYTES_MAX = 3 << 20;
 
-  public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
+  /** Clearing these fields clears the later ones too, which release 18101d19 cannot name. */
+  public static final PolicyChange DELETE =
+      new PolicyChange(
+          Policy.EMPTY, List.copyOf(EnumSet.range(Field.RETRY_MS, Field.EXPIRES_IN_MS)));
+
+  public static final int KEY_CONCURRENCY_MAX = 1_000;
 
   private static final int RETRIES_MAX = 1_000;
   private static final int LABEL_CHARS_MAX = 32 << 10;
@@ -50,7 +56,8 @@ public record PolicyChange(
     QUEUE_QUOTA_BYTES,
     LABELS,
     LIMIT,
-    EXPIRES_IN_MS
+    EXPIRES_IN_MS,
+    KEY_CONCURRENCY
   }
 
   public PolicyChange(Policy set, List<Field> clear) {
@@ -97,7 +104,19 @@ public record PolicyChange(
             clear.contains(Field.QUEUE_QUOTA_BYTES) ? null : old.queueQuotaBytes(),
             clear.contains(Field.LABELS) ? null : old.labels(),
             clear.contains(Field.LIMIT) ? null : old.limit(),
-            clear.contains(Field.EXPIRES_IN_MS) ? null : old.expiresInMillis()));
+            clear.contains(Field.EXPIRES_IN_MS) ? null : old.expiresInMillis(),
+            clearsLater(Field.KEY_CONCURRENCY) ? null : old.keyConcurrency()));
+  }
+
+  private boolean clearsLater(Field field) {
+    return clear.contains(field) || clear.containsAll(DELETE.clear);
+  }
+
+  /** A setting that it names and that needs cluster format 5, if there is one. */
+  public @Nullable String newSetting() {
+    return set.keyConcurrency() != null || clear.contains(Field.KEY_CONCURRENCY)
+        ? "key_concurrency"
+        : null;
   }
 
   /** What is wrong with making this change to the named policy, naming the field, or null. */
@@ -126,6 +145,10 @@ public record PolicyChange(
     problems.add(checkRange("queue_quota_bytes", set.queueQuotaBytes(), 1, Long.MAX_VALUE));
     if (set.queueQuotaBytes() != null && !wholeQueue) {
       problems.add("queue_quota_bytes belongs to a whole queue, so the type must be *");
+    }
+    problems.add(checkRange("key_concurrency", set.keyConcurrency(), 1, KEY_CONCURRENCY_MAX));
+    if (set.keyConcurrency() != null && !wholeQueue) {
+      problems.add("key_concurrency belongs to a whole queue, so the type must be *");
     }
     if (set.labels() != null) {
       int chars = set.labels().toString().length();

@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ public record PolicyInForce(
     boolean paused,
     long queueQuotaBytes,
     @Nullable String limit,
-    long expiresInMillis) {
+    long expiresInMillis,
+    @Extension(value = 703, advisory = true) @Nullable Integer keyConcurrencyIfSet) {
   /** From a second to twelve hours: about 27 hours in all. */
   private static final List<Long> DEFAULT_RETRY_MILLIS =
       List.of(
@@ -45,6 +47,12 @@ public record PolicyInForce(
         Objects.requireNonNullElse(policy.paused(), false),
         Objects.requireNonNullElse(policy.queueQuotaBytes(), 0L),
         policy.limit(),
-        Objects.requireNonNullElse(policy.expiresInMillis(), 0L));
+        Objects.requireNonNullElse(policy.expiresInMillis(), 0L),
+        policy.keyConcurrency());
+  }
+
+  /** How many jobs of one order key may be leased at once. */
+  public int keyConcurrency() {
+    return Objects.requireNonNullElse(keyConcurrencyIfSet, 1);
   }
 }

@@ -36,6 +36,9 @@ public record Schedule(String cron, String zone, long everyMillis, NewJob job) {
     if (cron.isEmpty() && !zone.equals(DEFAULT_ZONE)) {
       return "zone goes with cron, not with every_ms";
     }
+    if (OrderedId.isOne(job.id())) {
+      return "a schedule's job takes no order_key";
+    }
     if (!job.id().isEmpty() || job.dueAtMillis() != 0 || job.runsAgain()) {
       return "a schedule's job takes no id, due_at_ms or if_running, as each tick makes its own";
     }

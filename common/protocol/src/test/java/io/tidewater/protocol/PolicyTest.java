@@ -22,10 +22,12 @@ class PolicyTest {
             .withQueueQuota(8L)
             .withLabels(Map.of("a", "b"))
             .withLimit("db")
-            .withExpiry(9L);
+            .withExpiry(9L)
+            .withKeyConcurrency(10);
 
     assertThat(policy)
         .isEqualTo(
-            new Policy(List.of(1L), 2L, 3L, 4L, 5.0, 6, 7.0, true, 8L, Map.of("a", "b"), "db", 9L));
+            new Policy(
+                List.of(1L), 2L, 3L, 4L, 5.0, 6, 7.0, true, 8L, Map.of("a", "b"), "db", 9L, 10));
   }
 }

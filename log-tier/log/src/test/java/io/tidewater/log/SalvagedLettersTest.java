@@ -145,6 +145,8 @@ class SalvagedLettersTest {
                     row.remembered(),
                     row.expiring(),
                     row.kept(),
+                    null,
+                    null,
                     null))));
     index.write(rows);
     cluster.host(3).start();

@@ -95,14 +95,14 @@ final class Lanes {
 
   /** For a resident job that no dispatcher has. */
   void add(JobRef job) {
-    if (job.isUnfinished()) {
+    if (job.isInLane()) {
       lane(job.name()).add(job);
     }
   }
 
   /** For a cold job that no dispatcher has. */
   void addCold(JobRef job) {
-    if (job.isUnfinished()) {
+    if (job.isInLane()) {
       lane(job.name()).addCold(job);
     }
   }

@@ -130,7 +130,7 @@ final class Relay implements ShardLeader.Listener {
       boolean replaced =
           after.version() != null && (sent == null || !after.version().equals(sent.version()));
       out.changedTo(after);
-      if (replaced || !after.isUnfinished()) {
+      if (replaced || !after.isInLane()) {
         inFlight.withdraw(out.session(), after);
       }
     } else {

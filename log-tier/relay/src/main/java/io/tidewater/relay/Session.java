@@ -166,7 +166,7 @@ final class Session {
                 return;
               }
               for (JobRef job : found.values()) {
-                if (job.version() != null || !job.isUnfinished()) {
+                if (job.version() != null || !job.isInLane()) {
                   inFlight.withdraw(this, job);
                 }
               }

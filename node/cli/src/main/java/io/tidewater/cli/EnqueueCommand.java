@@ -92,6 +92,12 @@ final class EnqueueCommand extends ClientCommand {
   private boolean runsAgain;
 
   @Option(
+      names = "--order-key",
+      paramLabel = "KEY",
+      description = "For jobs with none. A queue's jobs with one key run in order, one at a time.")
+  private @Nullable String orderKey;
+
+  @Option(
       names = {"-p", "--payload"},
       paramLabel = "TEXT",
       description = "Enqueue one job with this payload, and print its ID.")
@@ -158,6 +164,7 @@ final class EnqueueCommand extends ClientCommand {
     }
     job = expiresIn == null ? job : job.expiresIn(expiresIn);
     job = runsAgain ? job.runAgainIfRunning() : job;
+    job = orderKey == null ? job : job.orderKey(orderKey);
     Receipt receipt;
     try {
       receipt = client.enqueue(id == null ? job : job.id(id));
@@ -186,7 +193,8 @@ final class EnqueueCommand extends ClientCommand {
   private boolean enqueueAll(Tidewater client, JsonLines lines)
       throws IOException, InterruptedException {
     JobReader reader =
-        new JobReader(queue, type, headers, delay.toMillis(), new Standing(tenant, priority));
+        new JobReader(
+            queue, type, headers, delay.toMillis(), new Standing(tenant, priority), orderKey);
     Upload upload = new Upload(client, output);
     JsonLines.Line line;
     try (var _ = new Progress("saved", upload::saved);

@@ -6,6 +6,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +32,20 @@ final class JobCommands {
         paramLabel = "QUEUE",
         description = "Needed if several queues have this ID.")
     private @Nullable String queue;
+
+    @Option(
+        names = "--order-key",
+        paramLabel = "KEY",
+        description = "Needed for a job with an order key, unless the ID is its whole one.")
+    private @Nullable String orderKey;
+
+    String wholeId() {
+      String problem = OrderedId.check(orderKey, id);
+      if (problem != null) {
+        throw UserError.misuse(problem);
+      }
+      return OrderedId.whole(orderKey, id);
+    }
   }
 
   @Command(
@@ -50,7 +65,7 @@ final class JobCommands {
       JobView view =
           client
               .admin()
-              .lookUp(target.queue, target.id)
+              .lookUp(target.queue, target.wholeId())
               .orElseThrow(() ->
                   new UserError(
                       "no unfinished or dead job has the ID " + Text.printable(target.id)));
@@ -70,7 +85,15 @@ final class JobCommands {
       table.add("type", job.type());
       Optional.ofNullable(job.tenant()).ifPresent(tenant -> table.add("tenant", tenant));
       table.add("priority", job.priority().word());
-      table.add("state", JobForms.wordFor(view.state()));
+      String orderKey = OrderedId.keyOf(job.id());
+      if (orderKey != null) {
+        table.add("order key", orderKey);
+        table.add("sequence", String.valueOf(job.sequence()));
+      }
+      table.add("state", JobForms.stateOf(view));
+      if (view.behind() != null && !view.behind().isEmpty()) {
+        table.add("behind", view.behind());
+      }
       table.add("attempts", view.attempts());
       table.add("enqueued", Instant.ofEpochMilli(job.enqueuedAtMillis()));
       if (view.atMillis() > 0) {
@@ -116,7 +139,7 @@ final class JobCommands {
       JobView view =
           client
               .admin()
-              .cancel(target.queue, target.id, key == null ? null : JobKey.parse(key))
+              .cancel(target.queue, target.wholeId(), key == null ? null : JobKey.parse(key))
               .orElseThrow(() ->
                   new UserError(
                       "no unfinished job has the ID "

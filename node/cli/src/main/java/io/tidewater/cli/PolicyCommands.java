@@ -93,6 +93,7 @@ final class PolicyCommands {
           "concurrency",
           policy.concurrency() > 0 ? Integer.toString(policy.concurrency()) : "unlimited");
       table.add("limit", Objects.requireNonNullElse(policy.limit(), "none"));
+      table.add("key-concurrency", policy.keyConcurrency());
       table.add("weight", policy.weight());
       table.add("paused", policy.paused());
       table.add(
@@ -135,6 +136,7 @@ final class PolicyCommands {
             Map.entry("expires-in", PolicyChange.Field.EXPIRES_IN_MS),
             Map.entry("rate", PolicyChange.Field.RATE_PER_S),
             Map.entry("concurrency", PolicyChange.Field.CONCURRENCY),
+            Map.entry("key-concurrency", PolicyChange.Field.KEY_CONCURRENCY),
             Map.entry("limit", PolicyChange.Field.LIMIT),
             Map.entry("weight", PolicyChange.Field.WEIGHT),
             Map.entry("paused", PolicyChange.Field.PAUSED),
@@ -202,6 +204,12 @@ final class PolicyCommands {
     private @Nullable Long queueQuota;
 
     @Option(
+        names = "--key-concurrency",
+        paramLabel = "N",
+        description = "How many jobs of one order key may run at once. Leave out the type.")
+    private @Nullable Integer keyConcurrency;
+
+    @Option(
         names = "--clear",
         split = ",",
         paramLabel = "SETTING",
@@ -223,7 +231,8 @@ final class PolicyCommands {
               queueQuota,
               null,
               limit,
-              millis(expiresIn));
+              millis(expiresIn),
+              keyConcurrency);
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
         throw UserError.misuse("say what to change, such as --retry 1s,1m or --rate 100");
       }

@@ -193,7 +193,7 @@ final class StatusCommand extends ClientCommand {
                 type.log().delayed(),
                 type.log().dead(),
                 type.cause() == NodeStats.Cause.NONE
-                    ? ""
+                    ? (type.log().blocked() > 0 ? "order keys" : "")
                     : JobForms.wordFor(type.cause()).replace('_', ' ')));
     return types.isEmpty()
         ? ""

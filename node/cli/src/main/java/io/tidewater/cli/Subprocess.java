@@ -51,6 +51,9 @@ final class Subprocess {
             "TIDEWATER_JOB_TYPE", job.type(),
             "TIDEWATER_JOB_KEY", job.key().toString(),
             "TIDEWATER_JOB_ATTEMPT", Integer.toString(job.attempt()),
+            "TIDEWATER_JOB_ORDER_KEY", job.orderKey().orElse(""),
+            "TIDEWATER_JOB_SEQUENCE",
+                job.sequence().isEmpty() ? "" : Long.toString(job.sequence().getAsLong()),
             "TRACEPARENT", job.headers().getOrDefault("traceparent", ""),
             "TRACESTATE", job.headers().getOrDefault("tracestate", ""))
         .forEach((name, value) -> environment.put(name, value.replace("\0", "\\x00")));

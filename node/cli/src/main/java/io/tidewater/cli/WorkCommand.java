@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
     customSynopsis = "tidewater work [OPTIONS] -- COMMAND [ARG...]",
     description = {
       "The command is run directly, never by a shell. It gets the payload on standard input, and"
-          + " TIDEWATER_JOB_ID, _QUEUE, _TYPE, _KEY and _ATTEMPT in its environment. Exit code 0"
+          + " TIDEWATER_JOB_ID, _QUEUE, _TYPE, _KEY, _ATTEMPT, _ORDER_KEY and _SEQUENCE in its"
+          + " environment. Exit code 0"
           + " completes the job. Any other fails it, with its standard error as the error."
     })
 final class WorkCommand extends ClientCommand {

@@ -145,7 +145,8 @@ final class TypeSums {
             a.completed() + b.completed(),
             a.failed() + b.failed(),
             a.removed() + b.removed())
-        .withRecordedLeases(a.recordedLeases() + b.recordedLeases());
+        .withRecordedLeases(a.recordedLeases() + b.recordedLeases())
+        .withBlocked(a.blocked() + b.blocked());
   }
 
   private static DispatchType add(DispatchType a, DispatchType b) {

@@ -89,7 +89,10 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
   }
 
   private static ObjectNode formOf(Name name) {
-    return HttpCalls.object().put("id", name.id()).put("queue", name.queue());
+    return HttpCalls.object()
+        .put("id", name.id())
+        .put("queue", name.queue())
+        .put("order_key", name.orderKey());
   }
 
   @Override

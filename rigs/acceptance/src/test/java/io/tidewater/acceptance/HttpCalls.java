@@ -58,6 +58,7 @@ final class HttpCalls implements RealDoor.Calls {
   static ObjectNode formOf(Call.Enqueue call) {
     return object()
         .put("id", call.name().id())
+        .put("order_key", call.name().orderKey())
         .put("queue", call.name().queue())
         .put("type", call.type())
         .put("payload", call.payload())
@@ -106,6 +107,7 @@ final class HttpCalls implements RealDoor.Calls {
       case EXPIRES -> object().put("expires_in_ms", number);
       case PAUSED -> object().put("paused", number == null ? null : number > 0);
       case CONCURRENCY -> object().put("concurrency", number);
+      case KEY_CONCURRENCY -> object().put("key_concurrency", number);
       case RATE -> object().put("rate_per_s", number);
       case LIMIT -> object().put("limit", number == null ? null : call.sharedLimit());
     };
@@ -147,7 +149,8 @@ final class HttpCalls implements RealDoor.Calls {
                     job.get("key").asString(),
                     job.get("lease_ms").asLong(),
                     job.get("lease").asString(),
-                    standingOf(job)))
+                    standingOf(job),
+                    job.has("sequence") ? job.get("sequence").asLong() : null))
             .toList());
   }
 
@@ -210,18 +213,30 @@ final class HttpCalls implements RealDoor.Calls {
   }
 
   private static String pathOf(Name name) {
-    return "jobs/" + name.id() + "?queue=" + name.queue();
+    return "jobs/"
+        + name.id()
+        + "?queue="
+        + name.queue()
+        + (name.orderKey() == null ? "" : "&order_key=" + name.orderKey());
   }
 
   private static Name nameOf(JsonNode job) {
-    return new Name(job.get("queue").asString(), job.get("id").asString());
+    return nameOf(job, "id");
+  }
+
+  /** A whole ID ends with the caller's own. */
+  private static Name nameOf(JsonNode job, String field) {
+    String id = job.get(field).asString();
+    String key = job.has("order_key") ? job.get("order_key").asString() : null;
+    return new Name(
+        job.get("queue").asString(), key == null ? id : id.substring(id.lastIndexOf('~') + 1), key);
   }
 
   private static Answer.View viewOf(JsonNode job) {
     Answer.Shown state = Answer.Shown.valueOf(job.get("state").asString().toUpperCase(Locale.ROOT));
     String time =
         switch (state) {
-          case WAITING, DELAYED, DISPATCHED -> "next_attempt_at_ms";
+          case WAITING, DELAYED, BLOCKED, DISPATCHED -> "next_attempt_at_ms";
           case LEASED -> "lease_ends_at_ms";
           case DEAD -> "died_at_ms";
         };
@@ -234,7 +249,8 @@ final class HttpCalls implements RealDoor.Calls {
         job.get("attempts").asInt(),
         job.path(time).asLong(0),
         job.path("error").asString(""),
-        standingOf(job));
+        standingOf(job),
+        job.has("behind") ? nameOf(job, "behind") : null);
   }
 
   private static Standing standingOf(JsonNode job) {

@@ -14,6 +14,7 @@ import io.tidewater.model.history.Standing;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Selection;
 import java.io.IOException;
@@ -30,14 +31,14 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
         case Call.Enqueue call -> enqueue(call);
         case Call.LookUp(Name name) ->
             new Answer.Jobs(
-                client.admin().lookUp(name.queue(), name.id()).stream()
+                client.admin().lookUp(name.queue(), idOf(name)).stream()
                     .map(JavaCalls::viewOf)
                     .toList());
         case Call.Cancel(Name name, String key) ->
             new Answer.Count(
                 client
                     .admin()
-                    .cancel(name.queue(), name.id(), key == null ? null : JobKey.parse(key))
+                    .cancel(name.queue(), idOf(name), key == null ? null : JobKey.parse(key))
                     .stream()
                     .count());
         case Call.Bulk(var sweep, var filter, boolean dryRun) ->
@@ -59,7 +60,7 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
     JobRequest job =
         JobRequest.of(call.type(), call.payload())
             .queue(call.name().queue())
-            .id(call.name().id())
+            .id(idOf(call.name()))
             .delay(Duration.ofMillis(call.delayMillis()))
             .priority(Objects.requireNonNull(Priority.ofWord(call.standing().priority())));
     if (call.standing().tenant() != null) {
@@ -91,14 +92,26 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
 
   private static Answer.View viewOf(JobView view) {
     return new Answer.View(
-        new Name(view.job().queue(), view.job().id()),
+        nameOf(view.job().queue(), view.job().id()),
         view.job().type(),
         new String(view.job().payload(), UTF_8),
         view.key().toString(),
-        Answer.Shown.valueOf(view.state().name()),
+        view.isBlocked() ? Answer.Shown.BLOCKED : Answer.Shown.valueOf(view.state().name()),
         view.attempts(),
         view.atMillis(),
         view.lastError(),
-        new Standing(view.job().tenant(), view.job().priority().word()));
+        new Standing(view.job().tenant(), view.job().priority().word()),
+        view.behind() == null || view.behind().isEmpty()
+            ? null
+            : nameOf(view.job().queue(), view.behind()));
+  }
+
+  private static String idOf(Name name) {
+    return OrderedId.whole(name.orderKey(), name.id());
+  }
+
+  private static Name nameOf(String queue, String id) {
+    OrderedId ordered = OrderedId.parse(id);
+    return ordered == null ? new Name(queue, id) : new Name(queue, ordered.name(), ordered.key());
   }
 }

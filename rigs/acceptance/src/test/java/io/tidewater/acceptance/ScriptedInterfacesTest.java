@@ -130,13 +130,14 @@ class ScriptedInterfacesTest {
   private static Script scriptOf(long seed, RealDoor.Calls calls) {
     boolean sqs = calls instanceof SqsCalls;
     // A purge through SQS has no bound in time, so nothing may run beside it.
+    // Its standard queues show no order keys.
     Script script =
         Grammar.draw(
             seed,
             name ->
                 !LEFT_OUT.contains(name)
                     && !Grammar.UPSETS.contains(name)
-                    && !(sqs && name.matches(".* &|purge older")));
+                    && !(sqs && name.matches(".* &|purge older|.* order")));
     return sqs
         ? Script.parse(
             script.toString().replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000"))

@@ -110,6 +110,7 @@ final class SqsCalls implements RealDoor.Calls {
                     null,
                     leaseMillis,
                     message.receiptHandle(),
+                    null,
                     null))
             .toList());
   }

@@ -24,7 +24,6 @@ import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
 import software.amazon.awssdk.services.sqs.model.QueueNameExistsException;
 import software.amazon.awssdk.services.sqs.model.ReceiptHandleIsInvalidException;
 import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
-import software.amazon.awssdk.services.sqs.model.SqsException;
 import software.amazon.awssdk.services.sqs.model.TooManyEntriesInBatchRequestException;
 
 /** The SDK itself verifies the MD5 of every body and of every set of attributes. */
@@ -328,13 +327,6 @@ class SqsJavaSdkTest {
     sqs.deleteQueue(r -> r.queueUrl(url));
     Api.eventually(
         () -> assertThat(sqs.listQueues(r -> r.queueNamePrefix(queue)).queueUrls()).isEmpty());
-  }
-
-  @Test
-  void fifoQueuesAreRefused() {
-    assertThatThrownBy(() -> sqs.createQueue(r -> r.queueName("orders.fifo")))
-        .isInstanceOf(SqsException.class)
-        .hasMessageContaining("FIFO");
   }
 
   @Test

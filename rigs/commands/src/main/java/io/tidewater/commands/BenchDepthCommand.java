@@ -53,6 +53,13 @@ final class BenchDepthCommand implements Callable<Integer> {
   private int types = 4_000;
 
   @Option(
+      names = "--keys",
+      order = 3,
+      paramLabel = "N",
+      description = "Order keys, which the jobs take in turn (default: none).")
+  private int keys;
+
+  @Option(
       names = "--arrivals",
       order = 4,
       paramLabel = "N",
@@ -109,7 +116,7 @@ final class BenchDepthCommand implements Callable<Integer> {
       LocalCluster cluster =
           ownCluster ? sandbox.start(dispatchBytes, quotaBytes > 0 ? quotaBytes : enough) : null;
       Depth.Settings settings =
-          new Depth.Settings(jobs, (int) payloadBytes, types, arrivalsPerSecond, hold);
+          new Depth.Settings(jobs, (int) payloadBytes, types, arrivalsPerSecond, hold, keys);
       ObjectNode report =
           Depth.run(
               settings,

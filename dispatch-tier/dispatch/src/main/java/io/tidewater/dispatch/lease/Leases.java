@@ -110,7 +110,9 @@ public final class Leases {
             self,
             id,
             0,
-            epoch == null && startClaim != null ? Epoch.NONE : epoch,
+            epoch == null && (startClaim != null || job.relayed().job().sequence() != null)
+                ? Epoch.NONE
+                : epoch,
             job.relayed().job().version(),
             cluster);
     long millis = taker.leaseMillis() > 0 ? taker.leaseMillis() : type.policy().leaseMillis();

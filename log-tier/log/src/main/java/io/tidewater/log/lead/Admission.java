@@ -159,6 +159,9 @@ final class Admission {
     if (problem == null && job.standing() != null) {
       problem = policies.get().topology().lacksFormat(Standing.FEATURE);
     }
+    if (problem == null && next.ids().get(i).isOrdered()) {
+      problem = policies.get().topology().lacksFormat("order_key");
+    }
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);
     }

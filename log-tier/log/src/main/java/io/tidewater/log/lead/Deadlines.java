@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
@@ -49,6 +50,8 @@ final class Deadlines implements Proposals.Watcher {
     return switch (job.state()) {
       case Waiting waiting ->
           Objects.requireNonNullElse(waiting.expiresAtMillis(policyMillis), NEVER);
+      case Blocked blocked ->
+          Objects.requireNonNullElse(blocked.next().expiresAtMillis(policyMillis), NEVER);
       case Ending ending -> ending.overAtMillis();
       case Dead _ when job.fillsSlot() -> job.leaseOverAtMillis();
       // The relay finds the first, and a janitor the stand-ins.

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 /**
  * Frees the payloads of {@link Ending} jobs where the disk needs the room, so that a purge frees it
  * however long their leases are. Each lease moves to an empty record, where it still fills its
- * slot. Its worker's report cannot find it there, so this spares the jobs whose slots others wait
- * for. A concurrency bounds their number.
+ * slot. Its worker's report cannot find it there, so this spares the jobs whose slots or keys
+ * others wait for. A concurrency, or the workers, bound their number.
  */
 final class EndingPayloads {
   /** An empty record would save too little on a shorter one. */
@@ -54,6 +54,7 @@ final class EndingPayloads {
     return job.isEnding()
         && job.length() >= RECORD_BYTES_MIN
         && job.state().lease() != null
+        && !job.isInLine()
         && proposals.owns(job.hash())
         && !proposals.isChanging(job.sequence())
         && !policies.get().isLimited(job.name());

@@ -167,11 +167,12 @@ final class EnqueueLine {
 
   private List<EnqueueResult> decideJobs(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
     List<EnqueueResult> results = new ArrayList<>(next.arrival.ids().size());
-    // A job that is left open will come again, and must not then follow a later one with its ID.
+    // A job that is left open will come again, and must not then follow a later one with its ID or
+    // key.
     Map<ScopedId, EnqueueResult> open = new HashMap<>();
     for (ScopedId id : next.arrival.ids()) {
       int i = results.size();
-      EnqueueResult earlier = open.isEmpty() ? null : open.get(id);
+      EnqueueResult earlier = open.isEmpty() ? null : open.get(id.strand());
       EnqueueResult result;
       if (!next.results.isEmpty() && !next.results.get(i).equals(Admission.AWAITS_QUOTA)) {
         result = next.results.get(i);
@@ -179,9 +180,10 @@ final class EnqueueLine {
         result = earlier;
       } else {
         result = admission.decide(next.arrival, i, jobsWithId, hasRoom, earlier);
+        result = id.isOrdered() ? result.withSequence(proposals.lastOrderSequence()) : result;
       }
       if (result.status() == Status.UNKNOWN || result.status() == Status.QUOTA_EXHAUSTED) {
-        open.put(id, result);
+        open.put(id.strand(), result);
       }
       results.add(result);
     }

@@ -38,6 +38,7 @@ final class Lookups {
   private final HashRange hashRange;
   private final IdHolders idHolders;
   private final Removals removals;
+  private final KeyTurns turns;
   private final Supplier<Policies> policies;
   private final Supplier<ShardLeader.Listener> relay;
   private final BooleanSupplier isOnlyCopy;
@@ -49,6 +50,7 @@ final class Lookups {
       HashRange hashRange,
       IdHolders idHolders,
       Removals removals,
+      KeyTurns turns,
       Supplier<Policies> policies,
       Supplier<ShardLeader.Listener> relay,
       BooleanSupplier isOnlyCopy,
@@ -58,6 +60,7 @@ final class Lookups {
     this.hashRange = hashRange;
     this.idHolders = idHolders;
     this.removals = removals;
+    this.turns = turns;
     this.policies = policies;
     this.relay = relay;
     this.isOnlyCopy = isOnlyCopy;
@@ -71,6 +74,11 @@ final class Lookups {
         request.id(),
         request.queues(),
         applied -> {
+          for (JobRef job : withSuccessors(request.id(), applied)) {
+            if (job.isInLine() && !turns.settle(job, () -> lookUp(call, request))) {
+              return;
+            }
+          }
           List<JobRef> jobs = withSuccessors(request.id(), applied);
           List<JobRef> shown =
               jobs.stream()
@@ -86,9 +94,45 @@ final class Lookups {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
             proposals.afterCommit(() -> call.reply(ambiguous));
           } else {
-            replyWithJobs(call, holderAmong(shown, jobs), request.id(), false, new byte[0]);
+            show(call, holderAmong(shown, jobs), request.id());
           }
         });
+  }
+
+  /** A blocked job is shown with the ID of the one that it waits behind. */
+  private void show(Call call, List<CurrentJob> found, String id) {
+    JobRef holder =
+        found.isEmpty() || !found.getFirst().job().isBlocked()
+            ? null
+            : turns.holderBefore(found.getFirst().job());
+    if (holder == null) {
+      replyWithJobs(call, found, id, false, new byte[0]);
+      return;
+    }
+    view(
+        call,
+        found,
+        id,
+        false,
+        views ->
+            readIdOf(
+                holder.sequence(),
+                ahead -> reply(call, List.of(views.getFirst().blockedBehind(ahead)), new byte[0])));
+  }
+
+  /** Gives an empty one if the job has gone, or is damaged. */
+  private void readIdOf(long sequence, Consumer<String> done) {
+    Job unapplied = proposals.unapplied(sequence);
+    if (unapplied != null) {
+      done.accept(unapplied.id());
+      return;
+    }
+    reads.find(
+        new long[] {sequence},
+        found ->
+            reads.load(
+                found.values(),
+                loaded -> done.accept(loaded.values().stream().map(Job::id).findAny().orElse(""))));
   }
 
   /** A job whose end is decided may have one that carries on for it, as after a redrive. */
@@ -177,6 +221,20 @@ final class Lookups {
    */
   void replyWithJobs(
       Call call, List<CurrentJob> jobs, String knownId, boolean exports, byte[] cursor) {
+    view(call, jobs, knownId, exports, views -> reply(call, views, cursor));
+  }
+
+  private void reply(Call call, List<JobView> views, byte[] cursor) {
+    proposals.afterCommit(
+        () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
+  }
+
+  private void view(
+      Call call,
+      List<CurrentJob> jobs,
+      String knownId,
+      boolean exports,
+      Consumer<List<JobView>> done) {
     List<JobRef> found = jobs.stream().map(CurrentJob::job).toList();
     // As of the same moment as their statuses, though the reads may take long.
     Set<Long> dispatched =
@@ -199,8 +257,7 @@ final class Lookups {
                           exports,
                           dispatched.contains(job.sequence())))
                   .toList();
-          proposals.afterCommit(
-              () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
+          done.accept(views);
         };
     if (exports) {
       CurrentJob.loadWithLineage(proposals, reads, policies.get().topology().map(), jobs, reply);
@@ -235,7 +292,7 @@ final class Lookups {
     if (view.state() == JobView.State.WAITING) {
       boolean isDue = job.status() == null || view.atMillis() <= clock.wallMillis();
       JobView.State inLog = isDue ? JobView.State.WAITING : JobView.State.DELAYED;
-      view = view.withState(dispatched ? JobView.State.DISPATCHED : inLog);
+      view = view.withState(dispatched && !job.isBlocked() ? JobView.State.DISPATCHED : inLog);
     }
     return loaded != null ? view : view.withLastError(DAMAGED);
   }

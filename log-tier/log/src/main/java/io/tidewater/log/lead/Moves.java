@@ -130,7 +130,7 @@ final class Moves {
   private void move(Call call, ShardRequest.Move request, CurrentJob current, Job job) {
     NewJob copy =
         new NewJob(
-                ids.newIn(request.queue()),
+                ids.newIn(request.queue(), job),
                 request.queue(),
                 job.type(),
                 0,

@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.life.JobPolicy;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.lines.Line;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
@@ -19,6 +20,7 @@ public final class Policies {
   private final Map<TypeName, Long> expiries = new HashMap<>();
   private final Map<String, Long> quotas = new HashMap<>();
   private final List<String> queuesWithQuota;
+  private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
 
   public Policies(Topology topology) {
     this.topology = topology;
@@ -31,6 +33,9 @@ public final class Policies {
           }
           if (policy.expiresInMillis() != null) {
             expiries.put(name, policy.expiresInMillis());
+          }
+          if (policy.keyConcurrency() != null) {
+            keyConcurrencies.put(Line.of(name.queue(), 0).queue(), policy.keyConcurrency());
           }
           if (policy.queueQuotaBytes() != null) {
             quotas.put(name.queue(), policy.queueQuotaBytes());
@@ -83,6 +88,15 @@ public final class Policies {
 
   long expiresInMillis(TypeName name) {
     return expiries.isEmpty() ? 0 : topology.policyOf(name.queue(), name.type()).expiresInMillis();
+  }
+
+  /** Those that policies set, by {@link Line#queue}. */
+  Map<Long, Integer> keyConcurrencies() {
+    return keyConcurrencies;
+  }
+
+  int keyConcurrency(Line line) {
+    return keyConcurrencies.isEmpty() ? 1 : keyConcurrencies.getOrDefault(line.queue(), 1);
   }
 
   long quotaBytes(String queue) {

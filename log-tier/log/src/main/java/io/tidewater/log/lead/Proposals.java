@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.ShardStore;
@@ -13,6 +14,7 @@ import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tenants;
+import io.tidewater.log.store.lines.Line;
 import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
@@ -23,6 +25,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.SlowStart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 public final class Proposals {
   /** While an entry is in flight the next one gathers, but for no longer than this. */
   private static final long GATHER_NANOS_MAX = 2_000_000;
+
+  /** How far ahead of their use the sequences of ordered jobs are logged: about a second. */
+  private static final long SEQUENCES_LOGGED_AHEAD = 1_000_000;
 
   private record Name(String queue, String id) {}
 
@@ -82,6 +88,7 @@ public final class Proposals {
   private final Clock clock;
   private final Background background;
   private final Watcher watcher;
+  private final Fronts fronts;
   private final int entryBytes;
   private final EntryBuilder builder = new EntryBuilder();
   private final ArrayDeque<Proposal> unsent = new ArrayDeque<>();
@@ -95,6 +102,7 @@ public final class Proposals {
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
+  private long lastOrderSequence;
   private long successorsBelow;
   private long succeededBelow;
 
@@ -108,7 +116,9 @@ public final class Proposals {
       Platform platform,
       Supplier<Policies> policies,
       int entryBytes,
-      Watcher watcher) {
+      Watcher watcher,
+      Fronts fronts) {
+    this.fronts = fronts;
     this.policies = policies;
     this.watcher = watcher;
     this.group = group;
@@ -120,6 +130,7 @@ public final class Proposals {
     range = store.range();
     notes = store.notes().copy(clock.monotonicMillis());
     outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
+    lastOrderSequence = notes.numberedBelow();
   }
 
   /** Adds a new job. Changes that follow, up to the next job or status, commit with it. */
@@ -144,6 +155,36 @@ public final class Proposals {
   }
 
   void addToChange(Job job, @Nullable JobState first) {
+    if (OrderedId.isOne(job.id()) && (first == null || first instanceof Waiting)) {
+      addToLine(job.withSequence(nextOrderSequence()), (Waiting) first);
+    } else {
+      addAs(job, first);
+    }
+  }
+
+  private void addToLine(Job job, @Nullable Waiting first) {
+    boolean hasTurn = fronts.letsThrough(Line.of(job.queue(), JobKey.hashOf(job.id())));
+    addAs(job, hasTurn ? first : new Blocked(first != null ? first : Waiting.of(job), false));
+    fronts.changed(Objects.requireNonNull(addedWithId(job.queue(), job.id())));
+  }
+
+  /**
+   * They follow the clock, in microseconds, so that they also rise from one cluster to the next.
+   * The log has a bound on them, so that they rise whatever the clock does.
+   */
+  private long nextOrderSequence() {
+    lastOrderSequence = Math.max(lastOrderSequence + 1, 1_000 * clock.wallMillis());
+    if (lastOrderSequence >= notes.numberedBelow()) {
+      note(new Note.Numbered(lastOrderSequence + SEQUENCES_LOGGED_AHEAD));
+    }
+    return lastOrderSequence;
+  }
+
+  long lastOrderSequence() {
+    return lastOrderSequence;
+  }
+
+  private void addAs(Job job, @Nullable JobState first) {
     long sequence = append(job);
     addedById.put(
         new Name(job.queue(), job.id()), new Added(sequence, job, builder.lastRecordLength()));
@@ -216,7 +257,8 @@ public final class Proposals {
         status,
         0,
         0,
-        Tenants.orNull(Tenants.numberOf(job.tenant())));
+        Tenants.orNull(Tenants.numberOf(job.tenant())),
+        OrderedId.isOne(job.id()) ? true : null);
   }
 
   void setState(JobRef job, JobState state) {
@@ -239,11 +281,17 @@ public final class Proposals {
     errorChars += job.statusOrInitial().errorChars();
     changed.put(job.sequence(), job);
     watcher.changed(job);
+    if (job.keyed() != null) {
+      fronts.changed(job);
+    }
   }
 
-  void finish(long sequence) {
-    Invariant.check(finishing.add(sequence), "a job ends once", finishing);
-    open().finished.addLong(sequence);
+  void finish(JobRef job) {
+    Invariant.check(finishing.add(job.sequence()), "a job ends once", finishing);
+    open().finished.addLong(job.sequence());
+    if (job.isInLine()) {
+      fronts.left(job);
+    }
   }
 
   /** A walk over all records may have come to it before its job. */
@@ -316,6 +364,7 @@ public final class Proposals {
     changes.forEachResendRecord(
         mark -> notes.apply(mark, now), block -> outcomes.apply(block, now));
     changes.notesOrNone().forEach(note -> notes.apply(note, now));
+    lastOrderSequence = notes.numberedBelow();
     range = changes.range();
   }
 

@@ -18,6 +18,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
@@ -148,6 +149,9 @@ final class Restores {
                 job.standing()));
     if (problem == null && job.standing() != null) {
       problem = policies.get().topology().lacksFormat(Standing.FEATURE);
+    }
+    if (problem == null && OrderedId.isOne(job.id())) {
+      problem = policies.get().topology().lacksFormat("order_key");
     }
     if (problem == null) {
       problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);

@@ -58,6 +58,7 @@ public final class Settlement {
   private final Transitions transitions;
   private final HashRange hashRange;
   private final LimitGate limits;
+  private final KeyTurns turns;
   private final Supplier<Policies> policies;
   private final Supplier<ShardLeader.Listener> relay;
   private final RecentOutcomes endings;
@@ -71,6 +72,7 @@ public final class Settlement {
       Transitions transitions,
       HashRange hashRange,
       LimitGate limits,
+      KeyTurns turns,
       Supplier<Policies> policies,
       Supplier<ShardLeader.Listener> relay) {
     this.group = group;
@@ -79,6 +81,7 @@ public final class Settlement {
     this.transitions = transitions;
     this.hashRange = hashRange;
     this.limits = limits;
+    this.turns = turns;
     this.policies = policies;
     this.relay = relay;
     reads = new StoreReads(store);
@@ -254,6 +257,12 @@ public final class Settlement {
   private LimitGate.Verdict checkLimits(Pending next, JobRef job, Decision decision) {
     if (!(decision.change() instanceof Become(Leased leased))) {
       return LimitGate.Verdict.PASS;
+    }
+    if (job.isInLine() && !job.isLeased()) {
+      LimitGate.Verdict turn = turns.check(job, () -> waiting.add(next));
+      if (turn != LimitGate.Verdict.PASS) {
+        return turn;
+      }
     }
     long waitedMillis = store.nowMillis() - next.sinceMillis();
     return limits.check(job, next.lease(), leased.lease(), waitedMillis, () -> waiting.add(next));

@@ -136,6 +136,8 @@ public final class ShardLeader implements Issuer.Host {
   private final Schedules schedules;
   private final MapInForce mapInForce;
   private final Expiry expiry;
+  private final Fronts fronts;
+  private final KeyTurns turns;
   private final List<Janitor> forgetters;
   private final EndingPayloads endingPayloads;
   private @Nullable Listener relay;
@@ -166,7 +168,8 @@ public final class ShardLeader implements Issuer.Host {
     clock = new ShardClock(platform.clock());
     reads = new StoreReads(store);
     Deadlines deadlines = new Deadlines(policies);
-    proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines);
+    fronts = new Fronts(store, policies);
+    proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines, fronts);
     fences = new Fences(store, proposals, policies, clock, platform.network());
     var formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     transitions = new Transitions(proposals, policies, clock, counters, formatFourSlots);
@@ -203,6 +206,7 @@ public final class ShardLeader implements Issuer.Host {
             this::relay,
             clock,
             leftoversOf);
+    turns = new KeyTurns(store, proposals, transitions, hashRange, policies, fronts);
     var localIds = new LocalIds(hashRange, platform.random());
     queueQuotas = new QueueQuotas(group, store, proposals, hashRange, policies, platform);
     oldStandIns = new OldStandIns(group, store, proposals, hashRange, policies);
@@ -250,6 +254,7 @@ public final class ShardLeader implements Issuer.Host {
             hashRange,
             idHolders,
             removals,
+            turns,
             policies,
             this::relay,
             this::isOnlyCopy,
@@ -268,7 +273,7 @@ public final class ShardLeader implements Issuer.Host {
     var limits = new LimitGate(leaseCounts, fences, policies);
     settlement =
         new Settlement(
-            group, store, proposals, transitions, hashRange, limits, policies, this::relay);
+            group, store, proposals, transitions, hashRange, limits, turns, policies, this::relay);
     moves =
         new Moves(
             reads,
@@ -299,6 +304,7 @@ public final class ShardLeader implements Issuer.Host {
   public void attachIfOpen(Function<ShardLeader, Listener> relays) {
     if (relay == null && store.range() != null && !lacksMap()) {
       bounds.open();
+      fronts.open();
       relay = relays.apply(this);
       store.listen(relay);
     }
@@ -380,6 +386,7 @@ public final class ShardLeader implements Issuer.Host {
     if (relay != null) {
       schedules.tick();
       expiry.tick();
+      turns.tick();
       queueQuotas.tick();
     }
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
@@ -394,6 +401,9 @@ public final class ShardLeader implements Issuer.Host {
     settlement.flush();
     moves.flush();
     enqueues.flush();
+    if (relay != null) {
+      turns.flush();
+    }
     proposals.flush();
   }
 

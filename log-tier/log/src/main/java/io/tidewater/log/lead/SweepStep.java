@@ -107,9 +107,11 @@ final class SweepStep {
       case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.isDead();
       case PURGE -> job.isUnfinished();
       case EXPORT -> JobViews.travels(job.state());
-      case LIST_WAITING -> job.state() instanceof Waiting;
-      case RETRY_NOW ->
-          job.state() instanceof Waiting waiting && waiting.backsOffAt(clock.wallMillis());
+      case LIST_WAITING -> job.state().asWaiting() != null;
+      case RETRY_NOW -> {
+        Waiting waiting = job.state().asWaiting();
+        yield waiting != null && waiting.backsOffAt(clock.wallMillis());
+      }
     };
   }
 

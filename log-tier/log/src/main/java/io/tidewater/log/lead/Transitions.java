@@ -129,11 +129,11 @@ final class Transitions {
     }
     dropLaterPayloadOf(job);
     if (exit.ending() == null) {
-      proposals.finish(job.sequence());
+      proposals.finish(job);
     } else if (policies.get().topology().map().hasFormat(5)) {
       proposals.setState(job, exit.ending());
     } else {
-      proposals.finish(job.sequence());
+      proposals.finish(job);
       formatFourSlots.keep(job, exit.ending());
     }
   }

@@ -49,7 +49,8 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
             0,
             0,
             0)
-        .withRecordedLeases(tally.leased());
+        .withRecordedLeases(tally.leased())
+        .withBlocked(tally.blocked());
   }
 
   private static LogType noLongerDelayed(TypeName name, long jobs) {

@@ -83,7 +83,8 @@ final class UnfinishedSweeps {
 
   /** Only a payload's record has its due time. */
   static boolean retryLoads(JobRef job) {
-    return job.state() instanceof Waiting waiting && waiting.mayHaveDelayedPayload();
+    Waiting waiting = job.state().asWaiting();
+    return waiting != null && waiting.mayHaveDelayedPayload();
   }
 
   void retryNow(SweepStep step, List<CurrentJob> jobs) {

@@ -5,6 +5,7 @@ import io.tidewater.log.life.Decision.Change;
 import io.tidewater.log.life.Decision.Exit;
 import io.tidewater.log.life.Decision.Stay;
 import io.tidewater.log.life.Decision.TakePayload;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Leased;
@@ -65,6 +66,11 @@ public final class Invariants {
             || (was.lease().id() == is.lease().id()
                 && was.past().attempts() == is.past().attempts()),
         "a lease ends before the next is recorded",
+        step);
+    Invariant.check(
+        !(before instanceof Blocked && after instanceof Leased)
+            && !(before instanceof Leased && after instanceof Blocked),
+        "a job is leased only in its turn, and keeps that while it runs",
         step);
     Invariant.check(
         !(after instanceof Leased leased && leased.rerunAtMillis() != null)

@@ -56,6 +56,12 @@ public sealed interface JobEvent {
   /** Time has passed, and no dispatcher holds the job. */
   record TimeUp() implements JobEvent {}
 
+  /** Its order key has no turn for it after all. */
+  record Block() implements JobEvent {}
+
+  /** It is the job's turn among those of its order key. */
+  record Unblock() implements JobEvent {}
+
   /** An enqueue brings a later payload, whose record is to have this number. */
   record Replace(Job payload, long sequence) implements JobEvent {}
 

@@ -77,6 +77,29 @@ public sealed interface JobState {
   }
 
   /**
+   * Other jobs of its order key come first. It is in no lane, but it can expire.
+   *
+   * @param next how it waits once it has its turn
+   * @param hadTurn it had to give its turn up, because the key's concurrency was lowered
+   */
+  record Blocked(Waiting next, boolean hadTurn) implements Unfinished {
+    @Override
+    public Past past() {
+      return next.past();
+    }
+
+    @Override
+    public Payload payload() {
+      return next.payload();
+    }
+
+    @Override
+    public Blocked with(Payload changed) {
+      return new Blocked(next.with(changed), hadTurn);
+    }
+  }
+
+  /**
    * A worker has it, under a lease that is on record.
    *
    * @param rerunAtMillis set if the lease runs an older payload: when the newest is due
@@ -119,6 +142,7 @@ public sealed interface JobState {
     private static @Nullable Long dueAtMillisOf(Whole job) {
       return switch (job) {
         case Waiting waiting -> Long.valueOf(waiting.dueAtMillis());
+        case Blocked blocked -> Long.valueOf(blocked.next().dueAtMillis());
         case Leased leased -> leased.rerunAtMillis();
         case Dead dead -> dead.dueAtMillis();
       };
@@ -167,6 +191,11 @@ public sealed interface JobState {
 
   /** No job, but the {@linkplain Payload#version newest payload} of one, with which it goes. */
   record LaterPayload() implements JobState {}
+
+  /** How it waits, or will once it has its turn. */
+  default @Nullable Waiting asWaiting() {
+    return this instanceof Blocked job ? job.next() : this instanceof Waiting job ? job : null;
+  }
 
   /** The lease on record, which fills a slot. */
   default @Nullable Lease lease() {

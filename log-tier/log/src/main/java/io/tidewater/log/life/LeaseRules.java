@@ -19,6 +19,7 @@ import io.tidewater.log.life.JobEvent.Move;
 import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
 import io.tidewater.log.life.JobEvent.Release;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Leased;
@@ -106,6 +107,7 @@ final class LeaseRules {
         switch (job) {
           case Leased leased -> leased.rerunAtMillis();
           case Waiting waiting -> run.isOutdated(job) ? waiting.dueAtMillis() : null;
+          case Blocked _ -> throw noLeaseIsOpen(job);
         };
     return new Leased(leaseAfter(job.lease(), extend), rerunAt, past, payloadDuring(job, run));
   }
@@ -157,7 +159,12 @@ final class LeaseRules {
       // The log never knew of the lease, so the job has kept its place in line.
       case Waiting waiting ->
           payload.begun() && !waiting.payload().begun() ? become(waiting.with(payload)) : UNCHANGED;
+      case Blocked _ -> throw noLeaseIsOpen(job);
     };
+  }
+
+  private static IllegalStateException noLeaseIsOpen(Unfinished job) {
+    return new IllegalStateException("a blocked job has no open lease: " + job);
   }
 
   /** A job whose worker lived to report its failure is no longer suspected of crashing workers. */

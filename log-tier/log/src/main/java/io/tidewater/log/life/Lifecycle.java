@@ -4,8 +4,10 @@ import static io.tidewater.log.life.Decision.GONE;
 import static io.tidewater.log.life.Decision.REFUSED;
 import static io.tidewater.log.life.Decision.become;
 
+import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Count;
 import io.tidewater.log.life.Decision.Exit;
+import io.tidewater.log.life.JobEvent.Block;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Complete;
 import io.tidewater.log.life.JobEvent.Delete;
@@ -21,6 +23,8 @@ import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.RetryNow;
 import io.tidewater.log.life.JobEvent.Supersede;
 import io.tidewater.log.life.JobEvent.TimeUp;
+import io.tidewater.log.life.JobEvent.Unblock;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
@@ -60,6 +64,7 @@ public final class Lifecycle {
     var life = new Lifecycle(policy, nowMillis);
     return switch (job) {
       case Waiting waiting -> life.whenWaiting(waiting, event);
+      case Blocked blocked -> life.whenBlocked(blocked, event);
       case Leased leased -> life.whenLeased(leased, event);
       case Dead dead -> life.whenDead(dead, event);
       case Ending ending -> life.whenEnding(ending, event);
@@ -83,7 +88,30 @@ public final class Lifecycle {
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case Delete _, Redrive _ -> REFUSED;
+      case Block _ -> become(new Blocked(job, /* hadTurn= */ true));
+      case Delete _, Redrive _, Unblock _ -> REFUSED;
+    };
+  }
+
+  /** No lease of it is open, but one from an earlier turn may still be reported on. */
+  private Decision whenBlocked(Blocked job, JobEvent event) {
+    return switch (event) {
+      case Unblock _ -> become(job.next());
+      case Complete completion -> complete(job, completion);
+      case Move move -> move(job, move);
+      case OfLease report -> leases.judge(job, report);
+      case TimeUp _ -> isOverdue(job.next()) ? die(job, Cause.EXPIRED, "expired") : REFUSED;
+      case RetryNow retry ->
+          PayloadRules.endBackoff(job.next(), retry, nowMillis).change()
+                  instanceof Become(Waiting due)
+              ? become(new Blocked(due, job.hadTurn()))
+              : REFUSED;
+      case Cancel cancel -> cancel(job, cancel);
+      case Displace(var error) -> die(job, Cause.DISPLACED, error);
+      case Supersede _ -> exit(null, null, null);
+      case Discard _ -> GONE;
+      // A job with an order key has no later payloads.
+      case Replace _, Mend _, Delete _, Redrive _, Block _ -> REFUSED;
     };
   }
 
@@ -99,7 +127,7 @@ public final class Lifecycle {
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case RetryNow _, Delete _, Redrive _ -> REFUSED;
+      case RetryNow _, Delete _, Redrive _, Block _, Unblock _ -> REFUSED;
     };
   }
 
@@ -115,7 +143,7 @@ public final class Lifecycle {
       case Supersede _ -> exit(endingOf(job), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case Replace _, RetryNow _, Cancel _, Displace _ -> REFUSED;
+      case Replace _, RetryNow _, Cancel _, Displace _, Block _, Unblock _ -> REFUSED;
     };
   }
 

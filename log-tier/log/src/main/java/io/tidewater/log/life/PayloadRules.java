@@ -7,6 +7,7 @@ import io.tidewater.log.life.Decision.TakePayload;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.RetryNow;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Unfinished;
 import io.tidewater.log.life.JobState.Waiting;
@@ -99,6 +100,7 @@ public final class PayloadRules {
   private static long newestDueAtMillis(Unfinished job) {
     return switch (job) {
       case Waiting waiting -> waiting.dueAtMillis();
+      case Blocked blocked -> blocked.next().dueAtMillis();
       case Leased leased -> Objects.requireNonNullElse(leased.rerunAtMillis(), 0L);
     };
   }

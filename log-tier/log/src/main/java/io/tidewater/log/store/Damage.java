@@ -5,6 +5,7 @@ import io.tidewater.log.store.files.RecordReader;
 import io.tidewater.log.store.files.RecordReader.Extent;
 import io.tidewater.log.store.ids.IdTable;
 import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.lines.LineTable;
 import io.tidewater.platform.Background;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class Damage {
   private List<Extent> unscrubbed = List.of();
   private long scrubTable;
   private int scrubSlice;
+  private long scrubLines;
 
   public Damage(ShardStore store) {
     this.store = store;
@@ -146,8 +148,8 @@ public final class Damage {
   }
 
   /**
-   * Verifies the next slice of a spill file, or after the last of those of an ID table, and reports
-   * its size. At the end of both it reports 0, and starts again.
+   * Verifies the next slice of a spill file, or after the last of those of a table of IDs or lines,
+   * and reports its size. At the end of both it reports 0, and starts again.
    */
   public void scrubNext(LongConsumer done) {
     Map.Entry<Long, SpillFile> file = store.cold().filesByFirst().ceilingEntry(scrubFrom);
@@ -156,13 +158,22 @@ public final class Damage {
             .filter(each -> each.id() >= scrubTable)
             .min(Comparator.comparingLong(IdTable::id))
             .orElse(null);
+    LineTable lines =
+        store.lines().tables().stream()
+            .filter(each -> each.row().first() >= scrubLines)
+            .findFirst()
+            .orElse(null);
     if (!unscrubbed.isEmpty()) {
       scrubRecords(store.reader(), done);
     } else if (file != null) {
       startScrubbing(file.getValue(), done);
     } else if (table != null) {
       scrubSlice(table, done);
+    } else if (lines != null) {
+      scrubLines = lines.row().last() + 1;
+      store.gate().run(Background.Pool.MAINTENANCE, lines::verify, done::accept);
     } else {
+      scrubLines = 0;
       scrubFrom = 0;
       scrubTable = 0;
       scrubSlice = 0;

@@ -30,6 +30,8 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.SharedScan;
+import io.tidewater.log.store.lines.ColdLines;
+import io.tidewater.log.store.lines.LineFilters;
 import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SqsCalls;
@@ -78,6 +80,7 @@ public final class ShardStore {
   private final RecordReader reader;
   private final ReadAhead readAhead;
   private final ColdIds ids;
+  private final ColdLines lines;
   private final SharedScan sharedScan;
   private final DueCounts due;
   private final Strays strays;
@@ -131,6 +134,14 @@ public final class ShardStore {
     IdRows idRows = new IdRows(platform.index(), new Keys(shard));
     IdFilters filters = new IdFilters(idRows, storage.filterBudget(), platform.background());
     ids = new ColdIds(idRows, filters, cold, storage.space(), storage.fileBytesMax());
+    lines =
+        new ColdLines(
+            platform.index(),
+            new Keys(shard),
+            new LineFilters(storage.filterBudget(), gate),
+            cold,
+            storage.space(),
+            storage.fileBytesMax());
     sqsCalls =
         new SqsCalls(platform.index(), shard, gate, platform.clock(), storage.names()::shareBytes);
     fences = new FenceTable(platform.clock());
@@ -184,6 +195,10 @@ public final class ShardStore {
     return ids;
   }
 
+  public ColdLines lines() {
+    return lines;
+  }
+
   public DueCounts due() {
     return due;
   }
@@ -223,6 +238,7 @@ public final class ShardStore {
     }
     new FormatOne(this).upgrade();
     ids.recover();
+    lines.recover();
     sqsCalls.recover();
   }
 
@@ -244,6 +260,7 @@ public final class ShardStore {
     listener = newListener;
     hot.indexIds(newListener != null);
     ids.filters().want(newListener != null);
+    lines.filters().want(newListener != null);
     due.want(newListener != null);
     readAhead.forget();
   }

@@ -11,6 +11,7 @@ import io.tidewater.log.life.JobEvent.Complete;
 import io.tidewater.log.life.JobEvent.Discard;
 import io.tidewater.log.life.JobEvent.OfRun;
 import io.tidewater.log.life.JobEvent.Redrive;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
@@ -41,7 +42,7 @@ class LifecycleTest {
   @Test
   void theManualsDiagramHasEveryTransitionAndNoOther() throws IOException {
     Map<String, Set<String>> eventsByArrow = new TreeMap<>();
-    Set<String> lines = new TreeSet<>(Set.of("[*] --> Waiting"));
+    Set<String> lines = new TreeSet<>(Set.of("[*] --> Waiting", "[*] --> Blocked"));
     for (Step step : steps(step -> !(step.event() instanceof Discard))) {
       Change change = step.decision().change();
       String target = step.after().isEmpty() ? "[*]" : nameOf(step.after().getFirst());
@@ -172,7 +173,8 @@ class LifecycleTest {
 
   @Test
   void soIsEveryJobsInClusterFormatFourButForADeadLettersLease() {
-    for (Step step : steps(step -> step.before() instanceof Whole)) {
+    for (Step step :
+        steps(step -> step.before() instanceof Whole && !(step.before() instanceof Blocked))) {
       JobState kept = step.before() instanceof Dead dead ? dead.under(null) : step.before();
       assertThat(Status.of(step.before()).inFormatFour().state()).isEqualTo(kept);
     }

@@ -4,6 +4,7 @@ import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Exit;
 import io.tidewater.log.life.Decision.Stay;
 import io.tidewater.log.life.Decision.TakePayload;
+import io.tidewater.log.life.JobEvent.Block;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Complete;
 import io.tidewater.log.life.JobEvent.Delete;
@@ -20,6 +21,8 @@ import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.RetryNow;
 import io.tidewater.log.life.JobEvent.Supersede;
 import io.tidewater.log.life.JobEvent.TimeUp;
+import io.tidewater.log.life.JobEvent.Unblock;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Waiting;
@@ -87,6 +90,7 @@ final class Lives {
     return switch (random.nextInt(20)) {
       case 0 -> Dead.of(enqueued, Cause.SALVAGED, "any text", nowMillis);
       case 1 -> new LaterPayload();
+      case 2, 3 -> new Blocked(enqueued, false);
       default -> enqueued;
     };
   }
@@ -109,7 +113,7 @@ final class Lives {
   private JobEvent event(JobState state) {
     Run run = run(state);
     boolean either = random.nextBoolean();
-    return switch (random.nextInt(random.nextInt(4) == 0 ? 17 : 8)) {
+    return switch (random.nextInt(random.nextInt(4) == 0 ? 19 : 8)) {
       case 0, 1 ->
           new Extend(run, perhaps(1_000L), perhaps(500L), either, !either && !run.fromHolder());
       // The shard's own words must mean nothing in a worker's mouth.
@@ -131,6 +135,8 @@ final class Lives {
       case 14 -> new Supersede(either);
       case 15 ->
           new Mend(job(), ++lastNumber, state instanceof Whole own ? own : Waiting.of(job()));
+      case 16 -> new Block();
+      case 17 -> new Unblock();
       default -> new Discard();
     };
   }

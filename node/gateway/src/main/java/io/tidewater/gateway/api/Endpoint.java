@@ -36,8 +36,9 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("POST", "/v1/jobs", call -> JobsApi.enqueue(call, heavyWork)),
         new Endpoint("POST", "/v1/leases", LeasesApi::lease),
         new Endpoint("POST", "/v1/outcomes", OutcomesApi::report),
-        new Endpoint("GET", "/v1/jobs/{id}", Set.of("queue"), JobsApi::get),
-        new Endpoint("DELETE", "/v1/jobs/{id}", Set.of("queue", "key"), JobsApi::cancel),
+        new Endpoint("GET", "/v1/jobs/{id}", Set.of("queue", "order_key"), JobsApi::get),
+        new Endpoint(
+            "DELETE", "/v1/jobs/{id}", Set.of("queue", "order_key", "key"), JobsApi::cancel),
         new Endpoint("GET", "/v1/policies", PoliciesApi::list),
         new Endpoint("GET", "/v1/policies/{queue}/{type}", PoliciesApi::get),
         new Endpoint("PUT", "/v1/policies/{queue}/{type}", PoliciesApi::merge),

@@ -7,6 +7,7 @@ import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.json.JobReader;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,7 @@ final class JobBatch {
 
   private static @Nullable Receipt refusalOf(JobReader.Item item, Origin origin) {
     String problem = item.problem();
-    if (problem == null && item.job().id().isEmpty() && !origin.equals(Origin.NONE)) {
+    if (problem == null && OrderedId.isUnnamed(item.job().id()) && !origin.equals(Origin.NONE)) {
       // Each try would get an ID of its own, and so perhaps another shard.
       problem = "id is required for a job that has a sender and a serial";
     }

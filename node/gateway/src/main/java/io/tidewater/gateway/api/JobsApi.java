@@ -12,6 +12,7 @@ import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.OrderedId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,9 @@ final class JobsApi {
 
   private static String idOf(Call call) {
     String id = call.names().getFirst();
+    String orderKey = call.parameters().containsKey("order_key") ? call.text("order_key") : null;
     Call.require(Limits.checkId(id));
-    return id;
+    Call.require(OrderedId.check(orderKey, id));
+    return OrderedId.whole(orderKey, id);
   }
 }

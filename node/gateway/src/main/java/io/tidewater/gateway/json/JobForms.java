@@ -9,6 +9,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import java.util.Base64;
 import java.util.List;
@@ -81,7 +82,10 @@ public final class JobForms {
     return out -> {
       writeJob(out, view.job());
       out.writeStringProperty("key", view.key().toString());
-      out.writeStringProperty("state", wordFor(view.state()));
+      out.writeStringProperty("state", stateOf(view));
+      if (view.behind() != null && !view.behind().isEmpty()) {
+        out.writeStringProperty("behind", view.behind());
+      }
       out.writeNumberProperty("attempts", view.attempts());
       if (view.atMillis() > 0) {
         out.writeNumberProperty(timeFieldOf(view.state()), view.atMillis());
@@ -95,7 +99,7 @@ public final class JobForms {
   public static JsonObject of(String id, EnqueueResult result) {
     return out -> {
       // An invalid job that came with no ID was never given one.
-      out.writeStringProperty("id", id.isEmpty() ? null : id);
+      out.writeStringProperty("id", OrderedId.isUnnamed(id) ? null : id);
       out.writeStringProperty("status", wordFor(result.status()));
       if (result.status() == EnqueueResult.Status.DUPLICATE) {
         out.writeStringProperty("queue", result.queue());
@@ -105,6 +109,10 @@ public final class JobForms {
         out.writeStringProperty("message", result.message());
       }
     };
+  }
+
+  public static String stateOf(JobView view) {
+    return view.isBlocked() ? "blocked" : wordFor(view.state());
   }
 
   /** How a constant is spelled in JSON. */
@@ -129,6 +137,11 @@ public final class JobForms {
 
   private static void writeJob(JsonGenerator out, Job job) {
     out.writeStringProperty("id", job.id());
+    String orderKey = OrderedId.keyOf(job.id());
+    if (orderKey != null) {
+      out.writeStringProperty("order_key", orderKey);
+      PolicyForms.writeNumber(out, "sequence", job.sequence(), false);
+    }
     out.writeStringProperty("queue", job.queue());
     out.writeStringProperty("type", job.type());
     writeStanding(out, job.tenant(), job.priority());

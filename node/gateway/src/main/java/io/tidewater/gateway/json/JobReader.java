@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
 import java.util.Base64;
@@ -25,7 +26,7 @@ public final class JobReader {
   /**
    * A well-formed record.
    *
-   * @param job its ID is empty if the record has none
+   * @param job its ID is {@linkplain OrderedId#isUnnamed unnamed} if the record has none
    * @param problem why it is not a valid job, naming the field, or null
    */
   public record Item(NewJob job, @Nullable String problem) {}
@@ -35,6 +36,7 @@ public final class JobReader {
   private final UnaryOperator<Map<String, String>> withDefaults;
   private final long defaultDelayMillis;
   private final Standing defaultStanding;
+  private final @Nullable String defaultOrderKey;
 
   /** The headers are a request's trace context, which a job takes whole, and only if it fits. */
   public JobReader(String defaultQueue, @Nullable String defaultType, Map<String, String> trace) {
@@ -47,7 +49,8 @@ public final class JobReader {
           return all.size() == own.size() || Limits.checkHeaders(all) == null ? all : own;
         },
         0,
-        new Standing(null, Priority.NORMAL));
+        new Standing(null, Priority.NORMAL),
+        null);
   }
 
   /** The defaults stand in for what a record leaves out. */
@@ -56,13 +59,15 @@ public final class JobReader {
       @Nullable String defaultType,
       Map<String, String> defaultHeaders,
       long defaultDelayMillis,
-      Standing defaultStanding) {
+      Standing defaultStanding,
+      @Nullable String defaultOrderKey) {
     this(
         defaultQueue,
         defaultType,
         own -> over(own, defaultHeaders),
         defaultDelayMillis,
-        defaultStanding);
+        defaultStanding,
+        defaultOrderKey);
   }
 
   private JobReader(
@@ -70,7 +75,9 @@ public final class JobReader {
       @Nullable String defaultType,
       UnaryOperator<Map<String, String>> withDefaults,
       long defaultDelayMillis,
-      Standing defaultStanding) {
+      Standing defaultStanding,
+      @Nullable String defaultOrderKey) {
+    this.defaultOrderKey = defaultOrderKey;
     this.defaultStanding = defaultStanding;
     this.defaultQueue = defaultQueue;
     this.defaultType = defaultType;
@@ -87,6 +94,7 @@ public final class JobReader {
 
   public Item read(JsonInput in) {
     String id = null;
+    String orderKey = defaultOrderKey;
     String queue = defaultQueue;
     String type = defaultType;
     Long delayMillis = null;
@@ -102,6 +110,7 @@ public final class JobReader {
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
         case "id" -> id = in.string();
+        case "order_key" -> orderKey = in.string();
         case "queue" -> queue = in.string();
         case "type" -> type = in.string();
         case "delay_ms" -> delayMillis = in.integer();
@@ -142,9 +151,12 @@ public final class JobReader {
         default -> throw in.unknownField();
       }
     }
+    String given = requireNonNullElse(id, "");
+    String badKey = OrderedId.check(orderKey, given);
+    problem = problem != null ? problem : badKey;
     NewJob job =
         new NewJob(
-            requireNonNullElse(id, ""),
+            badKey == null ? OrderedId.whole(orderKey, given) : given,
             queue,
             requireNonNullElse(type, ""),
             requireNonNullElse(delayMillis, dueAtMillis == 0 ? defaultDelayMillis : 0),
@@ -163,7 +175,7 @@ public final class JobReader {
 
   private static @Nullable String check(NewJob job, boolean hasId) {
     // An ID that is still to be generated will be a valid one.
-    return Limits.check(hasId ? job : job.withId("-"));
+    return Limits.check(hasId ? job : job.withId(job.id() + "-"));
   }
 
   private static Map<String, String> over(Map<String, String> own, Map<String, String> defaults) {

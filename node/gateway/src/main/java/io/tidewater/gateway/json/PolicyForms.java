@@ -43,6 +43,8 @@ public final class PolicyForms {
             case PAUSED -> set.withPaused(in.bool());
             case QUEUE_QUOTA_BYTES -> set.withQueueQuota(in.integer());
             case EXPIRES_IN_MS -> set.withExpiry(in.integer());
+            case KEY_CONCURRENCY ->
+                set.withKeyConcurrency((int) in.integer(1, PolicyChange.KEY_CONCURRENCY_MAX));
             case LIMIT -> set.withLimit(in.string());
             case LABELS -> set.withLabels(in.map(ITEMS_READ_MAX, JsonInput::string));
           };
@@ -94,7 +96,8 @@ public final class PolicyForms {
             policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null,
             null,
             policy.limit(),
-            policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null);
+            policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null,
+            policy.keyConcurrency());
     return out -> write(out, filled, true);
   }
 
@@ -110,6 +113,7 @@ public final class PolicyForms {
     writeNumber(out, "expires_in_ms", policy.expiresInMillis(), withNulls);
     writeNumber(out, "rate_per_s", policy.ratePerSecond(), withNulls);
     writeNumber(out, "concurrency", policy.concurrency(), withNulls);
+    writeNumber(out, "key_concurrency", policy.keyConcurrency(), withNulls);
     if (policy.limit() != null || withNulls) {
       out.writeStringProperty("limit", policy.limit());
     }

@@ -61,6 +61,7 @@ public final class StatsForms {
         .and(out -> {
           out.writeNumberProperty("unfinished", type.log().unfinished());
           out.writeNumberProperty("waiting", type.waiting());
+          out.writeNumberProperty("blocked", type.log().blocked());
           out.writeNumberProperty("delayed", type.log().delayed());
           out.writeNumberProperty("running", type.running());
           out.writeNumberProperty("dead", type.log().dead());

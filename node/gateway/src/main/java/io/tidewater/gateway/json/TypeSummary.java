@@ -70,7 +70,7 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
       // A dispatcher keeps no record of most queues that have no worker.
       boolean unserved =
           ofCluster
-              && log.unfinished() > log.delayed() + log.recordedLeases()
+              && log.unfinished() > log.delayed() + log.blocked() + log.recordedLeases()
               && (stats.silent().isEmpty()
                   || age(log.oldestDueAtMillis(), nowMillis) > UNCLAIMED_MILLIS)
               && !known.contains(name.queue())
@@ -107,7 +107,7 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
     return Math.max(dispatch.running(), log.recordedLeases());
   }
 
-  /** Jobs that are due and not running. */
+  /** Jobs that are due and not running, and all that are blocked. */
   public long waiting() {
     return Math.max(0, log.unfinished() - log.delayed() - running());
   }

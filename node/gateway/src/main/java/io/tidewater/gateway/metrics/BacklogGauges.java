@@ -31,6 +31,10 @@ record BacklogGauges(long nowMillis) {
         "Those of them that are not yet due",
         sum(types, byQueue, type -> type.log().delayed()));
     families.gauge(
+        "tidewater_jobs_blocked",
+        "Those of the unfinished that wait behind others of their order key",
+        sum(types, byQueue, type -> type.log().blocked()));
+    families.gauge(
         "tidewater_jobs_dead",
         "Dead letters in the shards led here",
         sum(types, byQueue, type -> type.log().dead()));

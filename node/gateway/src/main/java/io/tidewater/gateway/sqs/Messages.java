@@ -10,6 +10,7 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -40,7 +41,7 @@ final class Messages {
 
   /** The job's ID is empty unless the message has a deduplication ID. */
   static NewJob toJob(
-      SqsInput message, String queue, long defaultDelaySeconds, Map<String, String> traceHeaders) {
+      SqsInput message, String queue, QueueSettings settings, Map<String, String> traceHeaders) {
     byte[] body = message.messageBody;
     if (body == null || !isLegalInXml(body)) {
       throw SqsError.of(
@@ -63,11 +64,17 @@ final class Messages {
       headers = Limits.checkHeaders(traced) == null ? traced : headers;
     }
     String deduplicationId = checkedId(message, "MessageDeduplicationId");
+    String group = checkedId(message, "MessageGroupId");
+    long delaySeconds = settings.delaySeconds();
+    if (Fifo.is(queue)) {
+      String id = Fifo.idOf(message, queue, body, group, deduplicationId, settings);
+      return new NewJob(id, queue, DEFAULT_TYPE, 1000 * delaySeconds, 0, headers, body);
+    }
     return new NewJob(
         deduplicationId == null ? "" : queue + ":" + deduplicationId,
         queue,
-        requireNonNullElse(checkedId(message, "MessageGroupId"), DEFAULT_TYPE),
-        1000 * message.number("DelaySeconds", 0, DELAY_SECONDS_MAX, defaultDelaySeconds),
+        requireNonNullElse(group, DEFAULT_TYPE),
+        1000 * message.number("DelaySeconds", 0, DELAY_SECONDS_MAX, delaySeconds),
         0,
         headers,
         body);
@@ -168,11 +175,16 @@ final class Messages {
         "ApproximateFirstReceiveTimestamp",
         Long.toString(attempt == 1 ? nowMillis : job.dueAtMillis()));
     all.put("SenderId", QueueNames.ACCOUNT);
-    if (!job.type().equals(DEFAULT_TYPE)) {
+    OrderedId ordered = OrderedId.parse(job.id());
+    if (ordered != null && Fifo.is(job.queue())) {
+      all.put("MessageGroupId", ordered.key());
+      all.put("SequenceNumber", String.valueOf(job.sequence()));
+    } else if (!job.type().equals(DEFAULT_TYPE)) {
       all.put("MessageGroupId", job.type());
     }
-    if (job.id().startsWith(job.queue() + ":")) {
-      all.put("MessageDeduplicationId", job.id().substring(job.queue().length() + 1));
+    String id = ordered == null ? job.id() : ordered.name();
+    if (id.startsWith(job.queue() + ":")) {
+      all.put("MessageDeduplicationId", id.substring(job.queue().length() + 1));
     }
     String trace = job.headers().get(TRACE_HEADER);
     if (trace != null) {

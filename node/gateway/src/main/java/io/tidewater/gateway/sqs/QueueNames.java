@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 final class QueueNames {
   static final String ACCOUNT = "000000000000";
 
-  private static final Pattern VALID = Pattern.compile("[\\w-]{1,80}");
+  private static final Pattern VALID = Pattern.compile("[\\w-]{1,80}|[\\w-]{1,75}\\.fifo");
 
   private QueueNames() {}
 
@@ -16,19 +16,11 @@ final class QueueNames {
   }
 
   static String check(String name) {
-    if (name.endsWith(".fifo")) {
-      throw fifoRefusal();
-    }
     if (!isValid(name)) {
       throw SqsError.invalid(
-          "a queue's name must be 1 to 80 letters, digits, hyphens and underscores");
+          "a queue's name must be 1 to 80 letters, digits, hyphens and underscores, or end in .fifo");
     }
     return name;
-  }
-
-  static SqsError fifoRefusal() {
-    return SqsError.unsupported(
-        "FIFO queues are not supported, because Tidewater keeps no order within a group; use a standard queue");
   }
 
   static String fromUrl(String url) {

@@ -13,6 +13,7 @@ import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.TypeName;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -32,6 +33,10 @@ record QueueSettings(Policy policy) {
   private static final String WAIT = "ReceiveMessageWaitTimeSeconds";
   private static final String RETENTION = "MessageRetentionPeriod";
   private static final String REDRIVE = "RedrivePolicy";
+  private static final String FIFO = "FifoQueue";
+  private static final String BY_CONTENT = "ContentBasedDeduplication";
+  private static final String SCOPE = "DeduplicationScope";
+  private static final String THROUGHPUT = "FifoThroughputLimit";
   private static final int RECEIVES_DEFAULT = 10;
   private static final int RECEIVES_MAX = 1_000;
   private static final String TAG_PREFIX = "sqs-tag:";
@@ -96,6 +101,11 @@ record QueueSettings(Policy policy) {
         map.policies().getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY));
   }
 
+  /** An ordered job's lease must last until it is on record. */
+  static long leaseMillisMin(String queue) {
+    return Fifo.is(queue) ? 1_000 : 1;
+  }
+
   /** Whether CreateQueue or SetQueueAttributes has been called for the queue. */
   boolean isCreated() {
     return label(DELAY) != null;
@@ -107,6 +117,10 @@ record QueueSettings(Policy policy) {
 
   long waitSeconds() {
     return checked(WAIT, requireNonNullElse(label(WAIT), "0"), 0, WAIT_SECONDS_MAX);
+  }
+
+  boolean deduplicatesByContent() {
+    return label(BY_CONTENT) != null;
   }
 
   @Nullable Redrive redrive() {
@@ -122,7 +136,13 @@ record QueueSettings(Policy policy) {
     attributes.put("MaximumMessageSize", Integer.toString(Limits.PAYLOAD_BYTES_MAX));
     attributes.put(RETENTION, Long.toString(policy.retentionSeconds()));
     attributes.put("SqsManagedSseEnabled", "false");
-    for (String name : Stream.concat(INERT.stream(), Stream.of(REDRIVE)).toList()) {
+    if (label(FIFO) != null) {
+      attributes.put(BY_CONTENT, "false");
+      attributes.put(SCOPE, "messageGroup");
+      attributes.put(THROUGHPUT, "perMessageGroupId");
+    }
+    Stream<String> others = Stream.of(REDRIVE, FIFO, BY_CONTENT, SCOPE, THROUGHPUT);
+    for (String name : Stream.concat(INERT.stream(), others).toList()) {
       String value = label(name);
       if (value != null) {
         attributes.put(name, value);
@@ -178,13 +198,19 @@ record QueueSettings(Policy policy) {
       String name = attribute.getKey();
       String value = attribute.getValue();
       if (name.equals(VISIBILITY)) {
-        leaseMillis = Math.max(1, 1000 * checked(name, value, 0, VISIBILITY_SECONDS_MAX));
+        leaseMillis =
+            Math.max(leaseMillisMin(queue), 1000 * checked(name, value, 0, VISIBILITY_SECONDS_MAX));
       } else {
         String label = labelFor(queue, name, value);
         labels.compute(PREFIX + name, (_, _) -> label.isEmpty() ? null : label);
       }
     }
-    return with(leaseMillis, labels);
+    if (!Fifo.is(queue)) {
+      return with(leaseMillis, labels);
+    }
+    labels.put(PREFIX + FIFO, "true");
+    long rememberMillis = requireNonNullElse(policy.rememberMillis(), Fifo.DEDUPLICATION_MILLIS);
+    return new QueueSettings(policy.withRemember(rememberMillis)).with(leaseMillis, labels);
   }
 
   /** Checks an attribute, and returns what to keep of it, which is empty for nothing. */
@@ -194,15 +220,16 @@ record QueueSettings(Policy policy) {
       case WAIT -> Long.toString(checked(name, value, 0, WAIT_SECONDS_MAX));
       case RETENTION -> Long.toString(checked(name, value, 1, Policy.RETENTION_SECONDS_MAX));
       case REDRIVE -> value.isEmpty() ? "" : checkedRedrive(queue, value);
-      case "FifoQueue",
-          "ContentBasedDeduplication",
-          "DeduplicationScope",
-          "FifoThroughputLimit" -> {
-        if (!value.equalsIgnoreCase("false")) {
-          throw QueueNames.fifoRefusal();
+      case FIFO -> {
+        if (isTrue(name, value) != Fifo.is(queue)) {
+          throw SqsError.invalid("FifoQueue must be true just if the queue's name ends in .fifo");
         }
         yield "";
       }
+      case BY_CONTENT -> isTrue(name, value) ? ofFifoQueue(queue, name, "true") : "";
+      case SCOPE -> ofFifoQueue(queue, name, oneOf(name, value, "messageGroup", "queue"));
+      case THROUGHPUT ->
+          ofFifoQueue(queue, name, oneOf(name, value, "perMessageGroupId", "perQueue"));
       default -> {
         if (!INERT.contains(name)) {
           throw SqsError.of(400, "InvalidAttributeName", "unknown attribute " + name);
@@ -212,10 +239,31 @@ record QueueSettings(Policy policy) {
     };
   }
 
+  private static boolean isTrue(String name, String value) {
+    return oneOf(name, value.toLowerCase(Locale.ROOT), "true", "false").equals("true");
+  }
+
+  private static String oneOf(String name, String value, String one, String other) {
+    if (!value.equals(one) && !value.equals(other)) {
+      throw SqsError.of(400, "InvalidAttributeValue", name + " must be " + one + " or " + other);
+    }
+    return value;
+  }
+
+  private static String ofFifoQueue(String queue, String name, String value) {
+    if (!Fifo.is(queue)) {
+      throw SqsError.of(400, "InvalidAttributeName", name + " is only for FIFO queues");
+    }
+    return value;
+  }
+
   private static String checkedRedrive(String queue, String json) {
     Redrive redrive = Redrive.parse(json);
     if (redrive.target().equals(queue)) {
       throw SqsError.invalid("deadLetterTargetArn must name another queue");
+    }
+    if (Fifo.is(redrive.target()) != Fifo.is(queue)) {
+      throw SqsError.invalid("a queue and its dead-letter queue must both be FIFO, or neither");
     }
     return redrive.toText();
   }

@@ -34,7 +34,7 @@ final class Receiving {
     long leaseMillis =
         input.has("VisibilityTimeout")
             ? Math.max(
-                1,
+                QueueSettings.leaseMillisMin(queue),
                 1000
                     * input.number("VisibilityTimeout", 0, QueueSettings.VISIBILITY_SECONDS_MAX, 0))
             : 0;

@@ -28,15 +28,13 @@ final class Sending {
     String queue = call.queue();
     Map<String, String> trace = Tracing.headersOf(call.request());
     Invocation invocation = Invocation.of(call.request(), queue);
-    return call.cluster()
-        .admin()
-        .cachedTopology()
-        .thenCompose(topology -> {
-          long delaySeconds = QueueSettings.of(queue, topology.map()).delaySeconds();
+    return call.settings(queue)
+        .thenCompose(cached -> ofCreated(call, queue, cached))
+        .thenCompose(settings -> {
           return SqsCall.forEach(
               entries,
               entry -> {
-                NewJob job = Messages.toJob(entry, queue, delaySeconds, trace);
+                NewJob job = Messages.toJob(entry, queue, settings, trace);
                 JsonObject checksums = Messages.checksumsOf(entry, job);
                 if (invocation == null) {
                   return new Message(job, Origin.NONE, checksums);
@@ -46,6 +44,21 @@ final class Sending {
                 return new Message(invocation.named(job, place), origin, checksums);
               },
               messages -> enqueue(call.cluster(), messages));
+        });
+  }
+
+  /** A FIFO queue deduplicates by its policy, which this gateway may not have heard of yet. */
+  private static CompletableFuture<QueueSettings> ofCreated(
+      SqsCall call, String queue, QueueSettings cached) {
+    if (!Fifo.is(queue) || cached.isCreated()) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return StoredSettings.of(call, queue)
+        .thenApply(settings -> {
+          if (!settings.isCreated()) {
+            throw SqsError.queueDoesNotExist("the FIFO queue " + queue + " has not been created");
+          }
+          return settings;
         });
   }
 
@@ -69,7 +82,11 @@ final class Sending {
         : new Done(
             message
                 .checksums()
-                .and(out ->
-                    out.writeStringProperty("MessageId", Messages.messageIdOf(answer.id()))));
+                .and(out -> {
+                  out.writeStringProperty("MessageId", Messages.messageIdOf(answer.id()));
+                  if (answer.sequence() != null) {
+                    out.writeStringProperty("SequenceNumber", answer.sequence().toString());
+                  }
+                }));
   }
 }

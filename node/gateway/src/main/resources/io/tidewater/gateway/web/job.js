@@ -1,5 +1,5 @@
 import { call, segment } from './api.js';
-import { $, el } from './dom.js';
+import { $, el, link } from './dom.js';
 
 const PAYLOAD_CHARS_SHOWN = 20_000;
 const dialog = $('#job');
@@ -49,17 +49,24 @@ async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
 }
 
 export function showJob(job, onCancelled) {
-  const { id, payload, payload_base64, headers = {}, ...rest } = job;
+  const { id, payload, payload_base64, headers = {}, behind, ...rest } = job;
   const fields = Object.entries(rest).map(([name, value]) =>
     name.endsWith('_at_ms') ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value],
   );
+  if (behind) fields.push(['waits behind', link(behind, () => lookUp(behind, job.queue))]);
   if (payload_base64) fields.push(['payload', 'shown in Base64']);
   show(id, { fields, headers: Object.entries(headers), payload: payload ?? payload_base64 });
   if (job.state === 'dead') offer('Redrive', () => redriveOne(job).then(([, outcome]) => show(outcome)));
   else offer('Cancel job', () => cancel(job, onCancelled));
 }
 
-const pathOf = (id, queue) => `jobs/${segment(id)}?queue=${encodeURIComponent(queue)}`;
+export function lookUp(id, queue, { orderKey, onCancelled } = {}) {
+  const query = new URLSearchParams({ queue, ...(orderKey && { order_key: orderKey }) });
+  call('GET', `jobs/${segment(id)}?${query}`).then(
+    (job) => showJob(job, onCancelled),
+    ({ message }) => show(message),
+  );
+}
 
 // The field has several lines only so that an ID with a line break can be pasted.
 $('#lookup textarea').onkeydown = (event) => {
@@ -70,5 +77,5 @@ $('#lookup textarea').onkeydown = (event) => {
 
 $('#lookup').onsubmit = (event) => {
   event.preventDefault();
-  call('GET', pathOf(event.target.job.value, event.target.queue.value)).then(showJob, ({ message }) => show(message));
+  lookUp(event.target.job.value, event.target.queue.value, { orderKey: event.target.order_key.value });
 };

@@ -2,7 +2,7 @@
 import { call } from './api.js';
 import { $, el, link, pill, row } from './dom.js';
 import { count, duration, plural } from './format.js';
-import { showJob } from './job.js';
+import { lookUp, showJob } from './job.js';
 
 const PAGE = 20;
 const dialog = $('#listing');
@@ -54,7 +54,8 @@ export function showWaiting({ queue, type }, tenant) {
     query: { queue, type, ...(tenant && { tenant }) },
     headings: ['Job', 'Tenant', 'Priority', 'State', 'Last error', 'Attempts', 'Due'],
     cellsOf: (job, drop) => [
-      link(job.id, () => showJob(job, drop)),
+      // Only a look-up says what a job waits behind.
+      link(job.id, () => (job.state === 'blocked' ? lookUp(job.id, job.queue, { onCancelled: drop }) : showJob(job, drop))),
       job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant)) : '',
       job.priority,
       job.state,

@@ -38,6 +38,7 @@ paths:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}}
       - {name: queue, in: query, description: Needed if several queues have this ID. Without it that is a 409 which names them, schema: {type: string}}
+      - {name: order_key, in: query, description: Needed for a job with an order key unless the ID is its whole one, schema: {type: string}}
     get:
       operationId: getJob
       summary: The unfinished job with this ID, else the latest dead one
@@ -518,6 +519,7 @@ components:
       required: [type]
       properties:
         id: {type: string, description: 1 to 256 bytes; generated if absent}
+        order_key: {type: string, description: "1 to 128 bytes. A queue's jobs with one key start in the order in which they were saved, one at a time. The key becomes part of the ID"}
         queue: {type: string, default: default}
         type: {type: string}
         payload: {type: string}
@@ -535,6 +537,8 @@ components:
       required: [id, key, queue, type, attempt, lease, lease_ms]
       properties:
         id: {type: string}
+        order_key: {type: string}
+        sequence: {type: integer, format: int64, description: Rises with each job of an order key}
         key: {type: string}
         queue: {type: string}
         type: {type: string}
@@ -559,6 +563,8 @@ components:
       required: [id, key, queue, type, state, attempts]
       properties:
         id: {type: string}
+        order_key: {type: string}
+        sequence: {type: integer, format: int64, description: Rises with each job of an order key}
         key: {type: string}
         queue: {type: string}
         type: {type: string}
@@ -570,7 +576,8 @@ components:
         expires_in_ms: *long
         tenant: {type: string}
         priority: *priority
-        state: {type: string, enum: [waiting, delayed, dispatched, leased, dead, cancelled]}
+        state: {type: string, enum: [waiting, delayed, blocked, dispatched, leased, dead, cancelled]}
+        behind: {type: string, description: In the look-up of a blocked job. The ID of the first job that holds its order key}
         attempts: {type: integer}
         error: {type: string, description: The last one}
         next_attempt_at_ms: *long
@@ -602,6 +609,7 @@ components:
         weight: {type: number, nullable: true}
         paused: {type: boolean, nullable: true}
         queue_quota_bytes: *optionalLong
+        key_concurrency: {type: integer, nullable: true, minimum: 1, maximum: 1000, description: Only for the type *}
         labels: {type: object, nullable: true, additionalProperties: {type: string}}
     PolicyInForce:
       type: object
@@ -621,6 +629,7 @@ components:
         weight: {type: number}
         paused: {type: boolean}
         queue_quota_bytes: *optionalLong
+        key_concurrency: {type: integer}
         own: {$ref: "#/components/schemas/Policy"}
     Worker:
       type: object
@@ -717,6 +726,7 @@ components:
         type: {type: string}
         unfinished: *long
         waiting: *long
+        blocked: {type: integer, format: int64, description: Those of the waiting that are behind others of their order key}
         delayed: *long
         running: *long
         dead: *long

@@ -19,6 +19,7 @@ const CAUSES = {
   slots_hung: ['Slots held by hung jobs', 'bad'],
   on_trial: ['On trial', 'warn'],
   backed_off: ['Backed off', 'warn'],
+  order_keys: ['Behind order keys', 'second'],
   none: ['Catching up', 'accent'],
 };
 
@@ -34,7 +35,8 @@ const view = {
 };
 const ALWAYS_SHOWN = new Set(['paused', 'failing', 'hung']);
 const isUnattended = (type) => type.cause === 'no_workers' && type.delayed > 0;
-const causeOf = (type) => (isBehind(type) || isUnattended(type) || ALWAYS_SHOWN.has(type.cause) ? type.cause : undefined);
+const blockageOf = (type) => (type.blocked > 0 ? 'order_keys' : undefined);
+const causeOf = (type) => (isBehind(type) || isUnattended(type) || ALWAYS_SHOWN.has(type.cause) ? type.cause : blockageOf(type));
 const control = (text, action) => link(text, () => action().catch(({ message }) => alert(message)));
 
 function change(part) {

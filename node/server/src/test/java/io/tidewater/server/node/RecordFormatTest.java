@@ -51,6 +51,7 @@ class RecordFormatTest {
           "log.store.index.Rows$Shard",
           "log.store.index.Rows$Stored",
           "log.store.index.SlotTable$Summary",
+          "log.store.lines.LineTable$Row",
           "protocol.Job",
           "protocol.LeaseToken",
           "protocol.MapDelta");

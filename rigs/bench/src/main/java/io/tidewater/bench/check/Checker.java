@@ -71,6 +71,7 @@ final class Checker {
     }
     forIntact(leftovers.unfinished(inDoubt), (send, _) -> held.set(send));
     inDoubt.forEach(original -> judge(livesOf(original)));
+    new OrderCheck(ledger, tally, skewTicks).check();
     return tally;
   }
 

@@ -5,6 +5,7 @@ import io.tidewater.bench.log.Records.Answer;
 import io.tidewater.bench.log.Table;
 import io.tidewater.bench.plan.Arrivals;
 import io.tidewater.bench.plan.Catalog;
+import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Send;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.plan.Traits;
@@ -28,6 +29,10 @@ public final class Ledger {
   final int[] dueAt;
   final int[] type;
   final int[] sentAt;
+
+  /** Empty if the workload has no order keys, and so is {@link #keyFreeAt}. */
+  final int[] orderKey;
+
   final int[] answeredAt;
   final BitSet originals = new BitSet();
   final long corruptedRuns;
@@ -37,6 +42,7 @@ public final class Ledger {
   final BitSet jobs = new BitSet();
   final int[] startedAt;
   final int[] finishedAt;
+  final int[] keyFreeAt;
   final Map<Integer, Integer> extraRuns = new HashMap<>();
 
   private final byte[] answers;
@@ -58,6 +64,9 @@ public final class Ledger {
     dueAt = new int[sends];
     type = new int[sends];
     answers = new byte[sends];
+    boolean hasKeys = workload.groups().stream().anyMatch(group -> group.order().share() > 0);
+    orderKey = filled(hasKeys ? sends : 0, Traits.NO_KEY);
+    keyFreeAt = new int[orderKey.length];
     sentAt = filled(sends, Ticks.NEVER);
     answeredAt = filled(sends, Ticks.NEVER);
     startedAt = filled(sends, Ticks.NEVER);
@@ -109,6 +118,9 @@ public final class Ledger {
       plannedAt[number] = Ticks.ofSeconds(send.atSeconds());
       dueAt[number] = Ticks.ofSeconds(job.dueSeconds());
       type[number] = job.type();
+      if (job.orderKey() != Traits.NO_KEY) {
+        orderKey[number] = job.orderKey();
+      }
       originals.set(number, number == send.original());
       bytes += answer(number) == Answer.SAVED ? job.payloadBytes() : 0;
     }
@@ -117,6 +129,12 @@ public final class Ledger {
 
   Answer answer(int send) {
     return Answer.of(answers[send]);
+  }
+
+  /** The whole ID. */
+  public String idOf(int send, Payloads names) {
+    int key = orderKey.length == 0 ? Traits.NO_KEY : orderKey[send];
+    return names.id(originals.previousSetBit(send), key);
   }
 
   int group(int send) {
@@ -163,6 +181,7 @@ public final class Ledger {
   }
 
   private int sinceDue(int job, int at) {
-    return at == Ticks.NEVER ? Ticks.NEVER : Math.max(0, at - dueAt[job]);
+    int since = keyFreeAt.length == 0 ? dueAt[job] : Math.max(dueAt[job], keyFreeAt[job]);
+    return at == Ticks.NEVER ? Ticks.NEVER : Math.max(0, at - since);
   }
 }

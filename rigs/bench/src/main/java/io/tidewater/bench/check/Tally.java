@@ -29,6 +29,8 @@ public final class Tally {
     EARLY_RETRIES,
     DEAD_TOO_SOON,
     DOUBLED,
+    OUT_OF_ORDER,
+    OVERLAPPING,
     EXTRA_RUNS
   }
 

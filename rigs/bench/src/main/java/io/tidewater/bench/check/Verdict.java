@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The result of a run: the five rules that every run must meet, and the workload's conditions. */
+/** The result of a run: the six rules that every run must meet, and the workload's conditions. */
 public record Verdict(
     Workload workload,
     Tally tally,
@@ -31,7 +31,9 @@ public record Verdict(
           Kind.EARLY_STARTS,
           Kind.EARLY_RETRIES,
           Kind.DEAD_TOO_SOON,
-          Kind.DOUBLED);
+          Kind.DOUBLED,
+          Kind.OUT_OF_ORDER,
+          Kind.OVERLAPPING);
 
   /** {@code problems} says, in words, each way in which the rule was broken. */
   public record Rule(String text, List<String> problems) {
@@ -64,7 +66,10 @@ public record Verdict(
                 "No job or retry starts early",
                 problems.apply(List.of(Kind.EARLY_STARTS, Kind.EARLY_RETRIES))),
             new Rule("No job dies with attempts left", problems.apply(List.of(Kind.DEAD_TOO_SOON))),
-            new Rule("A repeated ID makes one job", problems.apply(List.of(Kind.DOUBLED))));
+            new Rule("A repeated ID makes one job", problems.apply(List.of(Kind.DOUBLED))),
+            new Rule(
+                "An order key's jobs run in order, one at a time",
+                problems.apply(List.of(Kind.OUT_OF_ORDER, Kind.OVERLAPPING))));
     Workload workload = ledger.workload;
     Metrics metrics = new Metrics(ledger, usage.retained());
     double lastSample = usage.samples().isEmpty() ? 0 : usage.samples().getLast().seconds();
@@ -85,9 +90,7 @@ public record Verdict(
         tally.examples(kind).stream()
             .map(send ->
                 "%s sent at %.3f s"
-                    .formatted(
-                        names.id(ledger.originals.previousSetBit(send)),
-                        Ticks.toSeconds(ledger.plannedAt[send])))
+                    .formatted(ledger.idOf(send, names), Ticks.toSeconds(ledger.plannedAt[send])))
             .collect(Collectors.joining(", "));
     return "%s: %,d%s"
         .formatted(

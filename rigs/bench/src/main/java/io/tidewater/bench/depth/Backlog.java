@@ -3,6 +3,7 @@ package io.tidewater.bench.depth;
 import io.tidewater.bench.plan.Draws;
 import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Stamp;
+import io.tidewater.bench.plan.Traits;
 import io.tidewater.bench.run.Endpoint;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Receipt;
@@ -33,6 +34,7 @@ final class Backlog implements AutoCloseable {
   final LongAdder wrongAnswers = new LongAdder();
   final LongAdder corrupted = new LongAdder();
   final LongAdder extraRuns = new LongAdder();
+  final LongAdder outOfOrder = new LongAdder();
   final AtomicLong drained = new AtomicLong();
 
   private final Transport transport =
@@ -45,10 +47,12 @@ final class Backlog implements AutoCloseable {
   private final int window;
   private final Semaphore room;
   private final AtomicLongArray seen = new AtomicLongArray(1 << 24);
+  private final AtomicLongArray lastSequenceByKey;
   private volatile @Nullable Receipt refusal;
   private int enqueued;
 
-  Backlog(Endpoint endpoint, int payloadBytes, int types) {
+  Backlog(Endpoint endpoint, int payloadBytes, int types, int keys) {
+    lastSequenceByKey = new AtomicLongArray(keys);
     this.payloadBytes = payloadBytes;
     this.types = types;
     payloads = new Payloads(1, 1, types);
@@ -97,7 +101,13 @@ final class Backlog implements AutoCloseable {
         .get(number / 256 % CLIENTS)
         .submit(
             new NewJob(
-                payloads.id(number), QUEUE, payloads.typeName(type), 0, 0, Map.of(), payload))
+                payloads.id(number, keyOf(number)),
+                QUEUE,
+                payloads.typeName(type),
+                0,
+                0,
+                Map.of(),
+                payload))
         .thenAccept(receipt -> {
           if (receipt.status() == Receipt.Status.NOT_SAVED) {
             refusal = receipt;
@@ -105,6 +115,10 @@ final class Backlog implements AutoCloseable {
           wrongAnswers.add(receipt.status() == expected ? 0 : 1);
           room.release();
         });
+  }
+
+  private int keyOf(int number) {
+    return lastSequenceByKey.length() == 0 ? Traits.NO_KEY : number % lastSequenceByKey.length();
   }
 
   void awaitAnswers() throws InterruptedException {
@@ -124,6 +138,11 @@ final class Backlog implements AutoCloseable {
     if (stamp == null) {
       corrupted.increment();
     } else {
+      int key = keyOf(stamp.send());
+      if (key != Traits.NO_KEY) {
+        long sequence = job.sequence().orElse(-1);
+        outOfOrder.add(lastSequenceByKey.getAndSet(key, sequence) > sequence ? 1 : 0);
+      }
       long bit = 1L << stamp.send();
       if ((seen.getAndAccumulate(stamp.send() / Long.SIZE, bit, (a, b) -> a | b) & bit) == 0) {
         drained.incrementAndGet();

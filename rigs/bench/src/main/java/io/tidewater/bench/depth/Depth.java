@@ -35,10 +35,11 @@ public final class Depth {
    * What to run.
    *
    * @param arrivalsPerSecond how fast new jobs come while the deep backlog drains
+   * @param keys the jobs take so many order keys in turn, or with 0 have none
    * @param hold how long the deep backlog is left alone, for faults made from outside
    */
   public record Settings(
-      int jobs, int payloadBytes, int types, int arrivalsPerSecond, Duration hold) {}
+      int jobs, int payloadBytes, int types, int arrivalsPerSecond, Duration hold, int keys) {}
 
   /** Something to time. */
   public interface Work {
@@ -86,7 +87,8 @@ public final class Depth {
       @Nullable Work restart,
       PrintWriter out)
       throws IOException, InterruptedException {
-    try (Backlog backlog = new Backlog(endpoint, settings.payloadBytes(), settings.types());
+    try (Backlog backlog =
+            new Backlog(endpoint, settings.payloadBytes(), settings.types(), settings.keys());
         Inspector inspector = new Inspector(endpoint, Backlog.QUEUE)) {
       return new Depth(settings, meter, backlog, inspector, out).run(restart);
     }
@@ -292,10 +294,12 @@ public final class Depth {
         .put("enqueued", backlog.enqueued())
         .put("undelivered", undelivered)
         .put("wrong_answers", wrong);
+    report.put("out_of_order", backlog.outOfOrder.sum());
     report.put("corrupted", backlog.corrupted.sum()).put("extra_runs", backlog.extraRuns.sum());
     return report.put(
         "passed",
         withinBounds
+            && backlog.outOfOrder.sum() == 0
             && undelivered + wrong + backlog.corrupted.sum() + backlog.extraRuns.sum() == 0);
   }
 

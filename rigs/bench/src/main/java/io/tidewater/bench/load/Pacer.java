@@ -83,7 +83,7 @@ final class Pacer implements Runnable {
     int plannedTicks = Ticks.ofSeconds(send.atSeconds());
     int row = sends.append(send.number(), stage.clock.ticks(), Ticks.NEVER, Answer.NONE.code);
     producer.send(
-        stage.payloads.id(send.original()),
+        stage.payloads.id(send.original(), job.orderKey()),
         stage.payloads.typeName(job.type()),
         payload,
         job.dueSeconds() > send.atSeconds() ? stage.clock.wallMillisAt(job.dueSeconds()) : 0,

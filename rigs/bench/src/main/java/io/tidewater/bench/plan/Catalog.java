@@ -69,6 +69,18 @@ public final class Catalog {
         Math.max(WorkloadParser.PAYLOAD_BYTES_MIN, bytes),
         handlerTicks,
         poison,
-        Math.max(due, send.atSeconds()));
+        Math.max(due, send.atSeconds()),
+        orderKeyOf(send, group.order()));
+  }
+
+  /** Each group has keys of its own. */
+  private int orderKeyOf(Send send, Workload.Order order) {
+    if (order.share() == 0) {
+      return Traits.NO_KEY;
+    }
+    SplittableRandom random = Draws.ORDER_KEY.of(workload.seed(), send.original());
+    return random.nextDouble() < order.share()
+        ? order.drawRank(random) * workload.groups().size() + send.group()
+        : Traits.NO_KEY;
   }
 }

@@ -8,7 +8,8 @@ public enum Draws {
   ARRIVALS(0),
   JOB(1),
   RANKS(2),
-  FAILURE(3);
+  FAILURE(3),
+  ORDER_KEY(5);
 
   private final int stream;
 

@@ -2,6 +2,7 @@ package io.tidewater.bench.plan;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tidewater.protocol.OrderedId;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -72,6 +73,11 @@ public final class Payloads {
     return idPrefix.concat(HEX.toHexDigits(scramble(scramble(run) + original)));
   }
 
+  /** The whole ID of a job that may have an order key. */
+  public String id(int original, int orderKey) {
+    return OrderedId.whole(orderKey == Traits.NO_KEY ? null : "key-" + orderKey, id(original));
+  }
+
   public byte[] make(Stamp stamp, int size, double compressible) {
     int bytes = Math.max(size, headerBytes);
     byte[] payload = new byte[bytes];
@@ -111,7 +117,11 @@ public final class Payloads {
     int typeNumber = header.getInt();
     int dueTicks = header.getInt();
     int handler = header.getInt();
-    if (header.getLong() != run || !id.equals(id(original)) || !type.equals(typeName(typeNumber))) {
+    OrderedId ordered = OrderedId.parse(id);
+    String own = ordered == null ? id : ordered.name();
+    if (header.getLong() != run
+        || !own.equals(id(original))
+        || !type.equals(typeName(typeNumber))) {
       return null;
     }
     return new Stamp(send, original, typeNumber, dueTicks, handler & ~POISON, handler < 0);

@@ -138,10 +138,11 @@ public final class Bench implements AutoCloseable {
     out.printf("%nChecking off %,d sends%n", recording.records().sends.rows());
     out.flush();
     Payloads payloads = trial.payloads(workload);
+    Ledger ledger = new Ledger(workload, recording.records());
     return Verdict.of(
-        new Ledger(workload, recording.records()),
+        ledger,
         payloads,
-        inspector.leftovers(payloads, recording.header().startMillis()),
+        inspector.leftovers(ledger, payloads, recording.header().startMillis()),
         recording.header().usage(),
         skewMillis);
   }

@@ -129,7 +129,8 @@ public final class GeneratorMain {
             Workload.Repeat.NONE,
             new double[0],
             Schedule.of(1),
-            0);
+            0,
+            Workload.Order.NONE);
     Workload light =
         new Workload(
             "",

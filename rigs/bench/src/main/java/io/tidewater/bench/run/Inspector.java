@@ -1,5 +1,6 @@
 package io.tidewater.bench.run;
 
+import io.tidewater.bench.check.Ledger;
 import io.tidewater.bench.check.Leftovers;
 import io.tidewater.bench.check.Leftovers.Found;
 import io.tidewater.bench.plan.Payloads;
@@ -103,7 +104,7 @@ public final class Inspector implements AutoCloseable {
         .exceptionally(_ -> false);
   }
 
-  Leftovers leftovers(Payloads payloads, long startMillis) {
+  Leftovers leftovers(Ledger ledger, Payloads payloads, long startMillis) {
     Function<JobView, Found> read =
         view ->
             new Found(
@@ -128,7 +129,8 @@ public final class Inspector implements AutoCloseable {
       @Override
       public List<Found> unfinished(List<Integer> originals) {
         return originals.stream()
-            .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(payloads.id(id))))
+            .map(original -> ledger.idOf(original, payloads))
+            .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(id)))
             .map(view -> view.thenApply(job -> job.filter(Inspector::isUnfinished).map(read)))
             .gather(java.util.stream.Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
             .flatMap(batch -> batch.stream().flatMap(found -> found.join().stream()))

@@ -3,6 +3,7 @@ package io.tidewater.bench.workload;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,23 @@ public record Workload(
       Repeat repeat,
       double[] reshuffleSeconds,
       Schedule slowBy,
-      double beatSeconds) {}
+      double beatSeconds,
+      Order order) {}
+
+  /** This share of a group's jobs have one of so many order keys. */
+  public record Order(double share, int keys, double zipf) {
+    public static final Order NONE = new Order(0, 1, 0);
+
+    /** By the continuous form of Zipf's law, which needs no table of the keys. */
+    public int drawRank(RandomGenerator random) {
+      double power = 1 - zipf;
+      double drawn =
+          power == 0
+              ? Math.pow(keys + 1, random.nextDouble())
+              : Math.pow(1 + random.nextDouble() * (Math.pow(keys + 1, power) - 1), 1 / power);
+      return Math.min(keys, (int) drawn) - 1;
+    }
+  }
 
   /** A delayed job is due {@code forSeconds} after it is sent, and not before the given time. */
   public record Delay(Schedule share, Distribution forSeconds, double untilSeconds) {

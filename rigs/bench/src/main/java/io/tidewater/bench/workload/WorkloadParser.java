@@ -6,6 +6,7 @@ import io.tidewater.bench.workload.Workload.Change;
 import io.tidewater.bench.workload.Workload.Delay;
 import io.tidewater.bench.workload.Workload.Downstream;
 import io.tidewater.bench.workload.Workload.Group;
+import io.tidewater.bench.workload.Workload.Order;
 import io.tidewater.bench.workload.Workload.Pool;
 import io.tidewater.bench.workload.Workload.Repeat;
 import io.tidewater.protocol.Limits;
@@ -164,7 +165,7 @@ public final class WorkloadParser {
   private Group group(Field group) {
     group.withKeys(
         "name types zipf share payload_bytes compressible handler_ms calls fail poison delay"
-            + " repeat reshuffle_s slow_by beat_ms");
+            + " repeat reshuffle_s slow_by beat_ms order");
     int firstType = types;
     types += group.get("types").whole(1, 10 * COUNT_MAX - types);
     return new Group(
@@ -183,7 +184,16 @@ public final class WorkloadParser {
         group.optional("repeat", WorkloadParser::repeat, Repeat.NONE),
         group.optional("reshuffle_s", WorkloadParser::times, new double[0]),
         slowBy(group),
-        group.optional("beat_ms", beat -> beat.positive(Field.HUGE) / 1_000, 0.0));
+        group.optional("beat_ms", beat -> beat.positive(Field.HUGE) / 1_000, 0.0),
+        group.optional("order", WorkloadParser::order, Order.NONE));
+  }
+
+  private static Order order(Field order) {
+    order.withKeys("share keys zipf");
+    return new Order(
+        order.get("share").number(0, 1),
+        order.get("keys").whole(1, 10_000_000),
+        order.get("zipf").number(0, 10));
   }
 
   private static int[] indexes(List<Field> fields, List<String> names) {

@@ -35,15 +35,29 @@ class CheckerTest {
           "/groups/0/repeat", "{'share': 0.2, 'copies': 2, 'after_ms': 1}",
           "/pass", "[{'metric': 'extra_runs', 'max': 0}]");
 
+  private static final Workload ORDERED =
+      Workloads.with(
+          "/duration_s", "0.1",
+          "/drain_s", "600",
+          "/lease_s", "600",
+          "/rate", "100",
+          "/groups/0/handler_ms", "100",
+          "/groups/0/order", "{'share': 1, 'keys': 1, 'zipf': 0}");
+
   private static Verdict runAgainst(Fault fault) throws IOException, InterruptedException {
-    Payloads payloads = new Payloads(WORKLOAD.seed(), 1, WORKLOAD.typeCount());
-    FaultyQueue queue = new FaultyQueue(WORKLOAD, payloads, fault);
+    return runAgainst(fault, WORKLOAD);
+  }
+
+  private static Verdict runAgainst(Fault fault, Workload workload)
+      throws IOException, InterruptedException {
+    Payloads payloads = new Payloads(workload.seed(), 1, workload.typeCount());
+    FaultyQueue queue = new FaultyQueue(workload, payloads, fault);
     Generator generator =
-        new Generator(WORKLOAD, 1, Part.WHOLE, queue, Downstreams.unshared(WORKLOAD));
+        new Generator(workload, 1, Part.WHOLE, queue, Downstreams.unshared(workload));
     generator.start(new RunClock(System.currentTimeMillis()));
     queue.drain();
     Usage usage = new Usage(List.of(), List.of(), List.of(), 3, 3, 0, 0);
-    return Verdict.of(new Ledger(WORKLOAD, generator.stop()), payloads, queue, usage, 0);
+    return Verdict.of(new Ledger(workload, generator.stop()), payloads, queue, usage, 0);
   }
 
   @Test
@@ -79,6 +93,20 @@ class CheckerTest {
         .filteredOn(one -> !one.ok())
         .containsExactly(verdict.rules().get(rule - 1));
     assertThat(verdict.passed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, false, false",
+    "RUNS_THE_NEWEST_FIRST, true, false",
+    "STARTS_A_JOB_BESIDE_ITS_SUCCESSOR, false, true"
+  })
+  void aKeysJobsMustRunInOrderAndOneAtATime(Fault fault, boolean outOfOrder, boolean overlapping)
+      throws Exception {
+    Verdict verdict = runAgainst(fault, ORDERED);
+    assertThat(verdict.tally().count(Kind.OUT_OF_ORDER) > 0).isEqualTo(outOfOrder);
+    assertThat(verdict.tally().count(Kind.OVERLAPPING) > 0).isEqualTo(overlapping);
+    assertThat(verdict.rules().getLast().ok()).isEqualTo(fault == Fault.NONE);
   }
 
   @Test

@@ -27,7 +27,9 @@ final class FaultyQueue implements Broker, Leftovers {
     HAS_A_WORKER_START_AN_OLD_LEASE,
     GIVES_UP_EARLY,
     CORRUPTS_A_PAYLOAD,
-    REFUSES_A_JOB
+    REFUSES_A_JOB,
+    RUNS_THE_NEWEST_FIRST,
+    STARTS_A_JOB_BESIDE_ITS_SUCCESSOR
   }
 
   private record Held(String id, String type, byte[] payload, boolean delayed) {}
@@ -78,7 +80,12 @@ final class FaultyQueue implements Broker, Leftovers {
   /** Delayed jobs are all due after the run, and stay. */
   void drain() throws InterruptedException {
     unsent.await();
-    for (Held job : List.copyOf(held)) {
+    if (once(Fault.STARTS_A_JOB_BESIDE_ITS_SUCCESSOR)) {
+      Held job = held.removeFirst();
+      handler.accept(new Offer(job.id(), job.type(), job.payload(), 1, new CompletableFuture<>()));
+    }
+    List<Held> jobs = List.copyOf(held);
+    for (Held job : once(Fault.RUNS_THE_NEWEST_FIRST) ? jobs.reversed() : jobs) {
       if (once(job.delayed() ? Fault.LOSES_A_DELAYED_JOB : Fault.LOSES_A_JOB)) {
         held.remove(job);
       } else if (job.delayed() ? once(Fault.STARTS_A_JOB_EARLY) : !once(Fault.NEVER_RUNS_A_JOB)) {

@@ -41,7 +41,8 @@ public sealed interface Answer {
       @Nullable String key,
       long leaseMillis,
       String token,
-      @Nullable Standing standing) {}
+      @Nullable Standing standing,
+      @Nullable Long sequence) {}
 
   /** A job as a look-up or a listing shows it, with when it is due, its lease ends or it died. */
   record View(
@@ -53,11 +54,13 @@ public sealed interface Answer {
       int attempts,
       long atMillis,
       String error,
-      Standing standing) {}
+      Standing standing,
+      @Nullable Name behind) {}
 
   enum Shown {
     WAITING,
     DELAYED,
+    BLOCKED,
     DISPATCHED,
     LEASED,
     DEAD

@@ -115,6 +115,7 @@ public sealed interface Call {
     EXPIRES,
     PAUSED,
     CONCURRENCY,
+    KEY_CONCURRENCY,
     RATE,
     /** A flag: the type names the shared limit. */
     LIMIT

@@ -48,6 +48,9 @@ final class Life {
     Span due = now.plus(call.delayMillis());
     Payload payload = new Payload(call.payload(), now, due, call.expiresInMillis(), List.of());
     Job job = state.live();
+    if (call.runAgain() && call.name().orderKey() != null) {
+      return when(exchange.allows(new Answer.Invalid()), state);
+    }
     if (exchange.answer() instanceof Answer.NoRoom) {
       return when(timeline.mayLackRoom() && (job == null || call.runAgain()), state);
     }

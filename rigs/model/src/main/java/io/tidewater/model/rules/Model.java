@@ -41,6 +41,7 @@ public final class Model {
   private final Policies policies;
   private final Slots slots;
   private final Views views;
+  private final Order order;
   private final Consumer<Meeting> meetings;
   private final Map<Name, Possibilities> ids = new LinkedHashMap<>();
   private final Map<Integer, List<Name>> concerned = new HashMap<>();
@@ -52,6 +53,7 @@ public final class Model {
     policies = new Policies(history, timeline);
     slots = new Slots(history, timeline, policies);
     views = new Views(timeline);
+    order = new Order(history, timeline, policies, slots, ids);
     for (Name name : history.stream().flatMap(Model::namesIn).distinct().toList()) {
       ids.put(name, new Possibilities(new Life(name.queue(), timeline, policies, slots), timeline));
     }
@@ -191,7 +193,10 @@ public final class Model {
     return new Effect(
         exchange,
         lastSecond,
-        state -> Life.when(life.mayPassOver(state, call, second), new Counted(state, 0)));
+        state ->
+            Life.when(
+                life.mayPassOver(state, call, second) || order.mayHoldBack(name, state, second),
+                new Counted(state, 0)));
   }
 
   private void end(Exchange exchange) {
@@ -230,6 +235,7 @@ public final class Model {
       ids.forEach((name, id) -> meet(name, exchange, id.states()));
     }
     slots.check(exchange);
+    order.check(exchange);
   }
 
   private void meet(Name name, Exchange exchange, List<State> before) {

@@ -20,6 +20,8 @@ final class Policies {
       Map.of(
           Field.LEASE,
           List.of(30_000L),
+          Field.KEY_CONCURRENCY,
+          List.of(1L),
           Field.RETRY,
           Stream.of(1, 5, 30, 120, 600, 1_800, 3_600, 10_800, 36_000, 43_200)
               .map(seconds -> seconds * 1_000L)

@@ -2,6 +2,7 @@ package io.tidewater.model.rules;
 
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Exchange;
+import io.tidewater.model.history.Span;
 import io.tidewater.model.rules.Operations.Counted;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ final class Possibilities {
   private final List<Effect> open = new ArrayList<>();
   private Set<Branch> branches = Set.of(new Branch(State.FREE, Map.of()));
 
+  private long changedAtMillis;
+
   Possibilities(Life life, Timeline timeline) {
     this.life = life;
     this.timeline = timeline;
@@ -53,6 +56,20 @@ final class Possibilities {
 
   List<State> states() {
     return branches.stream().map(Branch::state).distinct().toList();
+  }
+
+  /** Those that it may be in at some moment of the span, if no call changes it. */
+  Stream<State> statesDuring(Span when) {
+    return states().stream().flatMap(state -> life.pass(state, when));
+  }
+
+  boolean hasOpenCall() {
+    return !open.isEmpty();
+  }
+
+  /** By when the latest call had ended that changed its states, or ruled some out. */
+  long changedAtMillis() {
+    return changedAtMillis;
   }
 
   void begin(Effect effect) {
@@ -69,6 +86,7 @@ final class Possibilities {
             .findAny()
             .orElseThrow();
     Set<Branch> seen = new HashSet<>(branches);
+    List<State> before = states();
     ArrayDeque<Branch> unexplored = new ArrayDeque<>(branches);
     branches = new LinkedHashSet<>();
     while (!unexplored.isEmpty()) {
@@ -87,6 +105,9 @@ final class Possibilities {
           after(branch, effect, ending.endNanos()).filter(seen::add).forEach(unexplored::add);
         }
       }
+    }
+    if (!states().equals(before)) {
+      changedAtMillis = timeline.of(ending).to();
     }
     return branches.stream().map(branch -> countOf(branch, ending)).collect(Collectors.toSet());
   }

@@ -7,6 +7,7 @@ import io.tidewater.model.history.Call.Action;
 import io.tidewater.model.history.Call.Field;
 import io.tidewater.model.history.Call.Upset;
 import io.tidewater.model.history.Exchange;
+import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,6 +98,15 @@ final class Slots {
             .anyMatch(slot -> !slot.offer.token().equals(token) && slot.maybe.overlaps(open));
   }
 
+  /** The job of each lease with this order key that may be open, seen or not. */
+  Stream<Name> mayRunWithKeyOf(Name name, Span when) {
+    Stream<Name> seen =
+        slots.stream()
+            .filter(slot -> slot.offer.name().sharesKeyWith(name) && slot.maybe.overlaps(when))
+            .map(slot -> slot.offer.name());
+    return hasUnseenLeases(when) ? Stream.concat(seen, Stream.of(name, name, name)) : seen;
+  }
+
   /** Whether a limit may be why no job of the type starts. */
   boolean mayHoldBack(String queue, String type, Span when) {
     List<Slot> open =
@@ -173,6 +183,11 @@ final class Slots {
       Predicate<Slot> open = other -> isCountedAtStartOf(slot, other);
       require(
           slot, "concurrency", numbers(slot, Field.CONCURRENCY, slot.granted), sameType.and(open));
+      require(
+          slot,
+          "key_concurrency",
+          numbers(slot, Field.KEY_CONCURRENCY, slot.granted),
+          other -> other.offer.name().sharesKeyWith(slot.offer.name()) && isOpenAt(slot, other));
       if (shares.test(slot)) {
         require(slot, "shared limit", policies.sharedConcurrency(slot.granted), shares.and(open));
       }
@@ -203,11 +218,17 @@ final class Slots {
     }
   }
 
+  private static boolean isOpenAt(Slot start, Slot other) {
+    return other.equals(start)
+        || (other.poll.endNanos() <= start.poll.endNanos()
+            && other.surely.to() > start.granted.to());
+  }
+
   private boolean isCountedAtStartOf(Slot slot, Slot other) {
     if (other.equals(slot)) {
       return true;
     }
-    if (other.poll.endNanos() > slot.poll.endNanos() || other.surely.to() <= slot.granted.to()) {
+    if (!isOpenAt(slot, other)) {
       return false;
     }
     if (least(other, Field.CONCURRENCY, other.granted) + least(other, Field.LIMIT, other.granted)

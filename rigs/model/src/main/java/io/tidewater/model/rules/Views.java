@@ -94,6 +94,8 @@ final class Views {
                 // Its dispatcher has it until the change that takes it back is confirmed.
                 case DISPATCHED ->
                     Life.due(job, waiting).mayBeBy(now) || waiting.since().mayBeAfter(now);
+                // Order has the rule for when.
+                case BLOCKED -> true;
                 case LEASED, DEAD -> false;
               };
       case Running run -> {
@@ -106,7 +108,7 @@ final class Views {
                   && run.ends().mayBeBy(at)
                   && at.to() <= timeline.doneBy(run.ends().to());
           case DISPATCHED -> mayBeYoung && (outdated || view.attempts() == used);
-          case WAITING, DELAYED, DEAD -> false;
+          case WAITING, DELAYED, BLOCKED, DEAD -> false;
         };
       }
     };

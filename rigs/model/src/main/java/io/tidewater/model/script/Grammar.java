@@ -32,6 +32,7 @@ public final class Grammar {
   }
 
   private static final Option ID = new Option("id", 50, "b c long");
+  private static final Option ORDER = new Option("order", 25, "k k k j");
   private static final Option QUEUE = new Option("queue", 6, "r");
   private static final Option TYPE = new Option("type", 15, String.join(" ", TYPES));
   private static final Option TENANT = new Option("tenant", 15, "x y");
@@ -59,6 +60,7 @@ public final class Grammar {
           policy("set-expires", 2, TIMES),
           policy("set-paused", 2, "1 1 0"),
           policy("set-concurrency", 2, "1 1 2"),
+          new Verb("set-key-concurrency", 2, new Option("to", 100, "1 2 2 3"), CLEAR, QUEUE),
           policy("set-rate", 2, "1 2 50"),
           policy("set-limit", 2, "1"),
           new Verb("resize-limit", 1, new Option("to", 100, "1 2")));
@@ -69,6 +71,7 @@ public final class Grammar {
               "enqueue",
               24,
               ID,
+              ORDER,
               QUEUE,
               TYPE,
               TENANT,
@@ -96,8 +99,8 @@ public final class Grammar {
           new Verb("release", 5, BACK, BESIDE),
           new Verb("snooze", 6, new Option("for", 100, TIMES), BACK, BESIDE),
           new Verb("forward", 4, QUEUE, BACK, BESIDE),
-          new Verb("look", 16, ID, QUEUE, BESIDE),
-          new Verb("cancel", 6, ID, new Option("by-key", 35, ""), QUEUE, BESIDE),
+          new Verb("look", 16, ID, ORDER, QUEUE, BESIDE),
+          new Verb("cancel", 6, ID, ORDER, new Option("by-key", 35, ""), QUEUE, BESIDE),
           new Verb("purge", 5, BULK),
           new Verb("retry-now", 8, BULK),
           new Verb("redrive", 7, BULK),
@@ -178,7 +181,10 @@ public final class Grammar {
 
   /** Whether a cluster that is being upgraded refuses it. */
   public static boolean needsNewestFormat(String feature) {
-    return feature.endsWith(" tenant") || feature.endsWith(" priority");
+    return feature.endsWith(" tenant")
+        || feature.endsWith(" priority")
+        || feature.endsWith(" order")
+        || feature.startsWith("set-key-concurrency");
   }
 
   /** The script of this seed, among those that have only the allowed features. */

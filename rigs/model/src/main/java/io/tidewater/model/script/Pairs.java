@@ -50,7 +50,7 @@ public final class Pairs {
                   .features()
                   .map(Pairs::lastWord),
               meeting.policies().stream()
-                  .map(field -> "set-" + field.name().toLowerCase(Locale.ROOT)))
+                  .map(field -> "set-" + field.name().toLowerCase(Locale.ROOT).replace('_', '-')))
           .mapToInt(features::indexOf)
           .filter(index -> index >= 0)
           .forEach(story::set);

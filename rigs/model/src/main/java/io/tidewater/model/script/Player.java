@@ -114,7 +114,7 @@ public final class Player {
   private synchronized @Nullable Call callOf(Step step, int number) {
     String verb = step.verb();
     String queue = prefix + step.text("queue", "q");
-    Name name = nameOf(queue, step.text("id", "a"));
+    Name name = new Name(queue, nameOf(queue, step.text("id", "a")).id(), step.text("order"));
     return switch (verb) {
       case "enqueue" ->
           new Call.Enqueue(
@@ -141,7 +141,9 @@ public final class Player {
       case "snooze" -> report(step, Action.RELEASE, step.number("for", 60_000), "");
       case "forward" ->
           report(step, Action.COMPLETE, null, "") instanceof Call.Report report
-              ? new Call.Forward(report.offer(), new Name(queue, "moved" + number))
+              ? new Call.Forward(
+                  report.offer(),
+                  new Name(queue, "moved" + number, report.offer().name().orderKey()))
               : null;
       case "wait" -> null;
       case "look" -> new Call.LookUp(name);
@@ -197,11 +199,27 @@ public final class Player {
     if (id == null) {
       return new Call.Filter(queue, step.text("type"), step.text("tenant"), null, from, to);
     }
-    return new Call.Filter(queue, null, step.text("tenant"), keysOf(nameOf(queue, id)), from, to);
+    return new Call.Filter(
+        queue,
+        null,
+        step.text("tenant"),
+        keysOf(nameOf(queue, id), /* anyOrderKey= */ true),
+        from,
+        to);
   }
 
   private List<String> keysOf(Name name) {
-    return keysSeen.keySet().stream().filter(key -> name.equals(keysSeen.get(key))).toList();
+    return keysOf(name, false);
+  }
+
+  private List<String> keysOf(Name name, boolean anyOrderKey) {
+    return keysSeen.entrySet().stream()
+        .filter(seen -> {
+          Name own = seen.getValue();
+          return name.equals(anyOrderKey ? new Name(own.queue(), own.id()) : own);
+        })
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static boolean needsBound(Step step) {

@@ -22,6 +22,7 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -95,10 +96,10 @@ public final class NativeCalls {
                   Map.of(SUM, sumOf(offer.payload()), ALIAS, copy.id()))
               .thenApply(moved -> moved ? new Answer.Ok() : new Answer.Stale());
       case Call.LookUp(Name name) ->
-          core.lookUp(name.queue(), name.id()).thenApply(job -> jobsOf(job.stream()));
+          core.lookUp(name.queue(), idOf(name)).thenApply(job -> jobsOf(job.stream()));
       case Call.Cancel(Name name, String key) ->
           core.cancel(
-                  name.queue(), name.id(), key == null ? null : JobKey.parse(key), Caller.PATIENT)
+                  name.queue(), idOf(name), key == null ? null : JobKey.parse(key), Caller.PATIENT)
               .thenApply(job -> new Answer.Count(job.stream().count()));
       case Call.Bulk call ->
           sweep(
@@ -147,7 +148,7 @@ public final class NativeCalls {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     core.enqueue(
         new NewJob(
-                call.name().id(),
+                idOf(call.name()),
                 call.name().queue(),
                 call.type(),
                 call.delayMillis(),
@@ -223,6 +224,8 @@ public final class NativeCalls {
           case PAUSED -> Map.entry(PolicyChange.Field.PAUSED, none.withPaused(number > 0));
           case CONCURRENCY ->
               Map.entry(PolicyChange.Field.CONCURRENCY, none.withConcurrency((int) number));
+          case KEY_CONCURRENCY ->
+              Map.entry(PolicyChange.Field.KEY_CONCURRENCY, none.withKeyConcurrency((int) number));
           case RATE -> Map.entry(PolicyChange.Field.RATE_PER_S, none.withRate((double) number));
           case LIMIT -> Map.entry(PolicyChange.Field.LIMIT, none.withLimit(call.sharedLimit()));
         };
@@ -251,7 +254,8 @@ public final class NativeCalls {
         lease.key().toString(),
         delivery.leaseMillis(),
         lease.toString(),
-        standingOf(job));
+        standingOf(job),
+        job.sequence());
   }
 
   private static Answer jobsOf(Stream<JobView> views) {
@@ -263,11 +267,14 @@ public final class NativeCalls {
                     view.job().type(),
                     payloadOf(view.job()),
                     view.key().toString(),
-                    Answer.Shown.valueOf(view.state().name()),
+                    view.isBlocked()
+                        ? Answer.Shown.BLOCKED
+                        : Answer.Shown.valueOf(view.state().name()),
                     view.attempts(),
                     view.atMillis(),
                     view.lastError(),
-                    standingOf(view.job())))
+                    standingOf(view.job()),
+                    behindOf(view)))
             .toList());
   }
 
@@ -287,7 +294,23 @@ public final class NativeCalls {
   }
 
   private static Name nameOf(Job job) {
-    return new Name(job.queue(), job.headers().getOrDefault(ALIAS, job.id()));
+    Name name = nameOf(job.queue(), job.id());
+    return new Name(name.queue(), job.headers().getOrDefault(ALIAS, name.id()), name.orderKey());
+  }
+
+  private static Name nameOf(String queue, String id) {
+    OrderedId ordered = OrderedId.parse(id);
+    return ordered == null ? new Name(queue, id) : new Name(queue, ordered.name(), ordered.key());
+  }
+
+  /** Null too for the copy of a moved job, whose alias only its own headers have. */
+  private static @Nullable Name behindOf(JobView view) {
+    Name name = view.behind() == null ? null : nameOf(view.job().queue(), view.behind());
+    return name == null || name.id().isEmpty() || name.id().contains(":") ? null : name;
+  }
+
+  private static String idOf(Name name) {
+    return OrderedId.whole(name.orderKey(), name.id());
   }
 
   private static String sumOf(String payload) {

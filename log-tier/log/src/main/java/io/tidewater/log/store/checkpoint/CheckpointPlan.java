@@ -8,6 +8,7 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SlotTables;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.KeptSegments;
+import io.tidewater.log.store.lines.ColdLines;
 import io.tidewater.log.store.resend.SqsCalls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ record CheckpointPlan(
     List<SpillFile> rewrite,
     SlotTables.Step slots,
     ColdIds.Step ids,
+    ColdLines.Step lines,
     DueCounts.Step due,
     SqsCalls.Step sqsCalls,
     boolean onlyCopy) {

@@ -13,6 +13,8 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.log.store.lines.Line;
+import io.tidewater.log.store.lines.Place;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import java.io.IOException;
@@ -51,6 +53,7 @@ final class CheckpointWriter {
   private final boolean marksSalvaged;
 
   private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
+  private final List<Place> spilledPlaces = new ArrayList<>();
   private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
 
@@ -121,6 +124,7 @@ final class CheckpointWriter {
     }
     plan.slots().deleteReplaced(changes);
     plan.ids().write(spilledSlots, spilledIds, changes);
+    plan.lines().write(spilledPlaces, changes);
     changes.addAll(plan.sqsCalls().changes());
     shardRow = shardRow.next(nextFile, lanes.nextNumber());
     lanes.write(shardRow, changes);
@@ -284,6 +288,10 @@ final class CheckpointWriter {
     JobRef ref = job.ref();
     file.add(ref.sequence());
     spilledIds.add(new IdEntries.Listed(ref.name().queue(), job.id()));
+    if (ref.isInLine()) {
+      file.inLine().add(file.bit(ref.sequence()));
+      spilledPlaces.add(new Place(Line.of(ref), ref.sequence()));
+    }
     if (ref.status() != null) {
       file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
     }

@@ -15,6 +15,7 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SlotTables;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.log.store.lines.ColdLines;
 import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.platform.Background.Pool;
@@ -207,6 +208,7 @@ public final class Checkpointer {
     }
     SlotTables.Step slots = store.index().slots().nextStep();
     ColdIds.Step ids = store.ids().nextStep();
+    ColdLines.Step lines = store.lines().nextStep();
     DueCounts.Step due = store.due().nextStep();
     SqsCalls.Step sqsCalls = store.sqsCalls().nextStep();
     if (wanted
@@ -216,10 +218,11 @@ public final class Checkpointer {
         || store.strays().hasNeedlessCut()
         || !slots.isEmpty()
         || !ids.isEmpty()
+        || !lines.isEmpty()
         || !due.isEmpty()
         || !sqsCalls.isEmpty()) {
       store.setWritingBytes(spillBytes + rewriteBytes);
-      start(spill, rewrite, slots, ids, due, sqsCalls);
+      start(spill, rewrite, slots, ids, lines, due, sqsCalls);
       pace.workedSince(startNanos);
     }
   }
@@ -237,6 +240,7 @@ public final class Checkpointer {
       List<SpillFile> rewrite,
       SlotTables.Step slots,
       ColdIds.Step ids,
+      ColdLines.Step lines,
       DueCounts.Step due,
       SqsCalls.Step sqsCalls) {
     HotJob staysHot = store.hot().firstFrom(spill.isEmpty() ? 0 : spill.lastSequence() + 1);
@@ -284,6 +288,7 @@ public final class Checkpointer {
             rewrite,
             slots,
             ids,
+            lines,
             due,
             sqsCalls,
             group.voters().size() == 1);
@@ -323,6 +328,7 @@ public final class Checkpointer {
               indexRefuses = false;
               written.plan().slots().publish();
               written.plan().ids().publish();
+              written.plan().lines().publish();
               store.gate().afterReadsInFlight(done);
             },
             failure -> {

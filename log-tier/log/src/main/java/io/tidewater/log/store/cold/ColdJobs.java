@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -87,6 +88,20 @@ public final class ColdJobs {
         : null;
   }
 
+  public boolean isInLine(long sequence) {
+    SpillFile file = fileOf(sequence);
+    return file != null && file.inLine().contains(file.bit(sequence));
+  }
+
+  public boolean isBlocked(long sequence) {
+    SpillFile file = fileOf(sequence);
+    return file != null && file.blocked().contains(file.bit(sequence));
+  }
+
+  public boolean hasBlocked() {
+    return ordered.stream().anyMatch(file -> !file.blocked().isEmpty());
+  }
+
   /** The files that may hold this sequence number or later ones. */
   public Collection<SpillFile> filesFrom(long sequence) {
     return filesByFirst
@@ -96,6 +111,10 @@ public final class ColdJobs {
 
   /** How many jobs of a range exist. */
   public long countBetween(long first, long last) {
+    return countBetween(SpillFile::live, first, last);
+  }
+
+  public long countBetween(Function<SpillFile, RoaringBitmap> jobs, long first, long last) {
     long count = 0;
     for (SpillFile file : filesFrom(first)) {
       if (file.first() > last) {
@@ -103,8 +122,8 @@ public final class ColdJobs {
       }
       count +=
           file.first() >= first && file.last() <= last
-              ? file.live().getLongCardinality()
-              : file.live()
+              ? jobs.apply(file).getLongCardinality()
+              : jobs.apply(file)
                   .rangeCardinality(
                       Math.max(0, first - file.first()),
                       Math.min(last, file.last()) + 1 - file.first());
@@ -114,6 +133,10 @@ public final class ColdJobs {
 
   /** The jobs of a range, counted from its start. */
   public RoaringBitmap bitmap(long from, long to) {
+    return bitmap(SpillFile::live, from, to);
+  }
+
+  public RoaringBitmap bitmap(Function<SpillFile, RoaringBitmap> jobs, long from, long to) {
     RoaringBitmap all = new RoaringBitmap();
     for (SpillFile file : filesFrom(from)) {
       if (file.first() >= to) {
@@ -122,7 +145,7 @@ public final class ColdJobs {
       if (file.last() >= from) {
         all.or(
             RoaringBitmap.addOffset(
-                file.live()
+                jobs.apply(file)
                     .selectRange(
                         Math.max(0, from - file.first()),
                         Math.min(to, file.last() + 1) - file.first()),
@@ -328,7 +351,8 @@ public final class ColdJobs {
   /** The job as it stands now, given what the index said during a read; null if it is not cold. */
   public @Nullable JobRef current(Rows.Stored stored, @Nullable TypeName name) {
     Rows.Slot slot = stored.slot();
-    if (fileOf(slot.sequence()) == null) {
+    SpillFile file = fileOf(slot.sequence());
+    if (file == null) {
       return null;
     }
     JobRef newer = unflushed.isEmpty() ? null : unflushed.get(slot.sequence());
@@ -345,6 +369,7 @@ public final class ColdJobs {
         stored.status(),
         stored.file(),
         slot.offset(),
-        slot.tenantIfAny());
+        slot.tenantIfAny(),
+        file.inLine().contains(file.bit(slot.sequence())) ? true : null);
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param file the spill file that holds the record at {@code offset}, or 0 if that is not known
  * @param name of its lane
  * @param tenantIfAny see {@link #tenant}
+ * @param keyed true if it has an order key. It may be null once the job has left its line
  */
 public record JobRef(
     long sequence,
@@ -28,7 +29,8 @@ public record JobRef(
     @Nullable Status status,
     long file,
     int offset,
-    @Extension(744) @Nullable Long tenantIfAny) {
+    @Extension(744) @Nullable Long tenantIfAny,
+    @Extension(708) @Nullable Boolean keyed) {
   public static final Comparator<JobRef> BY_DUE_TIME =
       Comparator.comparingLong(JobRef::atMillis).thenComparingLong(JobRef::sequence);
 
@@ -41,7 +43,8 @@ public record JobRef(
   }
 
   public JobRef with(Status changed) {
-    return new JobRef(sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0, tenantIfAny);
+    return new JobRef(
+        sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0, tenantIfAny, keyed);
   }
 
   /** Its number, as {@link Tenants} gives them. */
@@ -51,7 +54,7 @@ public record JobRef(
 
   /** About what it takes in a log entry or a message, and no less. */
   public int encodedBytes() {
-    return (tenantIfAny == null && name.level() == null ? 96 : 128)
+    return (tenantIfAny == null && name.level() == null && keyed == null ? 96 : 128)
         + 3 * (name.queue().length() + name.type().length())
         + Status.errorBytesOf(status);
   }
@@ -117,6 +120,20 @@ public record JobRef(
 
   public boolean hasOwnDeadline() {
     return status != null && status.hasOwnDeadline();
+  }
+
+  /** Whether it waits to start, or runs. */
+  public boolean isInLane() {
+    return status == null || status.isInLane();
+  }
+
+  public boolean isBlocked() {
+    return status != null && status.isBlocked();
+  }
+
+  /** Whether it has a place among the jobs of an order key. */
+  public boolean isInLine() {
+    return keyed != null && (status == null || status.keepsPlace());
   }
 
   public boolean isUnfinished() {

@@ -1,6 +1,7 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
@@ -31,6 +32,9 @@ public final class JobViews {
     return switch (job.state()) {
       case Waiting waiting ->
           view(job.key(), record, State.WAITING, waiting, waiting.dueAtMillis());
+      case Blocked blocked ->
+          view(job.key(), record, State.WAITING, blocked, blocked.next().dueAtMillis())
+              .blockedBehind("");
       case Leased leased ->
           view(job.key(), record, State.LEASED, leased, leased.lease().endsAtMillis());
       case Dead dead ->

@@ -12,7 +12,8 @@ public sealed interface Note
         Note.TimePassed,
         Note.Cancelled,
         Note.CancelsDropped,
-        Note.SqsSend {
+        Note.SqsSend,
+        Note.Numbered {
   /**
    * How far the tries under one name of a bulk call have got.
    *
@@ -56,4 +57,10 @@ public sealed interface Note
   /** The SQS call with this random number saved the job with this sequence number. */
   @Tag(476)
   record SqsSend(long sequence, long call) implements Note {}
+
+  /**
+   * Every {@linkplain io.tidewater.protocol.Job#sequence job with an order key} has a lower one.
+   */
+  @Tag(700)
+  record Numbered(long belowSequence) implements Note {}
 }

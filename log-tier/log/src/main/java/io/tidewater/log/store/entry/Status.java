@@ -2,6 +2,7 @@ package io.tidewater.log.store.entry;
 
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
@@ -47,13 +48,18 @@ public record Status(
     @Extension(420) @Nullable Cause cause,
     @Extension(421) @Nullable After after,
     @Extension(424) @Nullable Lease leaseOfDead) {
-  /** {@code REMEMBERED} is a stand-in or a later payload. */
+  /**
+   * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} has
+   * had a turn.
+   */
   public enum Kind {
     WAITING,
     LEASED,
     DEAD,
     REMEMBERED,
-    ENDING
+    ENDING,
+    BLOCKED,
+    BLOCKED_AGAIN
   }
 
   record Version(long sequence, long rerunAtMillis) {}
@@ -76,12 +82,8 @@ public record Status(
 
   public static Status of(JobState state) {
     return switch (state) {
-      case Waiting job ->
-          of(
-              job,
-              Kind.WAITING,
-              job.dueAtMillis(),
-              job.hold() == null ? null : job.hold().untilMillis());
+      case Waiting job -> of(job, Kind.WAITING);
+      case Blocked job -> of(job.next(), job.hadTurn() ? Kind.BLOCKED_AGAIN : Kind.BLOCKED);
       case Leased job -> of(job, Kind.LEASED, job.lease().overAtMillis(), null);
       case Dead job -> of(job, Kind.DEAD, job.diedAtMillis(), job.dueAtMillis());
       case Ending job -> ofEnding(job);
@@ -95,6 +97,10 @@ public record Status(
     return state instanceof StandIn standIn && record.dueAtMillis() > record.enqueuedAtMillis()
         ? ofStandIn(standIn, record.dueAtMillis())
         : of(state);
+  }
+
+  private static Status of(Waiting job, Kind kind) {
+    return of(job, kind, job.dueAtMillis(), job.hold() == null ? null : job.hold().untilMillis());
   }
 
   private static Status of(Whole job, Kind kind, long atMillis, @Nullable Long heldUntilMillis) {
@@ -124,7 +130,7 @@ public record Status(
       case Leased leased -> leased.lease().id();
       case Waiting waiting when waiting.hold() != null && waiting.hold().isSnooze() -> SNOOZED;
       case Dead dead when dead.cause() == Cause.SALVAGED -> SALVAGED;
-      case Waiting _, Dead _ -> orZero(job.past().failedLeaseId());
+      case Waiting _, Blocked _, Dead _ -> orZero(job.past().failedLeaseId());
     };
   }
 
@@ -191,7 +197,8 @@ public record Status(
 
   public JobState state() {
     return switch (kind) {
-      case WAITING -> new Waiting(atMillis, hold(), past(), payload());
+      case WAITING -> waiting();
+      case BLOCKED, BLOCKED_AGAIN -> new Blocked(waiting(), kind == Kind.BLOCKED_AGAIN);
       case LEASED -> {
         Long rerunAt = version == null ? null : nullIfZero(version.rerunAtMillis());
         yield new Leased(lease(), rerunAt, past(), payload());
@@ -214,6 +221,10 @@ public record Status(
             : new Remembered(atMillis, Objects.requireNonNullElse(after, After.UNKNOWN));
       }
     };
+  }
+
+  private Waiting waiting() {
+    return new Waiting(atMillis, hold(), past(), payload());
   }
 
   private @Nullable Hold hold() {
@@ -255,6 +266,9 @@ public record Status(
 
   /** A job travels to another shard or cluster in these same components. */
   JobView toView(JobKey key, Job job) {
+    if (isBlocked()) {
+      return of(waiting()).toView(key, job);
+    }
     return new JobView(
         key,
         job,
@@ -265,7 +279,8 @@ public record Status(
         heldUntilMillis,
         kind == Kind.WAITING && attempts == 0 ? fellDueAtMillis : null,
         leaseId == SNOOZED ? true : null,
-        leaseId == SALVAGED ? Cause.SALVAGED : cause);
+        leaseId == SALVAGED ? Cause.SALVAGED : cause,
+        null);
   }
 
   /** Without its hold. Its lease is void, but it waits for that to end. */
@@ -284,7 +299,24 @@ public record Status(
   }
 
   public boolean isUnfinished() {
+    return isInLane() || isBlocked();
+  }
+
+  /** Whether the relay is to find it by its time. */
+  public boolean isInLane() {
     return kind == Kind.WAITING || kind == Kind.LEASED;
+  }
+
+  public boolean isBlocked() {
+    return kind == Kind.BLOCKED || kind == Kind.BLOCKED_AGAIN;
+  }
+
+  /**
+   * Whether a job with an order key has a place in its line, which it never regains. Such a job
+   * cannot run without a lease on record.
+   */
+  public boolean keepsPlace() {
+    return isUnfinished() || leaseOfDead != null || (kind == Kind.ENDING && leaseId != NO_LEASE);
   }
 
   /** Whether it is neither unfinished nor dead. The index files all such as remembered. */
@@ -299,7 +331,8 @@ public record Status(
 
   /** Whether a new leader must find it in order to end it in time, whatever the policies say. */
   public boolean hasOwnDeadline() {
-    return mayRunOn() || (kind == Kind.WAITING && attempts == 0 && expiresInMillis != null);
+    return mayRunOn()
+        || ((kind == Kind.WAITING || isBlocked()) && attempts == 0 && expiresInMillis != null);
   }
 
   /**

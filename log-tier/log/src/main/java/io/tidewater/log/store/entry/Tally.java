@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one.
  *
  * @param standInBytes the part of the bytes that counts against no queue's quota; null for none
+ * @param blockedJobs null for none
  */
 public record Tally(
     long plain,
@@ -15,11 +16,12 @@ public record Tally(
     long dead,
     long remembered,
     long bytes,
-    @Extension(230) @Nullable Long standInBytes) {
+    @Extension(230) @Nullable Long standInBytes,
+    @Extension(701) @Nullable Long blockedJobs) {
   public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0);
 
   public Tally(long plain, long timed, long leased, long dead, long remembered, long bytes) {
-    this(plain, timed, leased, dead, remembered, bytes, null);
+    this(plain, timed, leased, dead, remembered, bytes, null, null);
   }
 
   Tally plus(@Nullable Status status, int length, int sign) {
@@ -31,7 +33,8 @@ public record Tally(
         dead + (state == Status.Kind.DEAD ? sign : 0),
         remembered + (status != null && status.isNoJob() ? sign : 0),
         bytes + (long) sign * length,
-        standInBytesPlus(status != null && status.isFreeOfQueueQuota() ? (long) sign * length : 0));
+        standInBytesPlus(status != null && status.isFreeOfQueueQuota() ? (long) sign * length : 0),
+        blockedPlus(status != null && status.isBlocked() ? sign : 0));
   }
 
   public Tally plus(Tally other) {
@@ -42,7 +45,8 @@ public record Tally(
         dead + other.dead,
         remembered + other.remembered,
         bytes + other.bytes,
-        standInBytesPlus(other.bytes - other.jobBytes()));
+        standInBytesPlus(other.bytes - other.jobBytes()),
+        blockedPlus(other.blocked()));
   }
 
   public Tally minus(Tally other) {
@@ -53,7 +57,16 @@ public record Tally(
         dead - other.dead,
         remembered - other.remembered,
         bytes - other.bytes,
-        standInBytesPlus(other.jobBytes() - other.bytes));
+        standInBytesPlus(other.jobBytes() - other.bytes),
+        blockedPlus(-other.blocked()));
+  }
+
+  private @Nullable Long blockedPlus(long more) {
+    return blocked() + more == 0 ? null : blocked() + more;
+  }
+
+  public long blocked() {
+    return blockedJobs == null ? 0 : blockedJobs;
   }
 
   private @Nullable Long standInBytesPlus(long more) {
@@ -67,7 +80,7 @@ public record Tally(
   }
 
   public long unfinished() {
-    return plain + timed + leased;
+    return plain + timed + leased + blocked();
   }
 
   public long jobs() {

@@ -13,6 +13,7 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HotJobs {
   private static final int BYTES_PER_STATUS = 200;
+
+  /** For the front of its line, which any replica may come to need. */
+  private static final int BYTES_PER_KEYED_JOB = 300;
+
   private static final int FEW_JOBS = 60_000;
 
   /** One job, copied out. */
@@ -71,6 +76,7 @@ public final class HotJobs {
   private long lastOwnHash = Long.MAX_VALUE;
   private long errorBytes;
   private long salvagedCount;
+  private long keyedCount;
   private long extraBytes;
 
   public HotJobs(int rowsPerPage) {
@@ -105,13 +111,18 @@ public final class HotJobs {
     page.set(row, ENQUEUED_AT, head.enqueuedAtMillis());
     page.set(row, LANE, lane);
     page.set(row, LENGTH, length);
+    if (OrderedId.isOne(head.id())) {
+      page.markKeyed(row);
+    }
     count(page, row, null, 1);
     Status delayed = Status.ifDelayed(head.enqueuedAtMillis(), head.dueAtMillis());
     if (delayed != null) {
       setStatus(sequence, delayed, 0);
     }
     if (byHash != null) {
-      byHash.add(ScopedId.keyOf(new String(head.queue(), StandardCharsets.UTF_8), hash), sequence);
+      byHash.add(
+          ScopedId.keyOf(new String(head.queue(), StandardCharsets.UTF_8), ownHashAt(page, row)),
+          sequence);
     }
   }
 
@@ -210,6 +221,7 @@ public final class HotJobs {
     Status status = changed == null ? null : changed.status();
     lanes.count((int) page.get(row, LANE), status, (int) page.get(row, LENGTH), sign);
     countIfStray(page, row, status, sign);
+    keyedCount += page.isKeyed(row) ? sign : 0;
     errorBytes += (long) sign * Status.errorBytesOf(status);
     salvagedCount += status != null && status.isSalvaged() ? sign : 0;
   }
@@ -368,7 +380,12 @@ public final class HotJobs {
   }
 
   private long idKeyAt(HotPage page, int row) {
-    return ScopedId.keyOf(nameAt(page, row).queue(), page.get(row, HASH));
+    return ScopedId.keyOf(nameAt(page, row).queue(), ownHashAt(page, row));
+  }
+
+  private static long ownHashAt(HotPage page, int row) {
+    long hash = page.get(row, HASH);
+    return page.isKeyed(row) ? ScopedId.ownHashOf(page.id(row), hash) : hash;
   }
 
   /** The caller may keep and change the set. */
@@ -380,7 +397,7 @@ public final class HotJobs {
 
   public List<JobRef> withId(ScopedId id) {
     long[] sequences =
-        byHash == null ? HashChains.NONE : byHash.get(ScopedId.keyOf(id.queue(), id.hash()));
+        byHash == null ? HashChains.NONE : byHash.get(ScopedId.keyOf(id.queue(), id.ownHash()));
     if (sequences.length == 0) {
       return List.of();
     }
@@ -412,6 +429,10 @@ public final class HotJobs {
     return salvagedCount;
   }
 
+  public long keyedCount() {
+    return keyedCount;
+  }
+
   public long errorBytes() {
     return errorBytes;
   }
@@ -423,6 +444,7 @@ public final class HotJobs {
             : (pages.size() - 1L) * rowsPerPage + pages.getLast().rows();
     return (rows == 0 ? 0 : rows * HotPage.BYTES_PER_ROW + extraBytes)
         + (long) statuses.size() * BYTES_PER_STATUS
+        + keyedCount * BYTES_PER_KEYED_JOB
         + errorBytes
         + lanes.memoryBytes();
   }

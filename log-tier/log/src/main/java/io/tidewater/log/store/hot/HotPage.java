@@ -39,6 +39,9 @@ final class HotPage {
   /** A bit of {@link #LENGTH}'s cell, which saves most jobs a look in the table of statuses. */
   private static final long HAS_STATUS = 1L << Integer.SIZE;
 
+  /** Another, for a job with an order key. */
+  private static final long IS_KEYED = 1L << 62;
+
   private final long first;
   private int rows;
   private int live;
@@ -108,6 +111,14 @@ final class HotPage {
     return (get(row, LENGTH) & HAS_STATUS) != 0;
   }
 
+  void markKeyed(int row) {
+    set(row, LENGTH, get(row, LENGTH) | IS_KEYED);
+  }
+
+  boolean isKeyed(int row) {
+    return (get(row, LENGTH) & IS_KEYED) != 0;
+  }
+
   void remove(int row) {
     set(row, LENGTH, 0);
     live--;
@@ -132,7 +143,8 @@ final class HotPage {
         status,
         0,
         0,
-        all == null ? null : Tenants.orNull(all[row]));
+        all == null ? null : Tenants.orNull(all[row]),
+        isKeyed(row) ? true : null);
   }
 
   /** Returns false once it meets a later segment. A job that came from a peer is in none. */

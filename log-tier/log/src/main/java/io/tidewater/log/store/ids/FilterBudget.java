@@ -1,6 +1,6 @@
 package io.tidewater.log.store.ids;
 
-/** The memory for a node's ID filters. Past it, every ID gets fewer bits. */
+/** The memory for a node's filters of IDs and of lines. Past it, every entry gets fewer bits. */
 public final class FilterBudget {
   /** In the tables of the shards that the node leads. */
   private long entries;
@@ -11,11 +11,15 @@ public final class FilterBudget {
     this.bytes = bytes;
   }
 
-  void count(long moreEntries) {
+  public void count(long moreEntries) {
     entries += moreEntries;
   }
 
-  long shareOf(IdTable table) {
-    return bytes * table.entries() / Math.max(1, entries);
+  /** How often to halve the filter of a table with so many entries. */
+  public int foldsFor(long tableEntries, int storedWords) {
+    long words = bytes * tableEntries / Math.max(1, entries) / Long.BYTES;
+    return Math.min(
+        IdTable.bitsOf((storedWords - 1) / Math.max(1, words)),
+        Integer.numberOfTrailingZeros(storedWords));
   }
 }

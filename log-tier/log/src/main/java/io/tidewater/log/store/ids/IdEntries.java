@@ -2,6 +2,7 @@ package io.tidewater.log.store.ids;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.protocol.wire.Varints;
 import java.nio.ByteBuffer;
@@ -46,7 +47,10 @@ public final class IdEntries {
       Rows.Slot slot = slots.get(i);
       int restAt = out.writerIndex() + REST_AT;
       Listed job = ids.get(i);
-      out.writeLong(table.headOf(table.keyOf(job.queue(), slot.hash()), slot.sequence()))
+      out.writeLong(
+              table.headOf(
+                  table.keyOf(job.queue(), ScopedId.ownHashOf(job.id(), slot.hash())),
+                  slot.sequence()))
           .writeByte(0);
       Varints.write(out, slot.tenantIfAny() == null ? slot.lane() : -slot.lane());
       if (slot.tenantIfAny() != null) {

@@ -1,10 +1,10 @@
 package io.tidewater.log.store.ids;
 
 /**
- * A Bloom filter of one {@link IdTable}'s fingerprints, with each one's bits in one word, so that a
- * look-up is one cache miss. With 16 bits an ID it wrongly says "maybe" once in 250 times.
+ * A Bloom filter of one table's fingerprints, with each one's bits in one word, so that a look-up
+ * is one cache miss. With 16 bits an ID it wrongly says "maybe" once in 250 times.
  */
-final class IdFilter {
+public final class IdFilter {
   private static final int BITS_SET = 6;
 
   /** How often it has been halved, to save memory. */
@@ -12,31 +12,31 @@ final class IdFilter {
 
   private final long[] words;
 
-  IdFilter(IdTable table, int folds) {
+  public IdFilter(int storedWords, int folds) {
     this.folds = folds;
-    words = new long[table.filterWords() >> folds];
+    words = new long[storedWords >> folds];
   }
 
-  int folds() {
+  public int folds() {
     return folds;
   }
 
   /** Takes in a word of the filter as it is stored. */
-  void add(int storedWord, long bits) {
+  public void add(int storedWord, long bits) {
     words[storedWord >> folds] |= bits;
   }
 
-  boolean mayContain(long fingerprint) {
+  public boolean mayContain(long fingerprint) {
     long bits = bitsOf(fingerprint);
     return (words[wordOf(fingerprint, words.length)] & bits) == bits;
   }
 
   /** By the top bits, so that each slice of a table has a run of the words to itself. */
-  static int wordOf(long fingerprint, int words) {
+  public static int wordOf(long fingerprint, int words) {
     return (int) (((fingerprint >>> 32) * words) >>> 32);
   }
 
-  static long bitsOf(long fingerprint) {
+  public static long bitsOf(long fingerprint) {
     long mixed = (fingerprint ^ fingerprint >>> 32) * 0x9E3779B97F4A7C15L;
     long bits = 0;
     for (int i = 1; i <= BITS_SET; i++) {

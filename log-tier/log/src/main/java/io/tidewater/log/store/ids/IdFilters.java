@@ -21,7 +21,7 @@ public final class IdFilters {
     public void addProbes(Collection<ScopedId> ids, List<Probe> probes) {
       LongHashSet keys = null;
       for (ScopedId id : ids) {
-        long key = table.keyOf(id.queue(), id.hash());
+        long key = table.keyOf(id.queue(), id.ownHash());
         if (guide == null || guide.filter().mayContain(table.fingerprintOf(key))) {
           keys = keys != null ? keys : new LongHashSet();
           if (keys.add(key)) {
@@ -84,10 +84,7 @@ public final class IdFilters {
   }
 
   private int foldsFor(IdTable table) {
-    long words = budget.shareOf(table) / Long.BYTES;
-    return Math.min(
-        IdTable.bitsOf((table.filterWords() - 1) / Math.max(1, words)),
-        Integer.numberOfTrailingZeros(table.filterWords()));
+    return budget.foldsFor(table.entries(), table.filterWords());
   }
 
   /**

@@ -40,7 +40,7 @@ public final class IdRows {
   }
 
   Guide readGuide(IdTable table, int folds) throws IOException {
-    Guide guide = new Guide(new IdFilter(table, folds), new int[table.buckets()]);
+    Guide guide = new Guide(new IdFilter(table.filterWords(), folds), new int[table.buckets()]);
     for (int slice = 0; slice < table.slices(); slice++) {
       byte[] bytes = index.read(keyOf(table, slice), 0, table.entriesAt());
       if (bytes != null) {

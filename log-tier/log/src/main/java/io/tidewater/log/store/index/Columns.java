@@ -86,7 +86,7 @@ public final class Columns {
     return high == 0 || values.applyAsLong(high - 1) < key ? high : search(high, values, key);
   }
 
-  int rows() {
+  public int rows() {
     return rows;
   }
 

@@ -21,6 +21,8 @@ public record Keys(int shard) {
   static final byte ALARM = 31;
   static final byte LANE_STAMP = 32;
   static final byte CUT = 33;
+  public static final byte LINE_TABLE = 40;
+  public static final byte LINE_BLOB = 41;
   public static final byte SQS_CALLS = 47;
 
   public byte[] of(byte kind, long... parts) {

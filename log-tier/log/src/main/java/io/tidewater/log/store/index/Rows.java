@@ -114,7 +114,9 @@ public final class Rows {
       byte[] remembered,
       @Extension(91) byte @Nullable [] expiring,
       @Extension(31) @Nullable Kept kept,
-      @Extension(450) byte @Nullable [] salvaged) {}
+      @Extension(450) byte @Nullable [] salvaged,
+      @Extension(705) byte @Nullable [] inLine,
+      @Extension(706) byte @Nullable [] blocked) {}
 
   /** The segments of the log, ascending, in which a spill's jobs lie in place of a file. */
   public record Kept(long[] segments, int segmentBytes) {}

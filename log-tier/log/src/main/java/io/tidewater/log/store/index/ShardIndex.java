@@ -140,14 +140,14 @@ public final class ShardIndex {
   public void putStatus(Rows.Slot slot, Status status, List<Index.Change> changes) {
     byte[] value = STORED_ROW.encode(new Rows.Stored(slot, 0, status));
     statusKeys(slot, status).forEach(key -> changes.add(new Index.Put(key, value)));
-    if (status.isUnfinished()) {
+    if (status.isInLane()) {
       changes.add(lanes.putAlarm(LaneRows.Alarm.of(slot, status)));
     }
   }
 
   public void deleteStatus(Rows.Slot slot, Status status, List<Index.Change> changes) {
     statusKeys(slot, status).forEach(key -> changes.add(new Index.Delete(key)));
-    if (status.isUnfinished()) {
+    if (status.isInLane()) {
       changes.add(lanes.deleteAlarm(LaneRows.Alarm.of(slot, status)));
     }
   }
@@ -162,7 +162,7 @@ public final class ShardIndex {
 
   private List<byte[]> statusKeys(Rows.Slot slot, Status status) {
     byte[] bySequence = keys.of(Keys.STATUS, slot.sequence());
-    return status.isUnfinished()
+    return status.isInLane()
         ? List.of(bySequence, keys.of(Keys.DUE, slot.lane(), status.atMillis(), slot.sequence()))
         : List.of(bySequence);
   }

@@ -32,6 +32,11 @@ public final class SpillFile {
 
   private final RoaringBitmap expiring;
 
+  /** Those with an order key that {@linkplain Status#keepsPlace keep their places}. */
+  private final RoaringBitmap inLine;
+
+  private final RoaringBitmap blocked;
+
   /** It is not stored, so it starts as every job that waits or runs with a status. */
   private final RoaringBitmap maybeLeased;
 
@@ -76,12 +81,22 @@ public final class SpillFile {
     withStatus = Bitmaps.fromBytes(row.withStatus());
     withStatus.and(live);
     dead = Bitmaps.fromBytes(row.dead());
-    salvaged = row.salvaged() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.salvaged());
+    salvaged = orEmpty(row.salvaged());
     remembered = Bitmaps.fromBytes(row.remembered());
-    expiring = row.expiring() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.expiring());
-    maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered));
+    expiring = orEmpty(row.expiring());
+    inLine = orEmpty(row.inLine());
+    blocked = orEmpty(row.blocked());
+    maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered, blocked));
     maybeLeased.or(ending());
     sweptAtMillis = nowMillis;
+  }
+
+  private static RoaringBitmap orEmpty(byte @Nullable [] stored) {
+    return stored == null ? new RoaringBitmap() : Bitmaps.fromBytes(stored);
+  }
+
+  private static byte @Nullable [] unlessEmpty(RoaringBitmap jobs) {
+    return jobs.isEmpty() ? null : Bitmaps.toBytes(jobs);
   }
 
   private SpillFile(SpillFile original) {
@@ -98,6 +113,8 @@ public final class SpillFile {
     salvaged = original.salvaged.clone();
     remembered = original.remembered.clone();
     expiring = original.expiring.clone();
+    inLine = original.inLine.clone();
+    blocked = original.blocked.clone();
     maybeLeased = original.maybeLeased.clone();
     counted = original.counted;
   }
@@ -150,6 +167,14 @@ public final class SpillFile {
 
   public RoaringBitmap expiring() {
     return expiring;
+  }
+
+  public RoaringBitmap inLine() {
+    return inLine;
+  }
+
+  public RoaringBitmap blocked() {
+    return blocked;
   }
 
   public RoaringBitmap maybeLeased() {
@@ -205,7 +230,8 @@ public final class SpillFile {
       long id, long first, long last, long bytes, Rows.@Nullable Kept kept, long nowMillis) {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
-        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null, kept, null),
+        new Rows.File(
+            id, first, last, bytes, bytes, 0, none, none, none, none, null, kept, null, null, null),
         nowMillis);
   }
 
@@ -226,9 +252,11 @@ public final class SpillFile {
         Bitmaps.toBytes(withStatus),
         Bitmaps.toBytes(dead),
         Bitmaps.toBytes(remembered),
-        expiring.isEmpty() ? null : Bitmaps.toBytes(expiring),
+        unlessEmpty(expiring),
         kept,
-        dead.isEmpty() || !marksSalvaged ? null : Bitmaps.toBytes(salvaged));
+        dead.isEmpty() || !marksSalvaged ? null : Bitmaps.toBytes(salvaged),
+        unlessEmpty(inLine),
+        unlessEmpty(blocked));
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
@@ -293,7 +321,11 @@ public final class SpillFile {
       counted = live.clone();
     }
     check(live.checkedRemove(bit), "a job finishes once", this);
+    if (!inLine.isEmpty()) {
+      inLine.remove(bit);
+    }
     if (withStatus.contains(bit)) {
+      blocked.remove(bit);
       dead.remove(bit);
       salvaged.remove(bit);
       remembered.remove(bit);
@@ -310,6 +342,10 @@ public final class SpillFile {
     set(salvaged, bit, status.isSalvaged());
     set(remembered, bit, status.isNoJob());
     set(expiring, bit, status.hasOwnDeadline());
+    set(blocked, bit, status.isBlocked());
+    if (!status.keepsPlace()) {
+      inLine.remove(bit);
+    }
     set(maybeLeased, bit, kind == Status.Kind.LEASED || kind == Status.Kind.ENDING);
     statusIndex = Math.max(statusIndex, index);
   }
@@ -326,6 +362,8 @@ public final class SpillFile {
     salvaged.or(RoaringBitmap.addOffset(old.salvaged, shift));
     remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
     expiring.or(RoaringBitmap.addOffset(old.expiring, shift));
+    inLine.or(RoaringBitmap.addOffset(old.inLine, shift));
+    blocked.or(RoaringBitmap.addOffset(old.blocked, shift));
     maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));
     statusIndex = Math.max(statusIndex, old.statusIndex);
   }

@@ -22,6 +22,7 @@ public final class Notes {
   private final Map<String, Allowance> allowances = new LinkedHashMap<>();
   private long droppedBelowRound;
   private long passedMillis;
+  private long numberedBelow;
 
   /** A note that was stored as such shows that the cluster has format 5. */
   private boolean storesNotes;
@@ -61,6 +62,7 @@ public final class Notes {
         cancelled.removeIf(job -> job.round() < round);
       }
       case Note.SqsSend _ -> {}
+      case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
       case Allowance next ->
           allowances.compute(next.queue(), (_, _) -> next.isNone() ? null : next);
     }
@@ -98,6 +100,10 @@ public final class Notes {
     return passedMillis;
   }
 
+  public long numberedBelow() {
+    return numberedBelow;
+  }
+
   public Allowance allowanceOf(String queue) {
     Allowance allowance = allowances.get(queue);
     return allowance != null ? allowance : Allowance.none(queue);
@@ -116,6 +122,9 @@ public final class Notes {
     }
     if (passedMillis > 0) {
       notes.add(new Note.TimePassed(passedMillis));
+    }
+    if (numberedBelow > 0) {
+      notes.add(new Note.Numbered(numberedBelow));
     }
     List<Changes.Mark> all = marks.all();
     all.addAll(formatFour.ring());

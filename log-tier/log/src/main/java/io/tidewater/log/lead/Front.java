@@ -1,0 +1,119 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.lines.Line;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows of one line: its hot jobs, and its cold ones as far as it has read. */
+final class Front {
+  private static final int READS_COUNTED_MAX = 8;
+
+  private final Line line;
+
+  /** By number, as the decisions so far leave them. */
+  private final NavigableMap<Long, JobRef> jobs = new TreeMap<>();
+
+  /** For the read that is under way. */
+  private List<Runnable> waiters = List.of();
+
+  private long readBelow;
+  private boolean hasAllHolders;
+  private int reads;
+
+  Front(Line line) {
+    this.line = line;
+  }
+
+  Line line() {
+    return line;
+  }
+
+  Collection<JobRef> jobs() {
+    return jobs.values();
+  }
+
+  /** It lacks no job below this number. */
+  long readBelow() {
+    return readBelow;
+  }
+
+  Collection<JobRef> jobsRead() {
+    return jobs.headMap(readBelow).values();
+  }
+
+  /** Returns the job as it was before. */
+  @Nullable JobRef put(JobRef job) {
+    return jobs.put(job.sequence(), job);
+  }
+
+  void remove(JobRef job) {
+    jobs.remove(job.sequence());
+  }
+
+  /** Whether it is sure that none of the jobs that it lacks has had a turn. */
+  boolean hasAllHolders() {
+    return hasAllHolders;
+  }
+
+  void setHasAllHolders(boolean isSure) {
+    hasAllHolders = isSure;
+  }
+
+  /** Returns whether a read must be started for it. */
+  boolean awaitRead(Runnable action) {
+    waiters = waiters.isEmpty() ? new ArrayList<>(1) : waiters;
+    waiters.add(action);
+    return waiters.size() == 1;
+  }
+
+  boolean isBeingRead() {
+    return !waiters.isEmpty();
+  }
+
+  /** Returns those who waited. */
+  List<Runnable> endRead(long below) {
+    List<Runnable> waited = waiters;
+    waiters = List.of();
+    readBelow = below;
+    reads = Math.min(READS_COUNTED_MAX, reads + 1);
+    return waited;
+  }
+
+  /** No table has a job of its line from where it has read to below this number. */
+  void skipTo(long below) {
+    readBelow = below;
+  }
+
+  /** A line that is read again and again is long, and is read further ahead. */
+  int jobsToReadAhead() {
+    return 1 + reads * reads;
+  }
+
+  boolean wasRead() {
+    return reads > 0;
+  }
+
+  /** Keeps only the cold jobs that follow on what it has read. */
+  void forgetSpilled(long coldBelow) {
+    Map<Long, JobRef> spilled = jobs.subMap(readBelow, coldBelow);
+    hasAllHolders &= spilled.isEmpty();
+    spilled.clear();
+  }
+
+  void forgetCold(long coldBelow) {
+    jobs.headMap(coldBelow).clear();
+    readBelow = 0;
+    reads = 0;
+    hasAllHolders = false;
+  }
+
+  boolean isIdle() {
+    return jobs.isEmpty() && !wasRead() && !isBeingRead();
+  }
+}

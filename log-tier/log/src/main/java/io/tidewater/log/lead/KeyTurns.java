@@ -1,0 +1,154 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.lead.LimitGate.Verdict;
+import io.tidewater.log.life.JobEvent.Block;
+import io.tidewater.log.life.JobEvent.Unblock;
+import io.tidewater.log.life.JobState.Blocked;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.lines.Line;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the jobs of an order key through in turn. Those that run keep their turns, the first of the
+ * others get what the key's concurrency leaves, and the rest are blocked.
+ *
+ * <p>Being blocked only keeps a job from dispatchers. What makes order safe is that a keyed job
+ * starts only once its lease is on record, and {@link #check} comes before that. So a turn need not
+ * be given in the entry that frees it, and a new leader makes up for those that were not.
+ */
+final class KeyTurns {
+  private static final int LINES_PER_FLUSH = 1_024;
+
+  private final Proposals proposals;
+  private final Transitions transitions;
+  private final HashRange hashRange;
+  private final Supplier<Policies> policies;
+  private final Fronts fronts;
+  private final FrontReads reads;
+  private final LineWalk walk;
+  private Map<Long, Integer> concurrencies = Map.of();
+
+  KeyTurns(
+      ShardStore store,
+      Proposals proposals,
+      Transitions transitions,
+      HashRange hashRange,
+      Supplier<Policies> policies,
+      Fronts fronts) {
+    this.proposals = proposals;
+    this.transitions = transitions;
+    this.hashRange = hashRange;
+    this.policies = policies;
+    this.fronts = fronts;
+    reads = new FrontReads(store, proposals, fronts);
+    walk = new LineWalk(store, proposals, fronts);
+  }
+
+  /** Whether a waiting job may be leased. After {@code WAIT}, {@code retry} runs in time. */
+  Verdict check(JobRef job, Runnable retry) {
+    if (!settle(job, retry)) {
+      return Verdict.WAIT;
+    }
+    Front front = fronts.of(Line.of(job));
+    JobRef now = proposals.current(job);
+    boolean passes = now != null && !now.isBlocked();
+    // The next job is then at hand when this one ends, and gets its turn in the same entry.
+    if (passes && !fronts.isWhole(front) && !knowsNext(front)) {
+      reads.readOn(front, () -> {});
+    }
+    return passes ? Verdict.PASS : Verdict.REFUSE;
+  }
+
+  private boolean knowsNext(Front front) {
+    return fronts.firstOf(front).stream().anyMatch(JobRef::isBlocked);
+  }
+
+  /**
+   * Gives every turn that is owed in the job's line. If it cannot yet, {@code retry} runs in time.
+   */
+  boolean settle(JobRef job, Runnable retry) {
+    Front front = fronts.of(Line.of(job));
+    boolean settled = settle(front);
+    if (!settled) {
+      reads.readOn(front, retry);
+    }
+    return settled;
+  }
+
+  /** The first job that has a turn in this one's line, which must have been settled just now. */
+  @Nullable JobRef holderBefore(JobRef job) {
+    return fronts.firstOf(fronts.of(Line.of(job))).stream()
+        .filter(other -> !other.isBlocked())
+        .findFirst()
+        .orElse(null);
+  }
+
+  void tick() {
+    Map<Long, Integer> inForce = policies.get().keyConcurrencies();
+    if (fronts.takeOverflow() || !inForce.equals(concurrencies)) {
+      concurrencies = inForce;
+      walk.again();
+    }
+    fronts.trim();
+  }
+
+  void flush() {
+    for (int left = LINES_PER_FLUSH; left > 0 && !reads.isBehind(); left--) {
+      Line line = fronts.nextUnsettled();
+      if (line == null) {
+        break;
+      }
+      review(line);
+    }
+    reads.flush();
+    walk.step();
+  }
+
+  private void review(Line line) {
+    if (hashRange.serves(line.key())) {
+      Front front = fronts.of(line);
+      if (!settle(front)) {
+        reads.readOn(front, () -> review(line));
+      }
+      fronts.release(front);
+    }
+  }
+
+  /** Gives and takes the line's turns. False if more of it must be read first. */
+  private boolean settle(Front front) {
+    int turns = fronts.concurrencyOf(front.line());
+    boolean isWhole = fronts.isWhole(front);
+    List<JobRef> idle = new ArrayList<>();
+    int running = 0;
+    for (JobRef job : fronts.firstOf(front)) {
+      // Turns are given in order, so no job behind such a one has had its own.
+      if (job.isBlocked() && job.state() instanceof Blocked blocked && !blocked.hadTurn()) {
+        front.setHasAllHolders(true);
+        if (running + idle.size() >= turns) {
+          break;
+        }
+      }
+      if (job.fillsSlot()) {
+        running++;
+      } else {
+        idle.add(job);
+      }
+    }
+    if (!isWhole && !front.hasAllHolders()) {
+      return false;
+    }
+    for (int i = 0; i < idle.size(); i++) {
+      JobRef job = idle.get(i);
+      boolean hasTurn = running + i < turns;
+      if (hasTurn == job.isBlocked()) {
+        transitions.apply(job, hasTurn ? new Unblock() : new Block());
+      }
+    }
+    return isWhole || running + idle.size() >= turns;
+  }
+}
