@@ -12,6 +12,10 @@ import net.jpountz.lz4.LZ4Factory;
 final class Compression {
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
   private static final int PAYLOAD_BYTES_MIN = 256;
+  private static final int SCRATCH_BYTES_MAX = 32 << 10;
+
+  /** It grows only as needed, since a virtual thread may enqueue just once. */
+  private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
 
   private Compression() {}
 
@@ -23,7 +27,7 @@ final class Compression {
         || plainBytes > Limits.PAYLOAD_BYTES_MAX) {
       return job;
     }
-    byte[] block = new byte[LZ4.fastCompressor().maxCompressedLength(plainBytes)];
+    byte[] block = scratchOf(LZ4.fastCompressor().maxCompressedLength(plainBytes));
     int bytes = LZ4.fastCompressor().compress(job.payload(), block);
     return bytes > plainBytes - plainBytes / 8
         ? job
@@ -81,6 +85,17 @@ final class Compression {
     } catch (JobFailure e) {
       return view;
     }
+  }
+
+  private static byte[] scratchOf(int bytes) {
+    byte[] scratch = SCRATCH.get();
+    if (scratch.length < bytes) {
+      scratch = new byte[bytes];
+      if (bytes <= SCRATCH_BYTES_MAX) {
+        SCRATCH.set(scratch);
+      }
+    }
+    return scratch;
   }
 
   private static boolean decompresses(byte[] block, byte[] plain) {

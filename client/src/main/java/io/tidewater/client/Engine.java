@@ -1,21 +1,19 @@
 package io.tidewater.client;
 
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.channel.EventLoop;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.Clock;
 import io.tidewater.transport.Transport;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +29,6 @@ final class Engine {
   /** With many more, a caller's whole window goes as one batch, and each stage waits for it. */
   private static final int TASKS_PER_FLUSH_MAX = 512;
 
-  private static final long GRID_MILLIS = ClientCore.TIMER_GRID_MILLIS;
-
   private static final Clock CLOCK =
       new Clock() {
         @Override
@@ -46,20 +42,39 @@ final class Engine {
         }
       };
 
+  @SuppressWarnings("NullAway") // The field holds null while nothing waits.
+  private static final AtomicReferenceFieldUpdater<Engine, @Nullable Task> NEWEST =
+      AtomicReferenceFieldUpdater.newUpdater(Engine.class, Task.class, "newest");
+
+  private static final class Task {
+    final Runnable action;
+    @Nullable Task next;
+
+    Task(Runnable action) {
+      this.action = action;
+    }
+  }
+
   private final EventLoop loop;
   private final Sockets sockets;
   private final ClientCore core;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Runnable drain = this::drain;
-  private final Queue<Runnable> awaitingWrite = new ArrayDeque<>();
+  private final Timer timer;
+
+  /**
+   * A stack that any thread pushes on, and whoever finds it empty schedules a drain. The drain turns
+   * it over into {@link #oldest}. As fields, these cost no cache misses of their own.
+   */
+  private volatile @Nullable Task newest;
+
+  private @Nullable Task oldest;
+  private @Nullable List<Runnable> awaitingWrite;
   private volatile boolean frozen;
   private boolean draining;
-  private @Nullable ScheduledFuture<?> timer;
-  private long timerMillis = Long.MAX_VALUE;
 
   Engine(Tidewater.Builder options, Transport transport, EventLoop loop) {
     this.loop = loop;
+    timer = new Timer(loop, drain);
     sockets = new Sockets(transport, loop, options.tls, options.token, this::run);
     core =
         new ClientCore(
@@ -77,12 +92,20 @@ final class Engine {
   }
 
   void run(Runnable task) {
-    tasks.add(task);
-    schedule();
+    Task added = new Task(task);
+    Task before;
+    do {
+      before = newest;
+      added.next = before;
+    } while (!NEWEST.compareAndSet(this, before, added));
+    if (before == null) {
+      schedule();
+    }
   }
 
   /** Runs the task once the sockets have been given what the core has to send. For a task. */
   void afterWrite(Runnable task) {
+    awaitingWrite = awaitingWrite == null ? new ArrayList<>() : awaitingWrite;
     awaitingWrite.add(task);
   }
 
@@ -169,34 +192,30 @@ final class Engine {
   }
 
   private void schedule() {
-    if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-      try {
-        loop.execute(drain);
-      } catch (RejectedExecutionException e) {
-        drainWithoutLoop();
-      }
+    try {
+      loop.execute(drain);
+    } catch (RejectedExecutionException e) {
+      drainWithoutLoop();
     }
   }
 
   /** The threads are gone, and callers must still get their failures. */
   private synchronized void drainWithoutLoop() {
-    scheduled.set(false);
     core.close();
     frozen = false;
-    while (!draining && !tasks.isEmpty()) {
+    while (!draining && (oldest != null || newest != null)) {
       drain();
     }
   }
 
   private synchronized void drain() {
-    scheduled.set(false);
     if (frozen) {
       return;
     }
     draining = true;
     try {
       Runnable task;
-      for (int i = 0; i < TASKS_PER_FLUSH_MAX && (task = tasks.poll()) != null; i++) {
+      for (int i = 0; i < TASKS_PER_FLUSH_MAX && (task = takeTask()) != null; i++) {
         task.run();
       }
       core.tick();
@@ -208,35 +227,32 @@ final class Engine {
     } finally {
       draining = false;
     }
-    // Each connection has queued its write on the loop by now.
-    while (!awaitingWrite.isEmpty()) {
-      after(0, awaitingWrite.remove());
+    List<Runnable> written = awaitingWrite;
+    if (written != null) {
+      awaitingWrite = null;
+      // Each connection has queued its write on the loop by now.
+      written.forEach(task -> after(0, task));
     }
-    setTimer();
-    if (!tasks.isEmpty()) {
+    timer.ringBy(core.nextTickMillis());
+    if (oldest != null || newest != null) {
       schedule();
     }
   }
 
-  private void setTimer() {
-    long due = core.nextTickMillis();
-    if (due == Long.MAX_VALUE && timer != null) {
-      timer.cancel(false);
-      timer = null;
-      timerMillis = due;
-    } else if (due < timerMillis - GRID_MILLIS && !loop.isShuttingDown()) {
-      if (timer != null) {
-        timer.cancel(false);
+  private @Nullable Runnable takeTask() {
+    if (oldest == null && newest != null) {
+      for (Task each = NEWEST.getAndSet(this, null); each != null; ) {
+        Task older = each.next;
+        each.next = oldest;
+        oldest = each;
+        each = older;
       }
-      timerMillis = (Math.floorDiv(due, GRID_MILLIS) + 1) * GRID_MILLIS;
-      long nanos = timerMillis * 1_000_000 - CLOCK.monotonicNanos();
-      timer = loop.schedule(this::timerRang, nanos, TimeUnit.NANOSECONDS);
     }
-  }
-
-  private synchronized void timerRang() {
-    timer = null;
-    timerMillis = Long.MAX_VALUE;
-    drain();
+    Task first = oldest;
+    if (first == null) {
+      return null;
+    }
+    oldest = first.next;
+    return first.action;
   }
 }

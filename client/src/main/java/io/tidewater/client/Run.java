@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Chain;
 import io.tidewater.client.core.Lease;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -11,7 +12,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a handler, which another thread may cut short. */
-final class Run {
+final class Run extends Chain.Member<Run> {
   /** Why a handler is told to stop. */
   enum Cut {
     OVERRAN,
@@ -30,7 +31,7 @@ final class Run {
 
   final LeasedJob job;
   final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-  private final Lease lease;
+  final Lease lease;
   private final long madeAtNanos = System.nanoTime();
   private @Nullable Thread thread;
   private @Nullable CompletionStage<?> stage;

@@ -1,15 +1,13 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Chain;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Lease;
 import io.tidewater.client.core.Subscription;
 import io.tidewater.protocol.Outcome;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +39,7 @@ final class Runs implements Subscription.Listener {
   private final Executor executor;
   private final Worker.@Nullable Listener listener;
   private final int stuckMax;
-  private final Map<Lease, Run> runs = new HashMap<>();
+  private final Chain<Run> runs = new Chain<>();
 
   /** Those that were given up on, and still hold their threads. */
   private final Set<Run> stuck = new HashSet<>();
@@ -77,25 +75,26 @@ final class Runs implements Subscription.Listener {
 
   /** Tells every handler to stop, at no cost to its job. */
   void cutShort() {
-    runs.values().forEach(run -> run.cut(Run.Cut.SHUTDOWN));
+    runs.forEach(run -> run.cut(Run.Cut.SHUTDOWN));
   }
 
   /** Completes once the handlers that run now have ended. */
   CompletableFuture<Boolean> handlersEnded() {
     return CompletableFuture.allOf(
-            runs.values().stream().map(run -> run.ended).toArray(CompletableFuture<?>[]::new))
+            runs.stream().map(run -> run.ended).toArray(CompletableFuture<?>[]::new))
         .thenApply(all -> true);
   }
 
   /** Gives back the jobs of the handlers that took no notice of {@link #cutShort}. */
   void giveUp() {
-    List.copyOf(runs.keySet()).forEach(this::writeOff);
+    runs.stream().map(run -> run.lease).toList().forEach(this::writeOff);
   }
 
   @Override
   public void start(Lease lease) {
     Run run = new Run(lease);
-    runs.put(lease, run);
+    runs.add(run);
+    lease.attach(run);
     Action action = actions.apply(run.job.type());
     if (action instanceof Async async) {
       if (lease.canExpire()) {
@@ -188,8 +187,7 @@ final class Runs implements Subscription.Listener {
 
   @Override
   public void overran(Lease lease) {
-    Run run = runs.get(lease);
-    if (run != null) {
+    if (lease.attachment() instanceof Run run && runs.contains(run)) {
       LOG.warn("{} has run longer than max_run_ms, and is being stopped", run.job);
       run.cut(Run.Cut.OVERRAN);
     }
@@ -226,8 +224,7 @@ final class Runs implements Subscription.Listener {
 
   /** Settles a job whose handler runs on, and so frees its slot. */
   private void writeOff(Lease lease) {
-    Run run = runs.remove(lease);
-    if (run == null) {
+    if (!(lease.attachment() instanceof Run run && runs.remove(run))) {
       return;
     }
     Throwable whereabouts = run.whereabouts();
@@ -250,7 +247,9 @@ final class Runs implements Subscription.Listener {
     JobFailure failure = thrown == null ? run.failureOfReturn() : run.failureOf(thrown);
     run.ended.complete(true);
     engine.run(() -> {
-      if (runs.remove(lease) == null) {
+      // The lease lives until its outcome is confirmed, and must not keep the expanded payload.
+      lease.attach(null);
+      if (!runs.remove(run)) {
         stuck.remove(run);
       }
       if (failure == null) {

@@ -137,6 +137,11 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   }
 
   @Override
+  public boolean hasBeenUsed() {
+    return inFlight.hasBeenUsed();
+  }
+
+  @Override
   public void flush() {
     if (!mayHaveWork) {
       return;

@@ -6,7 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A message on a channel that awaits its answer. */
-abstract class Call {
+abstract class Call extends Chain.Member<Call> {
   /** How an answer is to be expected. */
   enum Kind {
     /** At once, so that a wait casts doubt on the node. */
@@ -75,6 +75,6 @@ abstract class Call {
 
   /** Stops waiting for the answer. The node may still carry the request out. */
   final void forget() {
-    Objects.requireNonNull(channel).forget(id);
+    Objects.requireNonNull(channel).forget(this);
   }
 }

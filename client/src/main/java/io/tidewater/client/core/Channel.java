@@ -6,13 +6,15 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.Stamped;
 import io.tidewater.protocol.message.WorkerReply;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One link to a node, and the calls that are open on it. */
-final class Channel implements Dialer.Listener {
+final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
+  private static final int CALLS_SEARCHED = 8;
+
   /** The node through which it goes, if any. */
   final @Nullable Peer proxy;
 
@@ -20,13 +22,18 @@ final class Channel implements Dialer.Listener {
 
   private final Peer peer;
   private final Cluster cluster;
-  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Chain<Call> calls = new Chain<>();
+
+  /** Those that began behind {@link #CALLS_SEARCHED} others, by ID. */
+  private final Map<Long, Call> laterCalls = new HashMap<>();
+
   private @Nullable Link link;
   private boolean opened;
   private boolean ended;
   private boolean passesOn;
   private boolean servesCallers;
   private int promptCalls;
+  private int laterCallCount;
 
   Channel(Peer peer, @Nullable Peer proxy, Cluster cluster) {
     this.proxy = proxy;
@@ -38,7 +45,11 @@ final class Channel implements Dialer.Listener {
   void start(Call call) {
     long requestId = cluster.nextRequestId();
     call.sentOn(this, requestId, cluster.scheduler.now());
-    calls.put(requestId, call);
+    if (calls.size() >= CALLS_SEARCHED) {
+      laterCalls.put(requestId, call);
+      laterCallCount++;
+    }
+    calls.add(call);
     servesCallers |= !call.isIncidental();
     cluster.channels.busy(this);
     promptCalls += call.expectsPromptAnswer() ? 1 : 0;
@@ -64,9 +75,11 @@ final class Channel implements Dialer.Listener {
     link.send(message);
   }
 
-  void forget(long requestId) {
-    Call call = calls.remove(requestId);
-    promptCalls -= call != null && call.expectsPromptAnswer() ? 1 : 0;
+  void forget(Call call) {
+    if (calls.remove(call)) {
+      promptCalls -= call.expectsPromptAnswer() ? 1 : 0;
+      laterCallCount -= laterCallCount > 0 && laterCalls.remove(call.id()) != null ? 1 : 0;
+    }
     if (isIdle() && isDialled()) {
       cluster.channels.idle(this);
       peer.channelIsIdle(this);
@@ -79,11 +92,12 @@ final class Channel implements Dialer.Listener {
 
   /** How long its oldest call had been open at that time. */
   long longestWaitMillisAt(long millis) {
-    return isIdle() ? 0 : millis - calls.values().iterator().next().openedAtMillis();
+    Call oldest = calls.oldest();
+    return oldest == null ? 0 : millis - oldest.openedAtMillis();
   }
 
   boolean hasStream() {
-    return calls.values().stream().anyMatch(call -> call.kind == Call.Kind.STREAM);
+    return calls.stream().anyMatch(call -> call.kind == Call.Kind.STREAM);
   }
 
   boolean isIdle() {
@@ -129,13 +143,13 @@ final class Channel implements Dialer.Listener {
       return;
     }
     peer.heard(this);
-    Call call = calls.get(reply.requestId());
+    Call call = callOf(reply.requestId());
     if (call == null) {
       cluster.unclaimed(reply);
       return;
     }
     if (call.kind != Call.Kind.STREAM) {
-      forget(reply.requestId());
+      forget(call);
     }
     long now = cluster.scheduler.now();
     Long stamp = reply instanceof Stamped stamped ? stamped.clockMillis() : null;
@@ -144,6 +158,16 @@ final class Channel implements Dialer.Listener {
     if (stamp != null && reply instanceof WorkerReply.Deliveries && clock.claimsReview(now)) {
       peer.probe();
     }
+  }
+
+  private @Nullable Call callOf(long requestId) {
+    Call call = calls.oldest();
+    for (int i = 0; call != null && i < CALLS_SEARCHED; i++, call = calls.after(call)) {
+      if (call.id() == requestId) {
+        return call;
+      }
+    }
+    return laterCalls.get(requestId);
   }
 
   @Override
@@ -179,8 +203,10 @@ final class Channel implements Dialer.Listener {
   private void end(boolean mayHaveArrived) {
     ended = true;
     cluster.channels.ended(this);
-    List<Call> open = List.copyOf(calls.values());
+    List<Call> open = calls.stream().toList();
     calls.clear();
+    laterCalls.clear();
+    laterCallCount = 0;
     promptCalls = 0;
     open.forEach(call -> call.lost(mayHaveArrived));
   }

@@ -1,7 +1,6 @@
 package io.tidewater.client.core;
 
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
@@ -11,7 +10,7 @@ import java.util.Set;
  */
 final class ChannelPool {
   private final Set<Channel> dialled = new HashSet<>();
-  private final Set<Channel> idleLongestFirst = new LinkedHashSet<>();
+  private final Chain<Channel> idleLongestFirst = new Chain<>();
   private int channelsMax = ClientCore.CONNECTIONS_DEFAULT;
 
   void limit(int count) {
@@ -27,7 +26,9 @@ final class ChannelPool {
   }
 
   void idle(Channel channel) {
-    idleLongestFirst.add(channel);
+    if (!idleLongestFirst.contains(channel)) {
+      idleLongestFirst.add(channel);
+    }
   }
 
   void ended(Channel channel) {
@@ -42,10 +43,11 @@ final class ChannelPool {
   /** Returns whether another connection now fits. */
   boolean makeRoom() {
     while (isFull()) {
-      if (idleLongestFirst.isEmpty()) {
+      Channel idle = idleLongestFirst.oldest();
+      if (idle == null) {
         return false;
       }
-      idleLongestFirst.iterator().next().close();
+      idle.close();
     }
     return true;
   }

@@ -64,6 +64,9 @@ public final class ClientCore {
   /** Those that give rise to outcomes come before those that send them. */
   private final List<Part> parts = new ArrayList<>();
 
+  /** Most clients use two or three, and a look at each of the others would be a cache miss. */
+  private Part[] partsInUse = {};
+
   /**
    * @param seeds the addresses of some nodes
    * @param timeoutMillis how long a call is tried; a worker's outcomes are tried for ever
@@ -142,6 +145,7 @@ public final class ClientCore {
         new Subscription(cluster, workerOutcomes, suspects, demand, listener);
     parts.removeIf(part -> part instanceof Subscription old && old.hasEnded());
     parts.add(0, subscription);
+    cluster.noteFirstUse();
     mapWatch.keepFresh();
     subscription.reconsider();
     return subscription;
@@ -207,6 +211,7 @@ public final class ClientCore {
           WorkerListing listing = new WorkerListing(cluster, queue, limit, cursor);
           parts.removeIf(part -> part instanceof WorkerListing old && old.isDone());
           parts.add(listing);
+          cluster.noteFirstUse();
           return listing.result;
         });
   }
@@ -280,10 +285,19 @@ public final class ClientCore {
       if (cluster.takeChange()) {
         reconsider();
       }
-      for (int i = 0; i < parts.size(); i++) {
-        parts.get(i).flush();
+      takeUpNewParts();
+      for (Part part : partsInUse) {
+        part.flush();
       }
-    } while (scheduler.hasDeferred());
+    } while (takeUpNewParts() || scheduler.hasDeferred());
+  }
+
+  private boolean takeUpNewParts() {
+    boolean any = cluster.takeFirstUse();
+    if (any) {
+      partsInUse = parts.stream().filter(Part::hasBeenUsed).toArray(Part[]::new);
+    }
+    return any;
   }
 
   private void reconsider() {

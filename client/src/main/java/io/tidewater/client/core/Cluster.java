@@ -52,6 +52,7 @@ final class Cluster {
   private int seeks;
   private int unansweredSeeks;
   private boolean changed;
+  private boolean hasFirstUse;
   private boolean closed;
 
   Cluster(
@@ -298,6 +299,17 @@ final class Cluster {
     boolean was = changed;
     changed = false;
     return was;
+  }
+
+  /** A part has come into use. */
+  void noteFirstUse() {
+    hasFirstUse = true;
+  }
+
+  boolean takeFirstUse() {
+    boolean had = hasFirstUse;
+    hasFirstUse = false;
+    return had;
   }
 
   boolean isClosed() {

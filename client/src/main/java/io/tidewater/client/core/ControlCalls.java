@@ -101,6 +101,11 @@ final class ControlCalls implements Part {
   }
 
   @Override
+  public boolean hasBeenUsed() {
+    return inFlight.hasBeenUsed();
+  }
+
+  @Override
   public void flush() {
     while (!waiting.isEmpty() && !pause.isSet()) {
       Pending next = waiting.element();

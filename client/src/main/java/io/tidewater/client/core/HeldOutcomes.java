@@ -2,7 +2,6 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Outcome;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -25,7 +24,7 @@ final class HeldOutcomes {
   }
 
   /** Reports the outcome, now or by the end of its lease's slack. */
-  void add(Lease lease, Outcome outcome, Collection<Lease> running) {
+  void add(Lease lease, Outcome outcome, Iterable<Lease> running) {
     long now = scheduler.now();
     if (outcome.action() == Outcome.Action.COMPLETE
         && lease.slackEndsAtMillis() > now
@@ -39,6 +38,9 @@ final class HeldOutcomes {
   }
 
   void release() {
+    if (held.isEmpty()) {
+      return;
+    }
     alarm.cancel();
     for (Held each : held) {
       long millis = scheduler.now() - each.sinceMillis;
@@ -52,7 +54,7 @@ final class HeldOutcomes {
     return held.isEmpty();
   }
 
-  private static boolean anyHasSlack(Collection<Lease> running, long now) {
+  private static boolean anyHasSlack(Iterable<Lease> running, long now) {
     for (Lease lease : running) {
       if (lease.slackEndsAtMillis() > now) {
         return true;

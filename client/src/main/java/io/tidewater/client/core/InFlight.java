@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -7,13 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** The items that have no result yet, oldest first. It fails those that run out of time. */
 final class InFlight<T extends InFlight.Entry> {
   /** An item as its table knows it. */
-  abstract static class Entry {
+  abstract static class Entry extends Chain.Member<Entry> {
     private long serial;
-
-    /** Its neighbours among the open items. A set would cost two more cache misses. */
-    private @Nullable Entry older;
-
-    private @Nullable Entry newer;
     private long deadlineMillis;
     private boolean done;
 
@@ -42,8 +38,7 @@ final class InFlight<T extends InFlight.Entry> {
   private final long timeoutMillis;
   private final Scheduler.Alarm expiry;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private @Nullable Entry oldest;
-  private @Nullable Entry newest;
+  private final Chain<Entry> open = new Chain<>();
   private long lastSerial;
 
   /** A timeout of {@link Scheduler#NEVER} is none. */
@@ -56,13 +51,10 @@ final class InFlight<T extends InFlight.Entry> {
   void add(T added) {
     Entry item = added;
     item.serial = ++lastSerial;
-    item.older = newest;
-    if (newest == null) {
-      oldest = item;
-    } else {
-      newest.newer = item;
+    open.add(item);
+    if (lastSerial == 1) {
+      cluster.noteFirstUse();
     }
-    newest = item;
     if (timeoutMillis != Scheduler.NEVER) {
       item.deadlineMillis = cluster.scheduler.now() + timeoutMillis;
       expiry.ringBy(item.deadlineMillis);
@@ -75,7 +67,7 @@ final class InFlight<T extends InFlight.Entry> {
       return false;
     }
     item.done = true;
-    unlink(item);
+    open.remove(item);
     while (!waiters.isEmpty() && waiters.element().serial < floor()) {
       CompletableFuture<@Nullable Void> future = waiters.remove().future;
       cluster.scheduler.defer(() -> future.complete(null));
@@ -90,20 +82,25 @@ final class InFlight<T extends InFlight.Entry> {
   }
 
   void abandon(String code, String reason) {
-    for (long last = lastSerial; oldest != null && oldest.serial <= last; ) {
-      fail(oldest, code, reason);
+    for (long last = lastSerial; floor() <= last; ) {
+      fail(Objects.requireNonNull(open.oldest()), code, reason);
     }
+  }
+
+  boolean hasBeenUsed() {
+    return lastSerial > 0;
   }
 
   /** The lowest serial that has no result. */
   long floor() {
+    Entry oldest = open.oldest();
     return oldest == null ? lastSerial + 1 : oldest.serial;
   }
 
   /** Completes once every item added so far has its result. */
   CompletableFuture<@Nullable Void> drained() {
     CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
-    if (oldest == null) {
+    if (open.isEmpty()) {
       future.complete(null);
     } else {
       waiters.add(new Waiter(lastSerial, future));
@@ -111,24 +108,9 @@ final class InFlight<T extends InFlight.Entry> {
     return future;
   }
 
-  private void unlink(Entry item) {
-    if (item.older == null) {
-      oldest = item.newer;
-    } else {
-      item.older.newer = item.newer;
-    }
-    if (item.newer == null) {
-      newest = item.older;
-    } else {
-      item.newer.older = item.older;
-    }
-    item.older = null;
-    item.newer = null;
-  }
-
   private void expire() {
     String reason = null;
-    while (oldest != null) {
+    for (Entry oldest = open.oldest(); oldest != null; oldest = open.oldest()) {
       if (oldest.deadlineMillis > cluster.scheduler.now()) {
         expiry.ringBy(oldest.deadlineMillis);
         return;

@@ -1,10 +1,11 @@
 package io.tidewater.client.core;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 
 /** A job that a {@link Subscription} holds, from its delivery until its outcome. */
-public final class Lease {
+public final class Lease extends Chain.Member<Lease> {
   private final Delivery delivery;
   private final long receivedAtMillis;
   private final long slackEndsAtMillis;
@@ -20,6 +21,7 @@ public final class Lease {
   private volatile Freshness freshness;
   private volatile boolean lost;
   private volatile boolean told;
+  private @Nullable Object attachment;
 
   Lease(Delivery delivery, Freshness freshness, long nowMillis, long slackMillis) {
     this.delivery = delivery;
@@ -45,6 +47,15 @@ public final class Lease {
     grantedAt(found.sinceMillis());
     checkEnd(nowMillis);
     freshness = found;
+  }
+
+  /** Whatever its subscription's listener keeps with it. */
+  public @Nullable Object attachment() {
+    return attachment;
+  }
+
+  public void attach(@Nullable Object kept) {
+    attachment = kept;
   }
 
   public Delivery delivery() {

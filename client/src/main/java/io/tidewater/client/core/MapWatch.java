@@ -47,7 +47,10 @@ final class MapWatch implements Part {
   }
 
   void keepFresh() {
-    watching = true;
+    if (!watching) {
+      watching = true;
+      cluster.noteFirstUse();
+    }
   }
 
   @Nullable Topology ifFresh() {
@@ -76,7 +79,15 @@ final class MapWatch implements Part {
   }
 
   @Override
+  public boolean hasBeenUsed() {
+    return watching || inFlight.hasBeenUsed();
+  }
+
+  @Override
   public void flush() {
+    if (waiters.isEmpty() && (!watching || fetch != null)) {
+      return;
+    }
     if (!cluster.hasMap()) {
       if (!waiters.isEmpty()) {
         cluster.seekMap();

@@ -8,6 +8,13 @@ interface Part {
   /** Sends what the last batch of events gave rise to. */
   void flush();
 
+  /**
+   * Until then it is spared its flushes. It must call {@link Cluster#noteFirstUse} as it begins.
+   */
+  default boolean hasBeenUsed() {
+    return true;
+  }
+
   /** Fails whatever is waiting. */
   void abandon(String code, String reason);
 }

@@ -113,6 +113,11 @@ final class Polls implements Part {
   }
 
   @Override
+  public boolean hasBeenUsed() {
+    return false;
+  }
+
+  @Override
   public void flush() {}
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import java.util.ArrayDeque;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
@@ -11,11 +12,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +49,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   }
 
   private final List<Pending> fresh = new ArrayList<>();
-  private final Set<Report> reports = new LinkedHashSet<>();
+  private final ArrayDeque<Report> reports = new ArrayDeque<>(4);
 
   Settlements(Cluster cluster, long timeoutMillis) {
     super(
@@ -190,7 +187,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   }
 
   private void sendFresh() {
-    Map<Integer, Report> filling = new LinkedHashMap<>();
+    List<Report> filling = new ArrayList<>(1);
     for (Pending pending : fresh) {
       if (!pending.goesOnIn(inFlight)) {
         continue;
@@ -203,16 +200,27 @@ final class Settlements extends Batcher<Settlements.Pending> {
         carry(pending);
         continue;
       }
-      Report report = filling.computeIfAbsent(dispatcher.id, id -> new Report(dispatcher));
+      Report report = reportTo(dispatcher, filling);
       report.items.add(pending);
       report.bytes += bytesOf(pending);
       if (report.bytes >= BATCH_BYTES) {
-        filling.remove(dispatcher.id);
+        filling.remove(report);
         report.send();
       }
     }
     fresh.clear();
-    filling.values().forEach(Report::send);
+    filling.forEach(Report::send);
+  }
+
+  private Report reportTo(Peer dispatcher, List<Report> filling) {
+    for (Report report : filling) {
+      if (report.dispatcher.id == dispatcher.id) {
+        return report;
+      }
+    }
+    Report report = new Report(dispatcher);
+    filling.add(report);
+    return report;
   }
 
   private static List<Outcome> outcomesOf(List<Pending> items) {
@@ -224,7 +232,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   /** An outcome's first try. */
   private final class Report extends Call {
     private final Peer dispatcher;
-    private final List<Pending> items = new ArrayList<>();
+    private final List<Pending> items = new ArrayList<>(2);
     private int bytes;
 
     Report(Peer dispatcher) {

@@ -5,9 +5,7 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -52,7 +50,7 @@ public final class Subscription implements Part {
   private final Feeds feeds;
   private final Scheduler.Alarm upkeep;
   private final HeldOutcomes held;
-  private final Set<Lease> running = new LinkedHashSet<>();
+  private final Chain<Lease> running = new Chain<>();
   private final ArrayDeque<Lease> excess = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
