@@ -1,5 +1,6 @@
 package io.tidewater.commands;
 
+import com.tngtech.archunit.core.domain.JavaModifier;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -179,7 +180,10 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** Nested classes count as part of the class around them. */
+  /**
+   * Nested classes count as part of the class around them. A library's protected fields are its
+   * offer to subclasses.
+   */
   @Test
   void noClassWritesTheFieldsOfAnother() {
     noClasses()
@@ -189,6 +193,9 @@ class ArchitectureTest {
                 "another class declares it",
                 write ->
                     write.getTarget().resolveMember().stream()
+                        .filter(field ->
+                            field.getOwner().getPackageName().startsWith("io.tidewater")
+                                || !field.getModifiers().contains(JavaModifier.PROTECTED))
                         .anyMatch(field ->
                             !outermost(field.getOwner())
                                 .equals(outermost(write.getOriginOwner())))))
