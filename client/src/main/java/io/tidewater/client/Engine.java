@@ -1,19 +1,19 @@
 package io.tidewater.client;
 
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.channel.EventLoop;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.Clock;
 import io.tidewater.transport.Transport;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +62,8 @@ final class Engine {
   private final Timer timer;
 
   /**
-   * A stack that any thread pushes on, and whoever finds it empty schedules a drain. The drain turns
-   * it over into {@link #oldest}. As fields, these cost no cache misses of their own.
+   * A stack that any thread pushes on, and whoever finds it empty schedules a drain. The drain
+   * turns it over into {@link #oldest}. As fields, these cost no cache misses of their own.
    */
   private volatile @Nullable Task newest;
 

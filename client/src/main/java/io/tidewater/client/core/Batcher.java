@@ -43,7 +43,12 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   private final Call.Kind kind;
   private final long searchRoundMillis;
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
-  private final ArrayDeque<Lane> stirred = new ArrayDeque<>();
+
+  /** By the end of the shard's ID. A look in the map is three cache misses. */
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  private final @Nullable Lane[] recentLanes = (Lane[]) new Batcher.Lane[4];
+
+  private final ArrayDeque<Lane> stirred = new ArrayDeque<>(4);
   private final Set<Lane> awaitingChannel = new LinkedHashSet<>();
   private final Set<Lane> awaitingItem = new LinkedHashSet<>();
   private List<T> unrouted = new ArrayList<>();
@@ -51,6 +56,9 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
   /** Spares an idle batcher's flush a look at each of its lists. */
   private boolean mayHaveWork;
+
+  /** Whether something may await a map, a channel or an item. */
+  private boolean isHeldUp;
 
   Batcher(Cluster cluster, InFlight<T> inFlight, Call.Kind kind, long searchRoundMillis) {
     this(cluster, cluster.leaders, inFlight, kind, searchRoundMillis);
@@ -108,12 +116,14 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     ClusterMap.Shard shard = routedBy.shardOf(hashOf(item));
     if (shard == null) {
       unrouted.add(item);
+      isHeldUp = true;
       mayHaveWork = true;
     } else {
-      Lane lane = lanes.get(shard.id());
-      if (lane == null) {
-        lane = new Lane(shard.id());
-        lanes.put(shard.id(), lane);
+      int place = shard.id() & (recentLanes.length - 1);
+      Lane lane = recentLanes[place];
+      if (lane == null || lane.shardId != shard.id()) {
+        lane = lanes.computeIfAbsent(shard.id(), id -> new Lane(shard));
+        recentLanes[place] = lane;
       }
       lane.add(item);
     }
@@ -146,6 +156,19 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     if (!mayHaveWork) {
       return;
     }
+    if (isHeldUp) {
+      retryHeldUp();
+    }
+    for (Lane lane = stirred.poll(); lane != null; lane = stirred.poll()) {
+      lane.isStirred = false;
+      lane.send();
+    }
+    isHeldUp =
+        isHeldUp && (!unrouted.isEmpty() || !awaitingChannel.isEmpty() || !awaitingItem.isEmpty());
+    mayHaveWork = isHeldUp;
+  }
+
+  private void retryHeldUp() {
     if (!unrouted.isEmpty()) {
       cluster.seekMap();
     }
@@ -156,11 +179,6 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     }
     awaitingItem.forEach(Lane::stir);
     awaitingItem.clear();
-    for (Lane lane = stirred.poll(); lane != null; lane = stirred.poll()) {
-      lane.isStirred = false;
-      lane.send();
-    }
-    mayHaveWork = !unrouted.isEmpty() || !awaitingChannel.isEmpty() || !awaitingItem.isEmpty();
   }
 
   @Override
@@ -194,6 +212,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
   private final class Lane {
     private final int shardId;
+    private final Leaders.Route route;
     private final PriorityQueue<T> queued =
         new PriorityQueue<>((a, b) -> Long.compare(a.serial(), b.serial()));
     private final List<Batch> inFlight = new ArrayList<>();
@@ -204,8 +223,9 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     private long answeredAtMillis;
     private boolean isStirred;
 
-    Lane(int shardId) {
-      this.shardId = shardId;
+    Lane(ClusterMap.Shard shard) {
+      shardId = shard.id();
+      route = leaders.routeOf(shard);
     }
 
     void add(T item) {
@@ -224,13 +244,14 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
     void send() {
       ClusterMap.Shard shard = routedBy.shard(shardId);
-      Peer leader = shard == null ? null : leaders.find(shard, searchRoundMillis);
+      Peer leader = shard == null ? null : leaders.find(shard, route, searchRoundMillis);
       if ((shard == null || leader != null) && !inFlight.isEmpty()) {
         recallAllBut(leader);
       }
-      while (hasQueued() && shard != null && leader != null && hasRoom(shard) && hasNext()) {
+      while (hasQueued() && shard != null && leader != null && hasRoom() && hasNext()) {
         if (!leader.hasChannelFor(kind) && !cluster.channels.makeRoom()) {
           awaitingChannel.add(this);
+          isHeldUp = true;
           return;
         }
         Batch batch = new Batch(this, leader);
@@ -250,9 +271,9 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       }
     }
 
-    private boolean hasRoom(ClusterMap.Shard shard) {
+    private boolean hasRoom() {
       return inFlight.isEmpty()
-          || (!leaders.isInDoubt(shard)
+          || (!route.isInDoubt()
               && inFlightBytes < WINDOW_BYTES
               && window.room() > 0
               && (inFlight.size() < smallBatchesMax() || queuedBytes >= BATCH_BYTES / 4));
@@ -278,6 +299,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       }
       if (hasQueued() && mustWait(queued.element())) {
         awaitingItem.add(this);
+        isHeldUp = true;
         return false;
       }
       return hasQueued();
@@ -293,8 +315,8 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   private final class Batch extends Call {
     private final Lane lane;
     private final Peer peer;
-    private final List<T> items = new ArrayList<>();
-    private final List<T> firstTries = new ArrayList<>();
+    private final List<T> items = new ArrayList<>(2);
+    private final List<T> firstTries = new ArrayList<>(2);
     private final long sentAtMillis = cluster.scheduler.now();
     private int bytes;
 
@@ -347,8 +369,8 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       } else {
         lane.window.answered(items.size(), sentAtMillis, lane.answeredAtMillis);
         unpack(reply, items);
-        if (items.stream().allMatch(item -> item.isDone())) {
-          leaders.served(lane.shardId);
+        if (areAllDone()) {
+          lane.route.served();
         } else {
           leaders.turnedAway(lane.shardId, peer.id, peer.id);
         }
@@ -361,6 +383,15 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       firstTries.forEach(item -> item.setMayHaveLanded(false));
       items.forEach(item -> item.lost(mayHaveArrived));
       end();
+    }
+
+    private boolean areAllDone() {
+      for (T item : items) {
+        if (!item.isDone()) {
+          return false;
+        }
+      }
+      return true;
     }
 
     private void end() {

@@ -1,7 +1,7 @@
 package io.tidewater.client.core;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -28,9 +28,11 @@ final class Leaders {
   /** A node that passes requests on may itself be cut off from the shard. */
   private static final int SETBACKS_AN_ENTRANCE = 4;
 
-  private final class Route {
+  /** What is known of one shard. It lasts as long as the client, so a caller may keep it. */
+  final class Route {
     private final Scheduler.Alarm nextRound;
     private int leader;
+    private @Nullable Peer peer;
     private int setbacks;
     private int detours;
     private long searchingSinceMillis = Scheduler.NEVER;
@@ -40,6 +42,22 @@ final class Leaders {
     Route(int shard, int leader) {
       nextRound = cluster.scheduler.alarm(() -> announce(shard));
       this.leader = leader;
+    }
+
+    /** Whether the last request was turned away, so that one should try the way before the rest. */
+    boolean isInDoubt() {
+      return setbacks > 0;
+    }
+
+    void served() {
+      setbacks = 0;
+    }
+
+    private @Nullable Peer peer() {
+      if (peer == null || peer.id != leader || peer.isClosed()) {
+        peer = cluster.peer(leader);
+      }
+      return peer;
     }
   }
 
@@ -68,7 +86,10 @@ final class Leaders {
    * on at the given pace.
    */
   @Nullable Peer find(ClusterMap.Shard shard, long roundMillis) {
-    Route route = routeOf(shard);
+    return find(shard, routeOf(shard), roundMillis);
+  }
+
+  @Nullable Peer find(ClusterMap.Shard shard, Route route, long roundMillis) {
     long now = cluster.scheduler.now();
     if (route.pausedUntilMillis > now) {
       route.nextRound.ringBy(route.pausedUntilMillis);
@@ -78,7 +99,7 @@ final class Leaders {
     if (entrance != null) {
       route.leader = entrance.id;
     }
-    Peer leader = cluster.peer(route.leader);
+    Peer leader = route.peer();
     if (leader != null && leader.isUsable()) {
       route.searchingSinceMillis = Scheduler.NEVER;
       return leader;
@@ -98,15 +119,6 @@ final class Leaders {
   @Nullable Peer healthyLeader(ClusterMap.Shard shard) {
     Peer leader = find(shard, IDLE_ROUND_MILLIS);
     return leader == null || leader.isSuspected() ? null : leader;
-  }
-
-  /** Whether the last request was turned away, so that one should try the way before the rest. */
-  boolean isInDoubt(ClusterMap.Shard shard) {
-    return routeOf(shard).setbacks > 0;
-  }
-
-  void served(int shard) {
-    Objects.requireNonNull(routes.get(shard)).setbacks = 0;
   }
 
   /** The node turned a request away, and named this leader or none (0). */
@@ -166,7 +178,7 @@ final class Leaders {
     }
   }
 
-  private Route routeOf(ClusterMap.Shard shard) {
+  Route routeOf(ClusterMap.Shard shard) {
     Route route = routes.get(shard.id());
     if (route == null) {
       route = new Route(shard.id(), shard.preferredLeader());

@@ -1,8 +1,8 @@
 package io.tidewater.client.core;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /** A job that a {@link Subscription} holds, from its delivery until its outcome. */
 public final class Lease extends Chain.Member<Lease> {

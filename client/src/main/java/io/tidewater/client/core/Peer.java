@@ -78,6 +78,7 @@ final class Peer {
   private long keptUntilMillis = Long.MIN_VALUE;
   private boolean full;
   private boolean cutOff;
+  private boolean closed;
 
   Peer(int id, String address, Cluster cluster) {
     this.id = id;
@@ -356,7 +357,13 @@ final class Peer {
     return bulk.hasEnded() && general.hasEnded();
   }
 
+  /** Whether the client has let go of it, as after its member has left or moved. */
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
+    closed = true;
     general.close();
     bulk.close();
     endTrial();

@@ -1,6 +1,5 @@
 package io.tidewater.client.core;
 
-import java.util.ArrayDeque;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
@@ -11,6 +10,7 @@ import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -99,6 +99,7 @@ final class Generators implements AutoCloseable {
                 // On a virtual machine, touching new memory can stall a thread for seconds.
                 "-XX:SoftMaxHeapSize=" + heapMegabytes + "m",
                 "-XX:+AlwaysPreTouch",
+                "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+DisplayVMOutputToStderr",
                 "-Xlog:disable",
