@@ -71,7 +71,10 @@ public final class Prefetcher {
   }
 
   private static boolean isOverfull(Lane lane, long now) {
-    return lane.buffered() > 2 * lane.backlog().windowJobs() && lane.isBehind(now);
+    return lane.buffered() > 2 * lane.backlog().windowJobs()
+        && lane.isDeep()
+        && !lane.backlog().isEmpty()
+        && lane.isBehind(now);
   }
 
   private boolean isInLine(Lane lane) {
@@ -119,7 +122,7 @@ public final class Prefetcher {
   public void trim(long now) {
     while (!overfull.isEmpty()) {
       Lane lane = overfull.removeFirst();
-      while (lane.buffered() > lane.backlog().windowJobs()) {
+      while (lane.buffered() > lane.backlog().windowJobs() && lane.isDeep()) {
         evict(Objects.requireNonNull(lane.newest()));
       }
       consider(lane, now);

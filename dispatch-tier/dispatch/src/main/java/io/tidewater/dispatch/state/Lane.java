@@ -66,6 +66,13 @@ public final class Lane {
     return oldest != null && now - oldest.dueAt() > JobType.BEHIND;
   }
 
+  /** Whether a tenant has more jobs here than are for this round and the next. */
+  public boolean isDeep() {
+    return oldest != null
+        && newest != null
+        && (rounds == null || newest.round() > oldest.round() + 1);
+  }
+
   /** Whether retries may be stuck in the log, behind the first attempts that the breaker holds. */
   public boolean mayHaveRetriesWaiting() {
     return type.breaker().isOpen() && oldest != null && !oldest.isRetry();

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;

@@ -6,6 +6,7 @@ import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.Lease;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Comparator;

@@ -5,7 +5,7 @@ import static io.tidewater.platform.Invariant.check;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.log.store.entry.Tenants;
+import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

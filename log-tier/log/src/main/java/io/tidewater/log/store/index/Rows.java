@@ -6,7 +6,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
-import io.tidewater.log.store.entry.Tenants;
+import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;

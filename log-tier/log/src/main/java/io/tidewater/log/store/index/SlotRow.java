@@ -1,6 +1,6 @@
 package io.tidewater.log.store.index;
 
-import io.tidewater.log.store.entry.Tenants;
+import io.tidewater.protocol.Tenants;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 

@@ -1,6 +1,6 @@
 package io.tidewater.log.store.index;
 
-import io.tidewater.log.store.entry.Tenants;
+import io.tidewater.protocol.Tenants;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package io.tidewater.log.store.index;
 
 import static io.tidewater.log.store.index.TenantTable.MEMBERS_PER_ROW;
 
-import io.tidewater.log.store.entry.Tenants;
+import io.tidewater.protocol.Tenants;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

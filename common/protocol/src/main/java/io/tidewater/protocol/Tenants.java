@@ -1,4 +1,4 @@
-package io.tidewater.log.store.entry;
+package io.tidewater.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,7 +15,7 @@ public final class Tenants {
   /** That of the jobs with no tenant. */
   public static final long NONE = 0;
 
-  static final int BITS = 62;
+  public static final int BITS = 62;
 
   private Tenants() {}
 
