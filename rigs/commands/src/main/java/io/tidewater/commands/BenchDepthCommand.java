@@ -60,6 +60,13 @@ final class BenchDepthCommand implements Callable<Integer> {
   private int keys;
 
   @Option(
+      names = "--tenants",
+      order = 3,
+      paramLabel = "N",
+      description = "Tenants, of which each job has one at random (default: none).")
+  private int tenants;
+
+  @Option(
       names = "--arrivals",
       order = 4,
       paramLabel = "N",
@@ -116,7 +123,8 @@ final class BenchDepthCommand implements Callable<Integer> {
       LocalCluster cluster =
           ownCluster ? sandbox.start(dispatchBytes, quotaBytes > 0 ? quotaBytes : enough) : null;
       Depth.Settings settings =
-          new Depth.Settings(jobs, (int) payloadBytes, types, arrivalsPerSecond, hold, keys);
+          new Depth.Settings(
+              jobs, (int) payloadBytes, types, arrivalsPerSecond, hold, keys, tenants);
       ObjectNode report =
           Depth.run(
               settings,

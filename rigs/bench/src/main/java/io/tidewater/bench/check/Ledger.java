@@ -9,6 +9,7 @@ import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Send;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.plan.Turn;
 import io.tidewater.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ public final class Ledger {
   final int[] keyFreeAt;
   final Map<Integer, Integer> extraRuns = new HashMap<>();
 
+  private final Turn[] turns;
   private final byte[] answers;
   private final int[] lastRun;
   private final int[] runBefore;
@@ -63,6 +65,8 @@ public final class Ledger {
     plannedAt = new int[sends];
     dueAt = new int[sends];
     type = new int[sends];
+    turns =
+        new Turn[workload.conditions().stream().anyMatch(each -> each.among() != null) ? sends : 0];
     answers = new byte[sends];
     boolean hasKeys = workload.groups().stream().anyMatch(group -> group.order().share() > 0);
     orderKey = filled(hasKeys ? sends : 0, Traits.NO_KEY);
@@ -118,6 +122,9 @@ public final class Ledger {
       plannedAt[number] = Ticks.ofSeconds(send.atSeconds());
       dueAt[number] = Ticks.ofSeconds(job.dueSeconds());
       type[number] = job.type();
+      if (turns.length > 0) {
+        turns[number] = Turn.of(workload, send);
+      }
       if (job.orderKey() != Traits.NO_KEY) {
         orderKey[number] = job.orderKey();
       }
@@ -139,6 +146,11 @@ public final class Ledger {
 
   int group(int send) {
     return groupOfType[type[send]];
+  }
+
+  /** Only if a condition asks about these. */
+  Turn turn(int send) {
+    return turns[send];
   }
 
   /** The number after the last send of the ID whose first send is given. */

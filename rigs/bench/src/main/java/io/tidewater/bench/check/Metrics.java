@@ -4,6 +4,7 @@ import io.tidewater.bench.log.Records;
 import io.tidewater.bench.log.Table;
 import io.tidewater.bench.plan.Roster;
 import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.plan.Turn;
 import io.tidewater.bench.workload.Condition;
 import io.tidewater.bench.workload.Schedule;
 import java.util.Arrays;
@@ -29,7 +30,8 @@ final class Metrics {
   Verdict.Measured measure(Condition condition) {
     int from = Ticks.ofSeconds(condition.fromSeconds());
     int to = Ticks.ofSeconds(condition.toSeconds());
-    IntPredicate inGroups = send -> condition.groups().get(ledger.group(send));
+    IntPredicate inGroups =
+        send -> condition.groups().get(ledger.group(send)) && isAmong(condition, send);
     IntPredicate planned = send -> within(ledger.plannedAt[send], from, to) && inGroups.test(send);
     IntPredicate due =
         send ->
@@ -44,8 +46,17 @@ final class Metrics {
       case FAILED_RUNS -> failedRuns(condition, due);
       case SLOT_SHARE -> measured(condition, slotShare(condition, from, to));
       case START_SHARE -> startShare(condition, from, to);
+      case TURN_SHARE -> turnShare(condition, from, to);
       case MEMORY_PER_JOB -> memoryPerJob(condition);
     };
+  }
+
+  private boolean isAmong(Condition condition, int send) {
+    if (condition.among() == null) {
+      return true;
+    }
+    Turn turn = ledger.turn(send);
+    return condition.among().includes(turn.tenant(), turn.priority());
   }
 
   private static boolean within(int at, int from, int to) {
@@ -207,11 +218,22 @@ final class Metrics {
     Roster.of(ledger.workload).stream()
         .filter(step -> step.pool() == condition.pool())
         .forEach(step -> workers.set(step.worker()));
+    return shareOfStarts(
+        condition, from, to, row -> workers.get(ledger.records.runs.get(row, Records.WORKER)));
+  }
+
+  private Verdict.Measured turnShare(Condition condition, int from, int to) {
+    return shareOfStarts(
+        condition, from, to, row -> isAmong(condition, ledger.records.runs.get(row, Records.SEND)));
+  }
+
+  private Verdict.Measured shareOfStarts(
+      Condition condition, int from, int to, IntPredicate counts) {
     Table runs = ledger.records.runs;
     OptionalDouble share =
         runsOf(condition)
             .filter(row -> within(runs.get(row, Records.STARTED_AT), from, to))
-            .map(row -> workers.get(runs.get(row, Records.WORKER)) ? 1 : 0)
+            .map(row -> counts.test(row) ? 1 : 0)
             .average();
     return share.isEmpty() ? noJobs(condition) : measured(condition, share.getAsDouble());
   }

@@ -4,12 +4,15 @@ import io.tidewater.bench.plan.Draws;
 import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Stamp;
 import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.plan.Turn;
 import io.tidewater.bench.run.Endpoint;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Standing;
 import io.tidewater.transport.Transport;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,7 @@ final class Backlog implements AutoCloseable {
   private final Payloads payloads;
   private final int payloadBytes;
   private final int types;
+  private final int tenants;
   private final int window;
   private final Semaphore room;
   private final AtomicLongArray seen = new AtomicLongArray(1 << 24);
@@ -51,7 +55,8 @@ final class Backlog implements AutoCloseable {
   private volatile @Nullable Receipt refusal;
   private int enqueued;
 
-  Backlog(Endpoint endpoint, int payloadBytes, int types, int keys) {
+  Backlog(Endpoint endpoint, int payloadBytes, int types, int keys, int tenants) {
+    this.tenants = tenants;
     lastSequenceByKey = new AtomicLongArray(keys);
     this.payloadBytes = payloadBytes;
     this.types = types;
@@ -101,13 +106,14 @@ final class Backlog implements AutoCloseable {
         .get(number / 256 % CLIENTS)
         .submit(
             new NewJob(
-                payloads.id(number, keyOf(number)),
-                QUEUE,
-                payloads.typeName(type),
-                0,
-                0,
-                Map.of(),
-                payload))
+                    payloads.id(number, keyOf(number)),
+                    QUEUE,
+                    payloads.typeName(type),
+                    0,
+                    0,
+                    Map.of(),
+                    payload)
+                .with(standingOf(number)))
         .thenAccept(receipt -> {
           if (receipt.status() == Receipt.Status.NOT_SAVED) {
             refusal = receipt;
@@ -115,6 +121,12 @@ final class Backlog implements AutoCloseable {
           wrongAnswers.add(receipt.status() == expected ? 0 : 1);
           room.release();
         });
+  }
+
+  private @Nullable Standing standingOf(int number) {
+    return tenants == 0
+        ? null
+        : new Turn(Draws.STANDING.of(1, number).nextInt(tenants), Priority.NORMAL).standing();
   }
 
   private int keyOf(int number) {

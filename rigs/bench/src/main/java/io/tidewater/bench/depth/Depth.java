@@ -36,10 +36,17 @@ public final class Depth {
    *
    * @param arrivalsPerSecond how fast new jobs come while the deep backlog drains
    * @param keys the jobs take so many order keys in turn, or with 0 have none
+   * @param tenants each job has one of so many, at random, or with 0 none
    * @param hold how long the deep backlog is left alone, for faults made from outside
    */
   public record Settings(
-      int jobs, int payloadBytes, int types, int arrivalsPerSecond, Duration hold, int keys) {}
+      int jobs,
+      int payloadBytes,
+      int types,
+      int arrivalsPerSecond,
+      Duration hold,
+      int keys,
+      int tenants) {}
 
   /** Something to time. */
   public interface Work {
@@ -88,7 +95,12 @@ public final class Depth {
       PrintWriter out)
       throws IOException, InterruptedException {
     try (Backlog backlog =
-            new Backlog(endpoint, settings.payloadBytes(), settings.types(), settings.keys());
+            new Backlog(
+                endpoint,
+                settings.payloadBytes(),
+                settings.types(),
+                settings.keys(),
+                settings.tenants());
         Inspector inspector = new Inspector(endpoint, Backlog.QUEUE)) {
       return new Depth(settings, meter, backlog, inspector, out).run(restart);
     }

@@ -1,9 +1,11 @@
 package io.tidewater.bench.load;
 
 import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.protocol.Standing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** All that the generator can do with a queue, and so all that the queue can learn from it. */
 public interface Broker {
@@ -37,7 +39,13 @@ public interface Broker {
 
   interface Producer extends Client {
     /** Never blocks, and resends until there is an answer. A due time of zero means now. */
-    void send(String id, String type, byte[] payload, long dueAtMillis, Consumer<Answer> answered);
+    void send(
+        String id,
+        String type,
+        @Nullable Standing standing,
+        byte[] payload,
+        long dueAtMillis,
+        Consumer<Answer> answered);
   }
 
   interface Worker extends Client {

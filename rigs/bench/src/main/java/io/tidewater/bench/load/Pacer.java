@@ -9,6 +9,7 @@ import io.tidewater.bench.plan.Send;
 import io.tidewater.bench.plan.Stamp;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.plan.Turn;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ final class Pacer implements Runnable {
     producer.send(
         stage.payloads.id(send.original(), job.orderKey()),
         stage.payloads.typeName(job.type()),
+        Turn.of(stage.workload, send).standing(),
         payload,
         job.dueSeconds() > send.atSeconds() ? stage.clock.wallMillisAt(job.dueSeconds()) : 0,
         answer -> {

@@ -9,6 +9,7 @@ public enum Draws {
   JOB(1),
   RANKS(2),
   FAILURE(3),
+  STANDING(4),
   ORDER_KEY(5);
 
   private final int stream;

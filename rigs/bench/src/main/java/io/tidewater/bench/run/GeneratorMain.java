@@ -130,7 +130,9 @@ public final class GeneratorMain {
             new double[0],
             Schedule.of(1),
             0,
-            Workload.Order.NONE);
+            Workload.Order.NONE,
+            null,
+            null);
     Workload light =
         new Workload(
             "",

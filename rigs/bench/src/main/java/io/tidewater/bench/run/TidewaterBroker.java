@@ -8,6 +8,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Standing;
 import io.tidewater.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -169,8 +170,14 @@ final class TidewaterBroker implements Broker {
       implements Broker.Producer {
     @Override
     public void send(
-        String id, String type, byte[] payload, long dueAtMillis, Consumer<Answer> answered) {
-      submit(new NewJob(id, queue, type, 0, dueAtMillis, Map.of(), payload), answered);
+        String id,
+        String type,
+        @Nullable Standing standing,
+        byte[] payload,
+        long dueAtMillis,
+        Consumer<Answer> answered) {
+      submit(
+          new NewJob(id, queue, type, 0, dueAtMillis, Map.of(), payload).with(standing), answered);
     }
 
     private void submit(NewJob job, Consumer<Answer> answered) {

@@ -2,6 +2,8 @@ package io.tidewater.bench.web;
 
 import io.netty.buffer.ByteBuf;
 import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.protocol.Standing;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/jobs}, with the headers that curl sends. */
 final class HttpDialect implements Dialect {
@@ -20,6 +22,7 @@ final class HttpDialect implements Dialect {
             + job.queue()
             + "\",\"type\":\""
             + job.type()
+            + fieldsOf(job.standing())
             + (job.dueAtMillis() == 0 ? "\"" : "\",\"due_at_ms\":" + job.dueAtMillis());
     Dialect.request(
         "POST /v1/jobs HTTP/1.1\r\nHost: "
@@ -28,6 +31,15 @@ final class HttpDialect implements Dialect {
             + authorization,
         Dialect.body(fields + ",\"payload\":\"", job.payload(), "\"}]}"),
         out);
+  }
+
+  /** They follow a string, and end in one that is still open. */
+  private static String fieldsOf(@Nullable Standing standing) {
+    return standing == null
+        ? ""
+        : "\",\"priority\":\""
+            + standing.priority().word()
+            + (standing.tenant() == null ? "" : "\",\"tenant\":\"" + standing.tenant());
   }
 
   @Override

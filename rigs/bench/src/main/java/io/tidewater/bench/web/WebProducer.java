@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.tidewater.bench.load.Broker;
 import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.protocol.Standing;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,8 +63,14 @@ final class WebProducer implements Broker.Producer {
 
   @Override
   public void send(
-      String id, String type, byte[] payload, long dueAtMillis, Consumer<Answer> answered) {
-    WebJob job = new WebJob(queue, id, type, payload, dueAtMillis, WebJob.newCall(), answered);
+      String id,
+      String type,
+      @Nullable Standing standing,
+      byte[] payload,
+      long dueAtMillis,
+      Consumer<Answer> answered) {
+    WebJob job =
+        new WebJob(queue, id, type, standing, payload, dueAtMillis, WebJob.newCall(), answered);
     loop.execute(() -> {
       if (idle.isEmpty() && all.size() == PROCESSES_MAX) {
         waiting.add(job);

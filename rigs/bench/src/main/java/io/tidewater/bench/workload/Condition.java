@@ -1,7 +1,9 @@
 package io.tidewater.bench.workload;
 
+import io.tidewater.protocol.Priority;
 import java.util.BitSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,8 +23,18 @@ public record Condition(
     boolean eachType,
     int downstream,
     int pool,
+    @Nullable Among among,
     double min,
     double max) {
+
+  /** The jobs of a range of tenants, and of one priority or with null of all. */
+  public record Among(int firstTenant, int lastTenant, @Nullable Priority priority) {
+    public boolean includes(int tenant, Priority given) {
+      return tenant >= firstTenant
+          && tenant <= lastTenant
+          && (priority == null || priority == given);
+    }
+  }
 
   public enum Metric {
     ENQUEUE_MS,
@@ -34,6 +46,7 @@ public record Condition(
     FAILED_RUNS,
     SLOT_SHARE,
     START_SHARE,
+    TURN_SHARE,
     MEMORY_PER_JOB;
 
     boolean isPercentile() {
@@ -56,6 +69,12 @@ public record Condition(
     }
     if (written.has("pool")) {
       text.append(" of ").append(written.get("pool").asString());
+    }
+    if (written.has("priority")) {
+      text.append(" of priority ").append(written.get("priority").asString());
+    }
+    if (written.has("tenants")) {
+      text.append(" of tenants ").append(written.get("tenants"));
     }
     if (eachType) {
       text.append(" for each type");

@@ -50,22 +50,27 @@ public record Workload(
       double[] reshuffleSeconds,
       Schedule slowBy,
       double beatSeconds,
-      Order order) {}
+      Order order,
+      @Nullable Tenants tenants,
+      @Nullable Priorities priorities) {}
 
   /** This share of a group's jobs have one of so many order keys. */
   public record Order(double share, int keys, double zipf) {
     public static final Order NONE = new Order(0, 1, 0);
 
-    /** By the continuous form of Zipf's law, which needs no table of the keys. */
     public int drawRank(RandomGenerator random) {
-      double power = 1 - zipf;
-      double drawn =
-          power == 0
-              ? Math.pow(keys + 1, random.nextDouble())
-              : Math.pow(1 + random.nextDouble() * (Math.pow(keys + 1, power) - 1), 1 / power);
-      return Math.min(keys, (int) drawn) - 1;
+      return new Zipf(keys, zipf).draw(random);
     }
   }
+
+  /**
+   * Tenants are numbered from 1, by rank. {@code flood} is the chance that a job is tenant 0's
+   * instead.
+   */
+  public record Tenants(Zipf others, Schedule flood) {}
+
+  /** The chances of each. */
+  public record Priorities(Schedule high, Schedule low) {}
 
   /** A delayed job is due {@code forSeconds} after it is sent, and not before the given time. */
   public record Delay(Schedule share, Distribution forSeconds, double untilSeconds) {

@@ -10,6 +10,7 @@ import io.tidewater.bench.workload.Workload.Order;
 import io.tidewater.bench.workload.Workload.Pool;
 import io.tidewater.bench.workload.Workload.Repeat;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Priority;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -165,7 +166,7 @@ public final class WorkloadParser {
   private Group group(Field group) {
     group.withKeys(
         "name types zipf share payload_bytes compressible handler_ms calls fail poison delay"
-            + " repeat reshuffle_s slow_by beat_ms order");
+            + " repeat reshuffle_s slow_by beat_ms order tenants priorities");
     int firstType = types;
     types += group.get("types").whole(1, 10 * COUNT_MAX - types);
     return new Group(
@@ -185,7 +186,37 @@ public final class WorkloadParser {
         group.optional("reshuffle_s", WorkloadParser::times, new double[0]),
         slowBy(group),
         group.optional("beat_ms", beat -> beat.positive(Field.HUGE) / 1_000, 0.0),
-        group.optional("order", WorkloadParser::order, Order.NONE));
+        group.optional("order", WorkloadParser::order, Order.NONE),
+        group.has("tenants") ? tenants(group.get("tenants")) : null,
+        group.has("priorities") ? priorities(group.get("priorities")) : null);
+  }
+
+  private static Workload.Tenants tenants(Field tenants) {
+    tenants.withKeys("count zipf flood");
+    return new Workload.Tenants(
+        new Zipf(tenants.get("count").whole(1, 100_000_000), tenants.get("zipf").number(0, 10)),
+        tenants.optional("flood", Field::chance, Schedule.ZERO));
+  }
+
+  private static Workload.Priorities priorities(Field chances) {
+    chances.withKeys("high low");
+    return new Workload.Priorities(
+        chances.optional("high", Field::chance, Schedule.ZERO),
+        chances.optional("low", Field::chance, Schedule.ZERO));
+  }
+
+  private static Condition.@Nullable Among among(Field entry, Metric metric) {
+    if (!entry.has("tenants") && !entry.has("priority") && metric != Metric.TURN_SHARE) {
+      return null;
+    }
+    if (!metric.isPercentile() && metric != Metric.TURN_SHARE) {
+      throw entry.invalid("a condition with no tenants or priority, for this metric");
+    }
+    List<Field> range = entry.has("tenants") ? entry.get("tenants").tuple("first", "last") : null;
+    return new Condition.Among(
+        range == null ? Integer.MIN_VALUE : range.get(0).whole(0, Integer.MAX_VALUE),
+        range == null ? Integer.MAX_VALUE : range.get(1).whole(0, Integer.MAX_VALUE),
+        entry.has("priority") ? entry.get("priority").oneOf(Priority.values()) : null);
   }
 
   private static Order order(Field order) {
@@ -255,7 +286,7 @@ public final class WorkloadParser {
   }
 
   private Condition condition(Field entry) {
-    entry.withKeys("metric min max groups window_s p each_type downstream pool");
+    entry.withKeys("metric min max groups window_s p each_type downstream pool tenants priority");
     Metric metric = entry.get("metric").oneOf(Metric.values());
     boolean ofDownstream = metric == Metric.DOWNSTREAM_USE;
     boolean ofPool = metric == Metric.START_SHARE;
@@ -309,6 +340,7 @@ public final class WorkloadParser {
         entry.optional("each_type", Field::bool, false),
         ofDownstream ? entry.get("downstream").indexIn(downstreamNames) : -1,
         ofPool ? entry.get("pool").indexIn(poolNames) : -1,
+        among(entry, metric),
         min * factor,
         max * factor);
   }

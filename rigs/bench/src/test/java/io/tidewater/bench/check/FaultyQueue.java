@@ -6,11 +6,13 @@ import io.tidewater.bench.plan.Arrivals;
 import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.workload.Workload;
+import io.tidewater.protocol.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A queue in memory that takes all jobs, then runs them one by one, making one kind of mistake. */
 final class FaultyQueue implements Broker, Leftovers {
@@ -155,7 +157,12 @@ final class FaultyQueue implements Broker, Leftovers {
   private final class AnyClient implements Producer, Worker {
     @Override
     public void send(
-        String id, String type, byte[] payload, long dueAtMillis, Consumer<Answer> answered) {
+        String id,
+        String type,
+        @Nullable Standing standing,
+        byte[] payload,
+        long dueAtMillis,
+        Consumer<Answer> answered) {
       answered.accept(enqueue(new Held(id, type, payload, dueAtMillis > 0)));
       unsent.countDown();
     }
