@@ -23,10 +23,10 @@ class ElectionTest {
   }
 
   @Seeds
-  void aSilentLeaderIsReplacedWellWithinASecond(long seed) {
+  void aSilentLeaderIsReplacedWithinHalfASecond(long seed) {
     Cluster cluster = busy(seed);
     cluster.host(1).pause();
-    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(650);
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(450);
     cluster.host(1).resume();
     assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(50);
     assertThat(cluster.machine(1, 1).leading).isFalse();

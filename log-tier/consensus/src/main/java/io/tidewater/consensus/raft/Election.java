@@ -16,6 +16,10 @@ final class Election {
   private static final long BROKEN_SILENCE_MILLIS = 100;
 
   private static final long JITTER_MILLIS = 200;
+
+  /** Pre-votes settle most ties, so a first try needs less of it. */
+  private static final int FIRST_JITTER_PARTS = 4;
+
   private static final long RETRY_MILLIS = 100;
   private static final long HANDICAP_MILLIS_MAX = 1000;
   private static final int DOUBLINGS_MAX = 5;
@@ -79,7 +83,8 @@ final class Election {
 
   void tick() {
     if (leader != 0) {
-      long jitter = isLeaderBroken() ? jitterMillis / 2 : jitterMillis;
+      // A trailing follower cannot win, so the wait is often for the later of the two.
+      long jitter = jitterMillis / FIRST_JITTER_PARTS;
       if (host.now() - heardMillis < silenceLimitMillis() + jitter + handicapMillis()) {
         return;
       }
