@@ -102,7 +102,8 @@ final class Puller {
     long now = clock.wallMillis();
     long oldest = lane.oldestDueAtMillis(now);
     prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
-    metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN;
+    boolean leftByFailover = prompt && relay.sessions().lostJobsWithin(PROMPT_WAIT_MILLIS_MAX);
+    metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN && !leftByFailover;
     reads = prompt ? relay.leader().reads().promptly() : relay.leader().reads();
   }
 

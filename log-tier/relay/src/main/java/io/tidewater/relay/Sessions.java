@@ -141,6 +141,11 @@ final class Sessions {
     return !lapsing.isEmpty();
   }
 
+  /** Whether a dispatcher that may have held jobs was written off so lately. */
+  boolean lostJobsWithin(long millis) {
+    return now() - millis + Drops.LAPSE_MILLIS < lapsesAtMillis;
+  }
+
   /** Runs the action once no dispatcher can start a job that has left the shard by now. */
   void afterDrops(Runnable action) {
     long[] awaited = {byNode.size() + 1};

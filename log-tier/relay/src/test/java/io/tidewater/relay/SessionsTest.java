@@ -60,6 +60,19 @@ class SessionsTest {
   }
 
   @Test
+  void theJobsThatAFailoverLeftBehindAreNotMeteredAsABacklog() {
+    enqueue(0, 10);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    rig.node.execute(node -> node.drainMeter().limit(0));
+    rig.first.pause();
+    rig.world.runFor(1_300);
+    rig.ask(rig.standby, dispatcher -> dispatcher.pull(List.of(MAIL)));
+
+    assertThat(standby.jobIds).hasSize(10);
+  }
+
+  @Test
   void aSilentDispatchersJobsGoToTheStandbyAndComeBackAfterIt() {
     enqueue(0, 10);
     rig.world.runFor(100);
