@@ -33,7 +33,6 @@ final class ClientLink implements Link {
   private static final int UNANSWERED_MAX = 50_000;
   private static final int LARGE_REPLIES_MAX = 4;
   private static final int WAITING_REQUESTS_MAX = 1_000;
-  private static final int CONFIRMATION_TICKS = 5;
 
   /** How long a client may read nothing, and how long a closed one's requests stay charged. */
   private static final long PATIENCE_TICKS = 10_000 / Component.TICK_MILLIS;
@@ -60,7 +59,10 @@ final class ClientLink implements Link {
   private boolean passesOn;
   private int largeReplies;
   private boolean subscribed;
-  private int ticksToFlush;
+
+  /** The desk's tick at which held confirmations go out by themselves, or 0 if none are held. */
+  private long flushAtTick;
+
   private boolean backedUp;
   private boolean ended;
   private long unsentBytesSeen;
@@ -169,9 +171,8 @@ final class ClientLink implements Link {
         && desk.strand.loop().beatNanos() > 0) {
       // A worker's slots do not wait for this, so several can share one system call.
       connection.sendLater(message);
-      if (ticksToFlush == 0) {
-        ticksToFlush = CONFIRMATION_TICKS;
-        desk.watch(this);
+      if (flushAtTick == 0) {
+        flushAtTick = desk.flushLater(this);
       }
     } else {
       connection.send(message);
@@ -189,9 +190,16 @@ final class ClientLink implements Link {
   }
 
   private void sendThen(Message message, Runnable gone) {
-    ticksToFlush = 0;
+    flushAtTick = 0;
     Strand strand = desk.strand;
     connection.send(message, () -> strand.loop().executeDraining(() -> strand.side().run(gone)));
+  }
+
+  void flushIfDue(long tick) {
+    if (flushAtTick == tick) {
+      flushAtTick = 0;
+      connection.flush();
+    }
   }
 
   private long answer(Message message) {
@@ -290,9 +298,6 @@ final class ClientLink implements Link {
       }
       return !unanswered.isEmpty();
     }
-    if (ticksToFlush > 0 && --ticksToFlush == 0) {
-      connection.flush();
-    }
     startWaiting();
     long unsentBytes = connection.unsentBytes();
     stalledTicks = unsentBytes == 0 || unsentBytes < unsentBytesSeen ? 0 : stalledTicks + 1;
@@ -302,6 +307,6 @@ final class ClientLink implements Link {
       close();
     }
     readOnIfCaughtUp();
-    return ticksToFlush > 0 || backedUp || largeReplies > 0 || !waiting.isEmpty();
+    return backedUp || largeReplies > 0 || !waiting.isEmpty();
   }
 }

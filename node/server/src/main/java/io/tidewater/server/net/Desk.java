@@ -1,6 +1,7 @@
 package io.tidewater.server.net;
 
 import io.tidewater.server.runtime.Strand;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +9,10 @@ import java.util.function.IntConsumer;
 
 /** What the client links of one strand share. For that strand's thread. */
 final class Desk {
+  private static final int CONFIRMATION_TICKS = 5;
+
+  private record Flush(ClientLink link, long tick) {}
+
   final Strand strand;
   final EnqueueTurns turns = new EnqueueTurns(System::nanoTime);
 
@@ -15,6 +20,8 @@ final class Desk {
   final IntConsumer delivered;
 
   private final Set<ClientLink> watched = new LinkedHashSet<>();
+  private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private long ticks;
   private int largeRepliesFree;
 
   Desk(Strand strand, int largeReplies, IntConsumer delivered) {
@@ -23,7 +30,17 @@ final class Desk {
     largeRepliesFree = largeReplies;
   }
 
+  /** Returns the tick at which the link will be told to flush. */
+  long flushLater(ClientLink link) {
+    flushes.add(new Flush(link, ticks + CONFIRMATION_TICKS));
+    return ticks + CONFIRMATION_TICKS;
+  }
+
   void tick() {
+    ticks++;
+    while (!flushes.isEmpty() && flushes.element().tick() <= ticks) {
+      flushes.remove().link().flushIfDue(ticks);
+    }
     if (!watched.isEmpty()) {
       List<ClientLink> links = List.copyOf(watched);
       watched.clear();
@@ -32,7 +49,7 @@ final class Desk {
   }
 
   boolean isAtRest() {
-    return watched.isEmpty() && !turns.isAnyWaiting();
+    return watched.isEmpty() && flushes.isEmpty() && !turns.isAnyWaiting();
   }
 
   void watch(ClientLink link) {

@@ -21,6 +21,11 @@ public final class Loops implements AutoCloseable {
   /** A slot stands idle until its worker is read. */
   private static final int BEATS_PER_WORKERS_VISIT = 16;
 
+  /** An enqueue waits for several of these, and a delivery for one. */
+  private static final long LOG_TURN_NANOS = 400_000;
+
+  private static final long DISPATCH_TURN_NANOS = 2_000_000;
+
   private final List<Transport> transports = new ArrayList<>();
   private final WorkerSlack slack = new WorkerSlack();
   private final Transport peers;
@@ -37,8 +42,8 @@ public final class Loops implements AutoCloseable {
     Transport own = open("dispatch", 1, ofWorkers);
     int workerThreads = Math.min(cores / 4, 3);
     front = workerThreads > 0 ? open("workers", workerThreads, ofWorkers) : own;
-    main = new NodeLoop(peers.threads().getFirst(), producers.threads());
-    dispatch = new NodeLoop(own.threads().getFirst(), front.threads());
+    main = new NodeLoop(peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS);
+    dispatch = new NodeLoop(own.threads().getFirst(), front.threads(), DISPATCH_TURN_NANOS);
   }
 
   private Transport open(String name, int threads, Supplier<Pace> paces) {

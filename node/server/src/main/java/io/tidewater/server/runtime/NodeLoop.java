@@ -19,11 +19,11 @@ public final class NodeLoop implements Executor {
   private static final long REST_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Component.RESTING_TICK_MILLIS) - TICK_NANOS;
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
-  private static final long DRAINING_NANOS_MIN = 400_000;
   private static final long DRAINING_NANOS_MAX = 3_000_000;
 
   private final IoThread thread;
   private final Pace pace;
+  private final long turnNanosMin;
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final MpscUnboundedArrayQueue<Runnable> draining = new MpscUnboundedArrayQueue<>(4_096);
   private final AtomicBoolean beat = new AtomicBoolean();
@@ -35,10 +35,15 @@ public final class NodeLoop implements Executor {
   private boolean gathering;
   private boolean flushIsAsked;
   private long flushByNanos;
-  private long turnNanos = DRAINING_NANOS_MIN;
+  private long turnNanos = DRAINING_NANOS_MAX;
 
-  /** It follows the beat of {@code clients}, the threads that read its clients. */
-  public NodeLoop(IoThread thread, List<IoThread> clients) {
+  /**
+   * It follows the beat of {@code clients}, the threads that read its clients.
+   *
+   * @param turnNanosMin how long draining may keep other events and the flush waiting
+   */
+  NodeLoop(IoThread thread, List<IoThread> clients, long turnNanosMin) {
+    this.turnNanosMin = turnNanosMin;
     this.thread = thread;
     pace = clients.getFirst().pace();
     clients.forEach(each -> each.onBeat(this::beat));
@@ -108,7 +113,7 @@ public final class NodeLoop implements Executor {
     // Under a flood of enqueues, draining still gets about half of the thread.
     turnNanos =
         Math.clamp(
-            System.nanoTime() - startNanos - turnTookNanos, DRAINING_NANOS_MIN, DRAINING_NANOS_MAX);
+            System.nanoTime() - startNanos - turnTookNanos, turnNanosMin, DRAINING_NANOS_MAX);
     // Waking for ticks is most of what an idle node does. In a busy one they ride on beats.
     wakeAtNanos = nextTickNanos + (work.isAtRest() ? REST_NANOS : beatNanos());
     if (flushIsAsked && flushByNanos - wakeAtNanos < 0) {
