@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class IoThread {
   /** Work that shares the thread. */
   public interface Guest {
-    /** Follows each round of reads. */
+    /** Follows each round of reads, and must not throw. Other threads are woken after it. */
     void work();
 
     /** Asked before the thread blocks. Whatever makes it true later must call {@link #wake}. */

@@ -5,9 +5,12 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.netty.util.concurrent.Ticker;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -23,11 +26,15 @@ final class Rounds implements IoHandler {
 
   private static final long WAIT_NANOS_MAX = 1_000_000_000;
 
+  /** Set while a thread's guest works. */
+  private static final FastThreadLocal<@Nullable Rounds> WORKING = new FastThreadLocal<>();
+
   private final IoHandler all;
   private final @Nullable IoHandler peers;
   private final Pace pace;
   private final Wait wait = new Wait();
   private final Map<Object, Registration> registrations = new HashMap<>();
+  private final List<Rounds> toWake = new ArrayList<>();
   private volatile IoThread.@Nullable Guest guest;
   private volatile Runnable beatListener = () -> {};
   private volatile @Nullable IoHandler waitingOn;
@@ -91,9 +98,18 @@ final class Rounds implements IoHandler {
     }
     IoThread.Guest present = guest;
     if (present != null) {
-      present.work();
+      work(present);
     }
     return events;
+  }
+
+  /** A thread that was woken for the first message would sleep again before the last. */
+  private void work(IoThread.Guest present) {
+    WORKING.set(this);
+    present.work();
+    WORKING.set(null);
+    toWake.forEach(Rounds::wakeup);
+    toWake.clear();
   }
 
   private int readAll(long waitNanos) {
@@ -121,8 +137,14 @@ final class Rounds implements IoHandler {
   @Override
   public void wakeup() {
     IoHandler sockets = waitingOn;
-    if (sockets != null) {
+    if (sockets == null) {
+      return;
+    }
+    Rounds caller = WORKING.getIfExists();
+    if (caller == null) {
       sockets.wakeup();
+    } else if (!caller.toWake.contains(this)) {
+      caller.toWake.add(this);
     }
   }
 
