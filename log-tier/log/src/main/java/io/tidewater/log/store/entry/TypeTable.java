@@ -26,6 +26,7 @@ public final class TypeTable<R extends TypeTable.Row> {
     private final TypeName name;
     private final byte[] utf8;
     private final int queueBytes;
+    private final Priority priority;
     private final long hash;
     private @Nullable Row withSameHash;
 
@@ -35,6 +36,7 @@ public final class TypeTable<R extends TypeTable.Row> {
       byte[] type = name.type().getBytes(UTF_8);
       utf8 = ByteBuffer.allocate(queue.length + type.length).put(queue).put(type).array();
       queueBytes = queue.length;
+      priority = name.priority();
       hash = hashOf(queue, type);
     }
 
@@ -42,8 +44,8 @@ public final class TypeTable<R extends TypeTable.Row> {
       return name;
     }
 
-    private boolean isFor(byte[] queue, byte[] type, Priority priority) {
-      return name.priority() == priority
+    private boolean isFor(byte[] queue, byte[] type, Priority wanted) {
+      return priority == wanted
           && Arrays.equals(utf8, 0, queueBytes, queue, 0, queue.length)
           && Arrays.equals(utf8, queueBytes, utf8.length, type, 0, type.length);
     }
@@ -71,8 +73,9 @@ public final class TypeTable<R extends TypeTable.Row> {
         return (R) row;
       }
     }
-    R added =
-        newRow.apply(new TypeName(new String(queue, UTF_8), new String(type, UTF_8)).at(priority));
+    // A name that all of a queue's types share stays in the cache.
+    String queueName = new String(queue, UTF_8).intern();
+    R added = newRow.apply(new TypeName(queueName, new String(type, UTF_8)).at(priority));
     oldestFirst.add(added);
     link(added);
     return added;

@@ -1,5 +1,6 @@
 package io.tidewater.log.store.resend;
 
+import java.util.Arrays;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.EnqueueResult;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,7 @@ public final class SenderMarks {
         if (answers != null) {
           answers.values().forEach(serials -> serials.removeThrough(to - 1));
           answers.values().removeIf(SortedLongs::isEmpty);
+          answers = answers.isEmpty() ? null : answers;
         }
       }
     }
@@ -58,8 +59,12 @@ public final class SenderMarks {
     }
 
     long[] listOpen() {
-      return LongStream.concat(LongStream.of(toArray()), LongStream.of(newest).filter(this::isOpen))
-          .toArray();
+      if (newest < floor) {
+        return toArray();
+      }
+      long[] open = Arrays.copyOf(toArray(), size() + 1);
+      open[size()] = newest;
+      return open;
     }
 
     void addOpen(SortedLongs to, long[] serials) {
