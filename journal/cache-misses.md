@@ -26,8 +26,8 @@ Nodes with like settings differ by about 3%. The workload was the brownout with 
 |---|---|---|---|
 | G1 with compressed pointers and huge pages | -12% calm, -19% in the recovery | -14% | No: pauses of 4 to 12 ms, several times a second on each node |
 | Generational Shenandoah with huge pages | -4% | +115% | No |
-| Huge pages for compiled code | -2% to -8% | | No: the larger gains did not repeat when the nodes were swapped |
-| And for ZGC's heap, by `MADV_COLLAPSE` | No more than that; the generator gained nothing either | | No: it also took 8 s |
+| Huge pages for compiled code | -2% to -8% | | [Later](huge-pages.md). The larger gains did not repeat when the nodes were swapped |
+| And for ZGC's heap, by `MADV_COLLAPSE` | No more than that; the generator gained nothing either | | [Later](huge-pages.md), when it did gain |
 | Allocation prefetched 512 bytes ahead | 0 | | No |
 | No uncommon traps, no unrolling, little inlining | +13% | -50% | No |
 | `-XX:InlineSmallCode=1000` alone | +3% | -14% and -29% | No: a node that runs for days would only lose |
@@ -41,6 +41,21 @@ A profile by line put 5 us a job in finding a type by name, four times and throu
 
 Our guess is that a profile by line overstates each miss. Stalls overlap, with each other and with the stores of allocation, so removing one uncovers the next.
 For that reason we did not go on to the Java client, where the same kind of lines add up to 9 us a job.
+
+## A second pass
+
+A profile of 0a8de011 at 27,000 jobs/s on 12 cores again had no peak but the [codec](record-codec.md#generated-classes). These lines were removed. The figures are their µs a job in that profile, calm and in a recovery, and so more than was gained.
+
+| Line | Before | Change |
+|---|---|---|
+| Hash sets of leases and workers in the dispatcher | 0.7, 2.3 | `Chain`, whose members bring their links |
+| A sender's array of open serials, and its emptied map of answers | 1.1, 1.5 | The newest serial is a field, and an empty map goes |
+| The balancer's look at every type, 20 times a second | 0.9, 1.1 | None while a pool takes every type and nothing waits |
+
+**Prefetching did not pay.** Misses in a short loop overlap, so we read each type's row, job's row and sender's mark in such a loop before applying an entry ([the patch](cache-misses-prefetch.patch)).
+We expected 40% of the time to apply. One node against two others took 2.45 µs against 2.72 and 2.60 when calm, and 3.94 against 4.15 and 4.21 in a recovery. That is 0.6 µs a job in all, for 90 lines that do nothing.
+
+**Copies are not the cost.** A payload is still copied about eleven times, but a copy of 2.6 KB takes 0.1 to 0.3 µs. Only the four or five that make new arrays could go, and only if every record held a slice with an owner.
 
 ## What would be left
 

@@ -1,8 +1,17 @@
 package io.tidewater.server;
 
+import io.tidewater.platform.HugePages;
+import io.tidewater.platform.Linux;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.ref.Reference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings the heap to its usual size beside a node that has just started. A heap that grows under
@@ -14,6 +23,10 @@ public final class HeapGrowth {
 
   /** Small enough for the collector's ordinary pages. */
   private static final int PIECE_BYTES = 128 << 10;
+
+  private static final int MOVE_BYTES = 32 << 20;
+  private static final int RESTS_PER_WAIT = 10;
+  private static final Logger LOG = LoggerFactory.getLogger(HeapGrowth.class);
 
   private HeapGrowth() {}
 
@@ -27,8 +40,36 @@ public final class HeapGrowth {
           .start(() -> {
             growTo(usualBytes);
             System.gc();
+            if (Linux.IS_HERE) {
+              moveToHugePages();
+            }
           });
     }
+  }
+
+  /**
+   * ZGC's heap is shared memory, which Linux gives small pages by default. Huge ones save the state
+   * machines a tenth of their time: see journal/huge-pages.md.
+   */
+  private static void moveToHugePages() {
+    try {
+      for (MemorySegment heap : HugePages.mappingsOf("/memfd:java_heap")) {
+        for (long at = 0; at < heap.byteSize(); at += MOVE_BYTES) {
+          moveGivingWay(heap.asSlice(at, Math.min(MOVE_BYTES, heap.byteSize() - at)));
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.info("The heap stays on small pages: {}", e.toString());
+    }
+  }
+
+  /** All of it takes some seconds of a core, so a wait for one is followed by a longer rest. */
+  private static void moveGivingWay(MemorySegment piece) throws InterruptedException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long idleNanos = System.nanoTime() - threads.getCurrentThreadCpuTime();
+    HugePages.move(piece);
+    long waitedNanos = System.nanoTime() - threads.getCurrentThreadCpuTime() - idleNanos;
+    Thread.sleep(Duration.ofNanos(RESTS_PER_WAIT * waitedNanos));
   }
 
   private static void growTo(long bytes) {

@@ -109,7 +109,6 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:+UseG1GC",
         "-Xms" + Math.min(heapBytes, 512 * MIB) / MIB + "m",
         "-XX:MaxGCPauseMillis=10",
-        "-XX:+UseTransparentHugePages",
         // Payloads of 1 MiB must not each take a region of their own.
         "-XX:G1HeapRegionSize=4m");
   }
@@ -140,6 +139,8 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
     if (Linux.IS_HERE) {
       // The C library keeps what RocksDB and the compiler have freed, and that counts as in use.
       flags.add("-XX:TrimNativeHeapInterval=1000");
+      // For compiled code and G1's heap. ZGC would warn that its own gets none: see HeapGrowth.
+      flags.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
     }
     if (cores > 4 && totalBytes <= 1024 * MIB) {
       flags.addAll(List.of("-XX:CICompilerCount=3", "-XX:ParallelGCThreads=4"));

@@ -1,9 +1,9 @@
 package io.tidewater.log.store.resend;
 
-import java.util.Arrays;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.EnqueueResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
