@@ -75,7 +75,7 @@ final class Engine {
   Engine(Tidewater.Builder options, Transport transport, EventLoop loop) {
     this.loop = loop;
     timer = new Timer(loop, drain);
-    sockets = new Sockets(transport, loop, options.tls, options.token, this::run);
+    sockets = new Sockets(transport, loop, options, this::run);
     core =
         new ClientCore(
             CLOCK,

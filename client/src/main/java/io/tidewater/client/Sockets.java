@@ -1,7 +1,6 @@
 package io.tidewater.client;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import io.tidewater.client.core.Dialer;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.message.Link;
@@ -9,6 +8,7 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Pipe;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.Settings;
 import io.tidewater.transport.Transport;
@@ -32,23 +32,28 @@ final class Sockets implements Dialer {
   private final EventLoop loop;
   private final Settings settings;
   private final String token;
+  private final Pipe.@Nullable Host host;
   private final Executor core;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean metAnotherCluster = new AtomicBoolean();
 
-  Sockets(
-      Transport transport, EventLoop loop, @Nullable SslContext tls, String token, Executor core) {
+  Sockets(Transport transport, EventLoop loop, Tidewater.Builder options, Executor core) {
     this.transport = transport;
     this.loop = loop;
-    this.token = token;
+    token = options.token;
+    host = options.host;
     this.core = core;
-    settings = PLAIN.withTls(tls);
+    settings = PLAIN.withTls(options.tls);
   }
 
   @Override
   public Link dial(String address, long clusterId, int node, Listener listener) {
     Handshake.Hello hello = Handshake.Hello.ofClient(clusterId, node, token);
-    Connection connection = transport.connect(loop, address, hello, settings, receiverOf(listener));
+    Events events = new Events(listener);
+    if (host != null && host.isMeant(address, hello)) {
+      return new Pipe(loop, host, hello, events);
+    }
+    Connection connection = transport.connect(loop, address, hello, settings, events);
     connections.add(connection);
     return connection;
   }
@@ -61,43 +66,67 @@ final class Sockets implements Dialer {
     connections.forEach(Connection::close);
   }
 
-  private Receiver receiverOf(Listener listener) {
-    return new Receiver() {
-      @Override
-      public void opened(Connection connection) {
-        core.execute(listener::opened);
-      }
+  private final class Events implements Receiver, Pipe.End {
+    private final Listener listener;
 
-      @Override
-      public void received(Connection connection, List<Message> messages, int bytes) {
-        core.execute(() -> messages.forEach(listener::received));
-      }
+    Events(Listener listener) {
+      this.listener = listener;
+    }
 
-      @Override
-      public void beat(Connection connection) {
-        core.execute(listener::beat);
-      }
+    @Override
+    public void opened(Connection connection) {
+      opened();
+    }
 
-      @Override
-      public void closed(Connection connection, TransportException cause) {
-        connections.remove(connection);
-        String reason = String.valueOf(cause.getMessage());
-        if (cause.kind() == TransportException.Kind.UNAUTHORIZED) {
-          core.execute(() -> listener.denied("unauthorized", reason));
-        } else if (cause.kind() == TransportException.Kind.WRONG_CLUSTER) {
-          // Workers stop only once most seeds say so, and until then have no other way to tell.
-          if (!metAnotherCluster.getAndSet(true)) {
-            LOG.warn("If this client's cluster has been replaced, start a new client: {}", reason);
-          }
-          core.execute(() -> listener.denied(Failure.WRONG_CLUSTER, reason));
-        } else if (cause.isMisconfiguration()) {
-          core.execute(() -> listener.denied("misconfigured", reason));
-        } else if (cause.kind() == TransportException.Kind.BUSY) {
-          core.execute(() -> listener.turnedAway(reason));
-        } else {
-          core.execute(() -> listener.closed(reason));
+    @Override
+    public void opened() {
+      core.execute(listener::opened);
+    }
+
+    @Override
+    public void received(Connection connection, List<Message> messages, int bytes) {
+      received(messages);
+    }
+
+    @Override
+    public void received(List<Message> messages) {
+      core.execute(() -> messages.forEach(listener::received));
+    }
+
+    @Override
+    public void beat(Connection connection) {
+      beat();
+    }
+
+    @Override
+    public void beat() {
+      core.execute(listener::beat);
+    }
+
+    @Override
+    public void closed(Connection connection, TransportException cause) {
+      connections.remove(connection);
+      closed(cause);
+    }
+
+    @Override
+    public void closed(TransportException cause) {
+      String reason = String.valueOf(cause.getMessage());
+      if (cause.kind() == TransportException.Kind.UNAUTHORIZED) {
+        core.execute(() -> listener.denied("unauthorized", reason));
+      } else if (cause.kind() == TransportException.Kind.WRONG_CLUSTER) {
+        // Workers stop only once most seeds say so, and until then have no other way to tell.
+        if (!metAnotherCluster.getAndSet(true)) {
+          LOG.warn("If this client's cluster has been replaced, start a new client: {}", reason);
         }
+        core.execute(() -> listener.denied(Failure.WRONG_CLUSTER, reason));
+      } else if (cause.isMisconfiguration()) {
+        core.execute(() -> listener.denied("misconfigured", reason));
+      } else if (cause.kind() == TransportException.Kind.BUSY) {
+        core.execute(() -> listener.turnedAway(reason));
+      } else {
+        core.execute(() -> listener.closed(reason));
       }
-    };
+    }
   }
 }

@@ -13,6 +13,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Topology;
 import io.tidewater.transport.Addresses;
+import io.tidewater.transport.Pipe;
 import io.tidewater.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -229,6 +230,7 @@ public final class Tidewater implements AutoCloseable {
     final List<String> servers;
     String token = "";
     @Nullable SslContext tls;
+    Pipe.@Nullable Host host;
     long timeoutMillis = ClientCore.TIMEOUT_MILLIS_MAX;
     int connectionsMax = ClientCore.CONNECTIONS_DEFAULT;
     private @Nullable EnqueueHook enqueueHook;
@@ -288,6 +290,12 @@ public final class Tidewater implements AutoCloseable {
     /** For Tidewater's own programs: an application's Netty is not the client's. Null is no TLS. */
     public Builder tls(@Nullable SslContext context) {
       tls = context;
+      return this;
+    }
+
+    /** For Tidewater's own gateway: it reaches this node with no socket. */
+    public Builder within(Pipe.Host node) {
+      host = node;
       return this;
     }
 

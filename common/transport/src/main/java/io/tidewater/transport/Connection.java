@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * handshake ends wait for it, and those sent close together cost one wake-up and one write.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures of I/O arrive as the channel's end.
-public final class Connection implements Link {
+public final class Connection implements Line {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int HANDSHAKE_BYTES_MAX = 8 << 10;
   private static final long MOVE_RETRY_NANOS = 10_000_000;
@@ -69,11 +68,12 @@ public final class Connection implements Link {
     scheduleWrite();
   }
 
-  /** Queues a message to share the write of the next one, or of {@link #flush}. */
+  @Override
   public void sendLater(Message message) {
     outbound.add(message, null);
   }
 
+  @Override
   public void flush() {
     scheduleWrite();
   }
@@ -88,6 +88,7 @@ public final class Connection implements Link {
   }
 
   /** Closes, and tells the other side why. On the connection's thread that happens at once. */
+  @Override
   public void turnAway(TransportException cause) {
     if (home.isCurrent()) {
       deny(cause);
@@ -96,7 +97,7 @@ public final class Connection implements Link {
     }
   }
 
-  /** While false nothing more is read, which holds the sender back. It is not taken for dead. */
+  @Override
   public void setReading(boolean reading) {
     if (this.reading != reading) {
       this.reading = reading;
@@ -118,7 +119,7 @@ public final class Connection implements Link {
     readSizes.limit(bytesMax);
   }
 
-  /** Bytes that are encoded and wait for room in the socket. */
+  @Override
   public long unsentBytes() {
     return outbound.unsentBytes();
   }
@@ -133,6 +134,7 @@ public final class Connection implements Link {
     return welcome;
   }
 
+  @Override
   public @Nullable SocketAddress remoteAddress() {
     Channel current = channel;
     return current == null ? null : current.remoteAddress();

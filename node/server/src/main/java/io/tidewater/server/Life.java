@@ -29,6 +29,7 @@ import io.tidewater.server.security.Tls;
 import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.RocksIndex;
 import io.tidewater.transport.Addresses;
+import io.tidewater.transport.Pipe;
 import io.tidewater.transport.Settings;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -100,7 +101,7 @@ final class Life implements AutoCloseable {
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
       open(loops.front().listen(Addresses.parse(config.listen()), listening, acceptor));
-      open(new Gateway(gatewayOf(config, memory)));
+      open(new Gateway(gatewayOf(config, memory, acceptor)));
       open(disk::closeFiles);
       RocksIndex index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
       Pools pools = open(new Pools(loop, cores));
@@ -139,7 +140,7 @@ final class Life implements AutoCloseable {
     return config.quotaBytesOn(disk.totalBytes());
   }
 
-  private GatewaySettings gatewayOf(ServerConfig config, MemoryPlan memory) {
+  private GatewaySettings gatewayOf(ServerConfig config, MemoryPlan memory, Pipe.Host self) {
     Tls tls = security.tls();
     return new GatewaySettings(
         Addresses.parse(config.httpListen()),
@@ -148,7 +149,10 @@ final class Life implements AutoCloseable {
         tls == null ? null : tls.httpPort(),
         () -> tls == null ? Double.POSITIVE_INFINITY : tls.expiry().getEpochSecond(),
         security::tokens,
-        () -> Tidewater.builder(config.advertise()).tls(tls == null ? null : tls.dialling()),
+        () ->
+            Tidewater.builder(config.advertise())
+                .within(self)
+                .tls(tls == null ? null : tls.dialling()),
         () -> ready,
         () -> cutOff,
         () -> time.getAsLong(),

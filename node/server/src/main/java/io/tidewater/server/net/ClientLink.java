@@ -17,7 +17,7 @@ import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Audit;
 import io.tidewater.server.security.Guard;
-import io.tidewater.transport.Connection;
+import io.tidewater.transport.Line;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -42,7 +42,7 @@ final class ClientLink implements Link {
 
   private final Desk desk;
   private final ByteBudget enqueues;
-  private final Connection connection;
+  private final Line connection;
   private final ReadGate gate;
   private final Guard.@Nullable Pass pass;
   private final Audit audit = new Audit();
@@ -69,11 +69,7 @@ final class ClientLink implements Link {
   private int stalledTicks;
 
   ClientLink(
-      Desk desk,
-      ByteBudget enqueues,
-      Connection connection,
-      ReadGate gate,
-      Guard.@Nullable Pass pass) {
+      Desk desk, ByteBudget enqueues, Line connection, ReadGate gate, Guard.@Nullable Pass pass) {
     this.desk = desk;
     this.enqueues = enqueues;
     this.connection = connection;

@@ -3,6 +3,7 @@ package io.tidewater.server.net;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.transport.Connection;
+import io.tidewater.transport.Line;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 import java.util.List;
@@ -21,11 +22,11 @@ final class ClientProxy implements Receiver {
     @Nullable Connection dial(int node, Receiver receiver);
   }
 
-  private final Connection client;
+  private final Line client;
   private final @Nullable Connection member;
   private long unsentBytes;
 
-  ClientProxy(Connection client, int node, Dialer dialer) {
+  ClientProxy(Line client, int node, Dialer dialer) {
     this.client = client;
     member = dialer.dial(node, this);
     if (member == null) {
@@ -64,7 +65,7 @@ final class ClientProxy implements Receiver {
     from.setReading(unsentBytes <= UNSENT_BYTES_MAX);
   }
 
-  private static void forward(List<Message> messages, Connection to, Runnable gone) {
+  private static void forward(List<Message> messages, Line to, Runnable gone) {
     if (messages.isEmpty()) {
       gone.run();
     } else {

@@ -7,6 +7,8 @@ import io.tidewater.protocol.wire.Tag;
 import io.tidewater.server.node.DispatchSide;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.transport.Connection;
+import io.tidewater.transport.Line;
+import io.tidewater.transport.Pipe;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 import java.util.List;
@@ -18,13 +20,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries what happens on a client's connection from its I/O thread to the state machines. */
-final class ClientSession implements Receiver {
+final class ClientSession implements Receiver, Pipe.End {
   private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
 
   private static final long ENQUEUE_TAG =
       Objects.requireNonNull(ShardRequest.Enqueue.class.getAnnotation(Tag.class)).value();
 
   private final Clients clients;
+  private final Line connection;
   private final Seats.Seat seat;
   private final ReadGate gate;
   private final Function<Desk, ClientLink> links;
@@ -39,12 +42,14 @@ final class ClientSession implements Receiver {
 
   ClientSession(
       Clients clients,
+      Line connection,
       Seats.Seat seat,
       ReadGate gate,
       Function<Desk, ClientLink> links,
       ClientProxy.Dialer members) {
     this.members = members;
     this.clients = clients;
+    this.connection = connection;
     this.seat = seat;
     this.gate = gate;
     this.links = links;
@@ -52,12 +57,27 @@ final class ClientSession implements Receiver {
   }
 
   @Override
-  public void opened(Connection connection) {
+  public void opened(Connection socket) {
+    opened();
+  }
+
+  @Override
+  public void opened() {
     clients.add(logLink);
   }
 
   @Override
-  public void received(Connection connection, List<Message> messages, int bytes) {
+  public void received(Connection socket, List<Message> messages, int bytes) {
+    take(messages, bytes);
+  }
+
+  /** They share the sender's memory, and only enqueues are large, which have their own budget. */
+  @Override
+  public void received(List<Message> messages) {
+    take(messages, 0);
+  }
+
+  private void take(List<Message> messages, int bytes) {
     try {
       for (Message message : messages) {
         seat.noteRequest(message);
@@ -71,14 +91,14 @@ final class ClientSession implements Receiver {
       messages = messages.subList(1, messages.size());
     }
     if (proxy == null) {
-      serve(connection, messages, bytes);
+      serve(messages, bytes);
     } else {
       gate.arrived(bytes, 0);
       proxy.fromClient(messages, () -> gate.handled(bytes));
     }
   }
 
-  private void serve(Connection connection, List<Message> messages, int bytes) {
+  private void serve(List<Message> messages, int bytes) {
     long enqueueBytes = 0;
     int forDispatch = 0;
     for (Message message : messages) {
@@ -111,14 +131,19 @@ final class ClientSession implements Receiver {
   }
 
   @Override
-  public void incomplete(Connection connection, int frameBytes, int arrivedBytes, long tag) {
+  public void incomplete(Connection socket, int frameBytes, int arrivedBytes, long tag) {
     if (tag >= 0) {
       gate.incomplete(frameBytes, arrivedBytes, tag == ENQUEUE_TAG);
     }
   }
 
   @Override
-  public void closed(Connection connection, TransportException cause) {
+  public void closed(Connection socket, TransportException cause) {
+    closed(cause);
+  }
+
+  @Override
+  public void closed(TransportException cause) {
     LOG.debug("The client at {} has gone: {}", connection.remoteAddress(), cause.getMessage());
     seat.leave();
     gate.close();

@@ -9,7 +9,7 @@ import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
-import io.tidewater.transport.Receiver;
+import io.tidewater.transport.Line;
 import io.tidewater.transport.TransportException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,15 +46,22 @@ public final class Clients {
   }
 
   /** Called on the connection's I/O thread. Without a pass the client may do everything. */
-  Receiver accept(Connection connection, Guard.@Nullable Pass pass, ClientProxy.Dialer members)
+  ClientSession accept(Line connection, Guard.@Nullable Pass pass, ClientProxy.Dialer members)
       throws TransportException {
     Seats.Seat seat = seats.take(connection::turnAway);
-    connection.limitFrames(FRAME_BYTES_MAX);
     int readBytes = limits.readBytesAmong(seats.taken());
-    connection.limitReads(readBytes);
+    if (connection instanceof Connection socket) {
+      socket.limitFrames(FRAME_BYTES_MAX);
+      socket.limitReads(readBytes);
+    }
     ReadGate gate = new ReadGate(connection::setReading, readBytes, enqueues, partialFrames);
     return new ClientSession(
-        this, seat, gate, desk -> new ClientLink(desk, enqueues, connection, gate, pass), members);
+        this,
+        connection,
+        seat,
+        gate,
+        desk -> new ClientLink(desk, enqueues, connection, gate, pass),
+        members);
   }
 
   public void tickLogSide() {
@@ -123,8 +130,10 @@ public final class Clients {
     open.forEach(link -> link.closeUnlessAmong(tokens));
   }
 
-  void moveToProducerThreads(Connection connection) {
-    loops.producers().adopt(connection);
+  void moveToProducerThreads(Line connection) {
+    if (connection instanceof Connection socket) {
+      loops.producers().adopt(socket);
+    }
   }
 
   void add(ClientLink link) {

@@ -6,11 +6,13 @@ import io.tidewater.server.security.Security;
 import io.tidewater.transport.Acceptor;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Line;
+import io.tidewater.transport.Pipe;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 
 /** Admits connections to the native port, as a peer's or a client's. It runs on I/O threads. */
-public final class NativeAcceptor implements Acceptor {
+public final class NativeAcceptor implements Acceptor, Pipe.Host {
   private final AddressBook book;
   private final Security security;
   private final Peers peers;
@@ -45,16 +47,32 @@ public final class NativeAcceptor implements Acceptor {
 
   @Override
   public Receiver accept(Connection connection, Handshake.Hello hello) throws TransportException {
-    if (!serving) {
-      throw new TransportException(TransportException.Kind.BUSY, "the node is starting");
+    if (hello.fromNode() == 0) {
+      return admit(connection, hello);
     }
-    if (hello.fromNode() != 0) {
-      security.admitPeer(connection.tlsSession(), hello.token());
-      return peers.accept(hello.fromNode());
-    }
+    checkServing();
+    security.admitPeer(connection.tlsSession(), hello.token());
+    return peers.accept(hello.fromNode());
+  }
+
+  @Override
+  public boolean isMeant(String address, Handshake.Hello hello) {
+    return address.equals(book.addressOf(book.self()))
+        && (hello.toNode() == 0 || hello.toNode() == book.self());
+  }
+
+  @Override
+  public ClientSession admit(Line connection, Handshake.Hello hello) throws TransportException {
+    checkServing();
     return clients.accept(
         connection,
         security.admitClient(hello.token()),
         (node, receiver) -> peers.connectAsClient(node, hello.token(), receiver));
+  }
+
+  private void checkServing() throws TransportException {
+    if (!serving) {
+      throw new TransportException(TransportException.Kind.BUSY, "the node is starting");
+    }
   }
 }

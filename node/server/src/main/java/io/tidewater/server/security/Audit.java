@@ -5,7 +5,7 @@ import io.tidewater.protocol.Text;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.transport.Connection;
+import io.tidewater.transport.Line;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +23,7 @@ public final class Audit {
    * For each request of one connection that its sender may make. The pass is null where no token is
    * needed.
    */
-  public void note(Message message, Guard.@Nullable Pass pass, Connection connection) {
+  public void note(Message message, Guard.@Nullable Pass pass, Line connection) {
     String action = actionOf(message);
     if (action != null && message instanceof ShardRequest.Sweep sweep) {
       boolean goesOn = sweep.cursor().length > 0 && action.equals(lastSweep);
