@@ -40,8 +40,8 @@ public interface Background {
   default void flushWithin(long nanos) {}
 
   /**
-   * Whether the node is between two beats. Its clients are read at the next, within 9 ms, and a
-   * flush follows. What waits for that shares an entry, a sync or a packet with what they bring.
+   * Whether the node is between two beats. Its clients are read at the next, and a flush follows.
+   * What waits for that shares an entry, a sync or a packet with what they bring.
    */
   default boolean isGathering() {
     return false;

@@ -32,6 +32,7 @@ public final class NodeLoop implements Executor {
 
   private long nextTickNanos = System.nanoTime();
   private long wakeAtNanos = nextTickNanos;
+  private long beatAtNanos = nextTickNanos;
   private boolean gathering;
   private boolean flushIsAsked;
   private long flushByNanos;
@@ -99,7 +100,10 @@ public final class NodeLoop implements Executor {
   }
 
   private void round(Component work, long startNanos) {
-    gathering = !beat.getAndSet(false) && beatNanos() > 0;
+    boolean isBeat = beat.getAndSet(false);
+    beatAtNanos = isBeat ? startNanos : beatAtNanos;
+    // A thread that reads clients may be held up, and must not hold up the log.
+    gathering = !isBeat && startNanos - beatAtNanos < 2 * beatNanos();
     // Events go first, so that after a pause timeouts see what arrived meanwhile.
     inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
     long turnTookNanos = draining.isEmpty() ? 0 : takeDrainingTurn();
