@@ -340,3 +340,5 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Some wrong command lines exited 1](wrong-command-line-exits-1.md)
 - [A full node with young shards stopped on a damaged log, though it had peers](young-shard-seems-alone.md)
 - [Losing a zone stopped a shard that was moving within it](zone-lost-in-a-move.md)
+- [`chaos` did not know that another queue's lease can spare a job](chaos-counts-company-by-queue.md)
+- [A job ran again some milliseconds before the end of its recorded lease](rerun-just-before-recorded-end.md)

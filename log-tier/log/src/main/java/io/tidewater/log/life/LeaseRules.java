@@ -90,10 +90,22 @@ final class LeaseRules {
       case Release release ->
           (outdated ? rerun(job, release.snoozeMillis()) : release(job, release))
               .endingLease(id, Action.RELEASE);
-      case Lose lose -> (outdated ? rerun(job, 0) : lose(job, lose)).endingLease(id, Action.EXPIRE);
+      case Lose lose ->
+          afterLeaseOf(job, outdated ? rerun(job, 0) : lose(job, lose))
+              .endingLease(id, Action.EXPIRE);
       case Complete _, Move _ ->
           rerun(job, 0).counting(Count.COMPLETED).endingLease(id, Action.COMPLETE);
     };
+  }
+
+  /** A dispatcher ends a lease before its record does, by the time that the record took to come. */
+  private static Decision afterLeaseOf(Unfinished job, Decision loss) {
+    if (job instanceof Leased leased && loss.change() instanceof Become(Waiting next)) {
+      long dueAt = Math.max(next.dueAtMillis(), leased.lease().endsAtMillis());
+      return become(new Waiting(dueAt, next.hold(), next.past(), next.payload()))
+          .counting(loss.count());
+    }
+    return loss;
   }
 
   private Leased extended(Unfinished job, Extend extend) {

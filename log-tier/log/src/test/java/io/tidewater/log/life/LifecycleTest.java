@@ -9,6 +9,7 @@ import io.tidewater.log.life.Decision.Exit;
 import io.tidewater.log.life.Decision.Stay;
 import io.tidewater.log.life.JobEvent.Complete;
 import io.tidewater.log.life.JobEvent.Discard;
+import io.tidewater.log.life.JobEvent.Lose;
 import io.tidewater.log.life.JobEvent.OfRun;
 import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobState.Blocked;
@@ -129,6 +130,19 @@ class LifecycleTest {
 
   private static boolean leavesForGood(Step step) {
     return step.decision().change() instanceof Exit && !(step.event() instanceof Discard);
+  }
+
+  @Test
+  void aLostJobIsNotDueBeforeItsRecordedLeaseEnds() {
+    for (Step step :
+        steps(step ->
+            step.event() instanceof Lose
+                && step.before() instanceof Leased
+                && step.after().stream().anyMatch(Waiting.class::isInstance))) {
+      assertThat(((Waiting) step.after().getFirst()).dueAtMillis())
+          .as("%s", step)
+          .isGreaterThanOrEqualTo(((Leased) step.before()).lease().endsAtMillis());
+    }
   }
 
   /** {@code Settlement.tryComplete} counts on this. */
