@@ -88,6 +88,14 @@ public final class PolicyEdit {
     return this;
   }
 
+  /**
+   * Dead letters are deleted so long after they died, but for salvaged ones. By default they stay.
+   */
+  public PolicyEdit keepDead(Duration time) {
+    set = set.withKeepDead(time.toMillis());
+    return this;
+  }
+
   /** Makes these fields inherit again. */
   public PolicyEdit clear(PolicyChange.Field... fields) {
     cleared.addAll(List.of(fields));

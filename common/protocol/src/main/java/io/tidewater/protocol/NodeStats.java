@@ -112,7 +112,8 @@ public record NodeStats(
       long failed,
       long removed,
       @Extension(value = 160, advisory = true) @Nullable Long leased,
-      @Extension(value = 709, advisory = true) @Nullable Long blockedJobs) {
+      @Extension(value = 709, advisory = true) @Nullable Long blockedJobs,
+      @Extension(value = 752, advisory = true) @Nullable Long agedOutLetters) {
     public LogType(
         TypeName name,
         long unfinished,
@@ -136,6 +137,7 @@ public record NodeStats(
           failed,
           removed,
           null,
+          null,
           null);
     }
 
@@ -158,7 +160,8 @@ public record NodeStats(
               failed,
               removed,
               count,
-              blockedJobs);
+              blockedJobs,
+              agedOutLetters);
     }
 
     public long blocked() {
@@ -180,7 +183,17 @@ public record NodeStats(
               failed,
               removed,
               leased,
-              count);
+              count,
+              agedOutLetters);
+    }
+
+    /** Those of the removed that were dead letters past {@code keep_dead_ms}. */
+    public long agedOut() {
+      return agedOutLetters == null ? 0 : agedOutLetters;
+    }
+
+    public LogType withAgedOut(long count) {
+      return count == agedOut() ? this : Records.with(LogType.class, this, "agedOutLetters", count);
     }
 
     /** A list of types must fit a message, and a small node. This is some 50,000 short names. */

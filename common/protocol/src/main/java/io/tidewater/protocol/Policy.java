@@ -24,9 +24,11 @@ public record Policy(
     @Nullable Map<String, String> labels,
     @Extension(83) @Nullable String limit,
     @Extension(84) @Nullable Long expiresInMillis,
-    @Extension(value = 702, advisory = true) @Nullable Integer keyConcurrency) {
+    @Extension(value = 702, advisory = true) @Nullable Integer keyConcurrency,
+    @Extension(value = 750, advisory = true) @Nullable Long keepDeadMillis) {
   public static final Policy EMPTY =
-      new Policy(null, null, null, null, null, null, null, null, null, null, null, null, null);
+      new Policy(
+          null, null, null, null, null, null, null, null, null, null, null, null, null, null);
 
   /** The label of a queue's policy that holds its SQS retention period, in seconds. */
   private static final String RETENTION_LABEL = "sqs:MessageRetentionPeriod";
@@ -94,6 +96,10 @@ public record Policy(
     return Records.with(Policy.class, this, "keyConcurrency", jobs);
   }
 
+  public Policy withKeepDead(@Nullable Long millis) {
+    return Records.with(Policy.class, this, "keepDeadMillis", millis);
+  }
+
   /** This policy, with its gaps filled from another. */
   public Policy over(Policy base) {
     return new Policy(
@@ -109,6 +115,7 @@ public record Policy(
         labels != null ? labels : base.labels,
         limit != null ? limit : base.limit,
         expiresInMillis != null ? expiresInMillis : base.expiresInMillis,
-        keyConcurrency != null ? keyConcurrency : base.keyConcurrency);
+        keyConcurrency != null ? keyConcurrency : base.keyConcurrency,
+        keepDeadMillis != null ? keepDeadMillis : base.keepDeadMillis);
   }
 }

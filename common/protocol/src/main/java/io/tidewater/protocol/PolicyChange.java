@@ -57,7 +57,8 @@ public record PolicyChange(
     LABELS,
     LIMIT,
     EXPIRES_IN_MS,
-    KEY_CONCURRENCY
+    KEY_CONCURRENCY,
+    KEEP_DEAD_MS
   }
 
   public PolicyChange(Policy set, List<Field> clear) {
@@ -105,7 +106,8 @@ public record PolicyChange(
             clear.contains(Field.LABELS) ? null : old.labels(),
             clear.contains(Field.LIMIT) ? null : old.limit(),
             clear.contains(Field.EXPIRES_IN_MS) ? null : old.expiresInMillis(),
-            clearsLater(Field.KEY_CONCURRENCY) ? null : old.keyConcurrency()));
+            clearsLater(Field.KEY_CONCURRENCY) ? null : old.keyConcurrency(),
+            clearsLater(Field.KEEP_DEAD_MS) ? null : old.keepDeadMillis()));
   }
 
   private boolean clearsLater(Field field) {
@@ -114,6 +116,9 @@ public record PolicyChange(
 
   /** A setting that it names and that needs cluster format 5, if there is one. */
   public @Nullable String newSetting() {
+    if (set.keepDeadMillis() != null || clear.contains(Field.KEEP_DEAD_MS)) {
+      return "keep_dead_ms";
+    }
     return set.keyConcurrency() != null || clear.contains(Field.KEY_CONCURRENCY)
         ? "key_concurrency"
         : null;
@@ -139,6 +144,7 @@ public record PolicyChange(
     problems.add(checkRange("max_run_ms", set.maxRunMillis(), 1, Limits.DELAY_MILLIS_MAX));
     problems.add(checkRange("remember_ms", set.rememberMillis(), 0, Limits.DELAY_MILLIS_MAX));
     problems.add(checkRange("expires_in_ms", set.expiresInMillis(), 1, Limits.DELAY_MILLIS_MAX));
+    problems.add(checkRange("keep_dead_ms", set.keepDeadMillis(), 1, Limits.DELAY_MILLIS_MAX));
     problems.add(checkPositive("rate_per_s", set.ratePerSecond()));
     problems.add(checkRange("concurrency", set.concurrency(), 1, Integer.MAX_VALUE));
     problems.add(checkPositive("weight", set.weight()));

@@ -20,7 +20,8 @@ public record PolicyInForce(
     long queueQuotaBytes,
     @Nullable String limit,
     long expiresInMillis,
-    @Extension(value = 703, advisory = true) @Nullable Integer keyConcurrencyIfSet) {
+    @Extension(value = 703, advisory = true) @Nullable Integer keyConcurrencyIfSet,
+    @Extension(value = 751, advisory = true) @Nullable Long keepDeadMillis) {
   /** From a second to twelve hours: about 27 hours in all. */
   private static final List<Long> DEFAULT_RETRY_MILLIS =
       List.of(
@@ -48,7 +49,8 @@ public record PolicyInForce(
         Objects.requireNonNullElse(policy.queueQuotaBytes(), 0L),
         policy.limit(),
         Objects.requireNonNullElse(policy.expiresInMillis(), 0L),
-        policy.keyConcurrency());
+        policy.keyConcurrency(),
+        policy.keepDeadMillis());
   }
 
   /** How many jobs of one order key may be leased at once. */

@@ -23,11 +23,25 @@ class PolicyTest {
             .withLabels(Map.of("a", "b"))
             .withLimit("db")
             .withExpiry(9L)
-            .withKeyConcurrency(10);
+            .withKeyConcurrency(10)
+            .withKeepDead(11L);
 
     assertThat(policy)
         .isEqualTo(
             new Policy(
-                List.of(1L), 2L, 3L, 4L, 5.0, 6, 7.0, true, 8L, Map.of("a", "b"), "db", 9L, 10));
+                List.of(1L),
+                2L,
+                3L,
+                4L,
+                5.0,
+                6,
+                7.0,
+                true,
+                8L,
+                Map.of("a", "b"),
+                "db",
+                9L,
+                10,
+                11L));
   }
 }

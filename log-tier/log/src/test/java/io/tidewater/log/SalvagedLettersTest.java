@@ -12,11 +12,14 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +99,21 @@ class SalvagedLettersTest {
     assertThat(user.contents())
         .containsExactly("survives WAITING", "failed DEAD", "delayed DELAYED", "retried DELAYED");
     assertThat(ids).map(id -> user.show(id).atMillis()).isEqualTo(dueTimes);
+  }
+
+  @Test
+  void theyAloneOutlastKeepDead() {
+    stopSurvivor();
+    user.enqueue("failed", "failed");
+    user.run("failed", Outcome.Action.FAIL_PERMANENTLY);
+    user.enqueue("lost", "lost");
+    putBack(loseDisks());
+    assertThat(user.contents()).containsExactly("failed DEAD", "lost DEAD");
+
+    cluster.setPolicies(Map.of(new TypeName("q", "*"), Policy.EMPTY.withKeepDead(1L)));
+    cluster.world.runFor(2_000);
+
+    assertThat(user.contents()).containsExactly("lost DEAD");
   }
 
   @Test

@@ -77,7 +77,7 @@ final class LocalLayout {
     Certificates.openOrCreate(certificates()).issue(HOST, Duration.ofDays(365));
     if (!Files.exists(tokens())) {
       List<String> all = List.of(Token.EVERY_QUEUE);
-      var entry = new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all, all);
+      var entry = new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all, all, List.of());
       new TokenFile(TokenFile.newSecret(), List.of(entry)).write(tokens());
     }
     return new Access(

@@ -93,6 +93,9 @@ final class PolicyCommands {
           "concurrency",
           policy.concurrency() > 0 ? Integer.toString(policy.concurrency()) : "unlimited");
       table.add("limit", Objects.requireNonNullElse(policy.limit(), "none"));
+      table.add(
+          "keep-dead",
+          policy.keepDeadMillis() == null ? "for ever" : Units.showMillis(policy.keepDeadMillis()));
       table.add("key-concurrency", policy.keyConcurrency());
       table.add("weight", policy.weight());
       table.add("paused", policy.paused());
@@ -134,6 +137,7 @@ final class PolicyCommands {
             Map.entry("max-run", PolicyChange.Field.MAX_RUN_MS),
             Map.entry("remember", PolicyChange.Field.REMEMBER_MS),
             Map.entry("expires-in", PolicyChange.Field.EXPIRES_IN_MS),
+            Map.entry("keep-dead", PolicyChange.Field.KEEP_DEAD_MS),
             Map.entry("rate", PolicyChange.Field.RATE_PER_S),
             Map.entry("concurrency", PolicyChange.Field.CONCURRENCY),
             Map.entry("key-concurrency", PolicyChange.Field.KEY_CONCURRENCY),
@@ -210,6 +214,12 @@ final class PolicyCommands {
     private @Nullable Integer keyConcurrency;
 
     @Option(
+        names = "--keep-dead",
+        paramLabel = "DURATION",
+        description = "Delete dead letters so long after they died, but for salvaged ones.")
+    private @Nullable Duration keepDead;
+
+    @Option(
         names = "--clear",
         split = ",",
         paramLabel = "SETTING",
@@ -232,7 +242,8 @@ final class PolicyCommands {
               null,
               limit,
               millis(expiresIn),
-              keyConcurrency);
+              keyConcurrency,
+              millis(keepDead));
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
         throw UserError.misuse("say what to change, such as --retry 1s,1m or --rate 100");
       }

@@ -50,10 +50,16 @@ final class TokenCommand {
               paramLabel = "QUEUE",
               description = "May only read statistics, metrics and policies.")
           @Nullable List<String> read,
+      @Option(
+              names = "--inspect",
+              paramLabel = "QUEUE",
+              description = "May look up and list jobs, and change nothing.")
+          @Nullable List<String> inspect,
       @Mixin Output output)
       throws IOException {
-    if (produce == null && work == null && admin == null && read == null) {
-      throw UserError.misuse("give the token a right: --produce, --work, --admin or --read");
+    if (produce == null && work == null && admin == null && read == null && inspect == null) {
+      throw UserError.misuse(
+          "give the token a right: --produce, --work, --admin, --inspect or --read");
     }
     TokenFile old =
         Files.exists(file) ? TokenFile.read(file) : new TokenFile(TokenFile.newSecret(), List.of());
@@ -67,7 +73,8 @@ final class TokenCommand {
             orNone(produce),
             orNone(work),
             orNone(admin),
-            orNone(read));
+            orNone(read),
+            orNone(inspect));
     new TokenFile(
             old.clusterSecret(), Stream.concat(old.tokens().stream(), Stream.of(token)).toList())
         .write(file);
@@ -95,7 +102,7 @@ final class TokenCommand {
 
   @Command(name = "list", header = "List the tokens and their rights, without secrets.")
   void list(@Mixin Output output) throws IOException {
-    Table table = new Table("NAME", "PRODUCE", "WORK", "ADMIN", "READ");
+    Table table = new Table("NAME", "PRODUCE", "WORK", "ADMIN", "READ", "INSPECT");
     var tokens = TokenFile.read(file).tokens();
     tokens.forEach(t ->
         table.add(
@@ -103,7 +110,8 @@ final class TokenCommand {
             String.join(",", t.produce()),
             String.join(",", t.work()),
             String.join(",", t.admin()),
-            String.join(",", t.read())));
+            String.join(",", t.read()),
+            String.join(",", t.inspect())));
     output.print(
         JsonObject.listing(
             "tokens",
@@ -113,6 +121,7 @@ final class TokenCommand {
                     .and(Output.strings("work", token.work()))
                     .and(Output.strings("admin", token.admin()))
                     .and(Output.strings("read", token.read()))
+                    .and(Output.strings("inspect", token.inspect()))
                     .and(json -> json.writeStringProperty("name", token.name()))),
         table.toString());
   }

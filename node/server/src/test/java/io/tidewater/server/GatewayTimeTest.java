@@ -21,7 +21,8 @@ class GatewayTimeTest {
     List<String> all = List.of("*");
     Path tokens = directory.resolve("tokens.json");
     new TokenFile(
-            TokenFile.newSecret(), List.of(new TokenFile.Entry("dev", secret, all, all, all, all)))
+            TokenFile.newSecret(),
+            List.of(new TokenFile.Entry("dev", secret, all, all, all, all, List.of())))
         .write(tokens);
     ServerConfig config = with(tokens, ServerConfig.alone(directory.resolve("data"), 128 << 20));
     try (var _ = DatedNode.start(config, secret, Instant.parse("2020-02-03T12:00:00Z"));

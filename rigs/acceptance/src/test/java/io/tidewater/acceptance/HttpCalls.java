@@ -105,6 +105,7 @@ final class HttpCalls implements RealDoor.Calls {
       case LEASE -> object().put("lease_ms", number);
       case REMEMBER -> object().put("remember_ms", number);
       case EXPIRES -> object().put("expires_in_ms", number);
+      case KEEP_DEAD -> object().put("keep_dead_ms", number);
       case PAUSED -> object().put("paused", number == null ? null : number > 0);
       case CONCURRENCY -> object().put("concurrency", number);
       case KEY_CONCURRENCY -> object().put("key_concurrency", number);

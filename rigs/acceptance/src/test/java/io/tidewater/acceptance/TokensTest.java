@@ -47,6 +47,7 @@ class TokensTest {
 
   private static final String SCRAPER = "the-scrapers-own-secret";
 
+  private static final String SUPPORT = "the-support-desks-secret";
   private static final String OWNER = "the-owners-own-secret";
   private static final String SELDOM = "a-secret-that-is-seldom-used";
   private static final String LEAVER = "a-secret-that-is-removed";
@@ -66,13 +67,26 @@ class TokensTest {
     new TokenFile(
             TokenFile.newSecret(),
             List.of(
-                new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all, all),
-                new TokenFile.Entry("producer", PRODUCER, mail, List.of(), List.of(), List.of()),
-                new TokenFile.Entry("worker", WORKER, List.of(), mail, List.of(), List.of()),
-                new TokenFile.Entry("owner", OWNER, owned, owned, owned, owned),
-                new TokenFile.Entry("seldom", SELDOM, all, List.of(), List.of(), List.of()),
-                new TokenFile.Entry("leaver", LEAVER, List.of(), all, List.of(), List.of()),
-                new TokenFile.Entry("scraper", SCRAPER, List.of(), List.of(), List.of(), all)))
+                new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all, all, List.of()),
+                new TokenFile.Entry(
+                    "producer", PRODUCER, mail, List.of(), List.of(), List.of(), List.of()),
+                new TokenFile.Entry(
+                    "worker", WORKER, List.of(), mail, List.of(), List.of(), List.of()),
+                new TokenFile.Entry(
+                    "support",
+                    SUPPORT,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of("seen")),
+                new TokenFile.Entry("owner", OWNER, owned, owned, owned, owned, List.of()),
+                new TokenFile.Entry(
+                    "seldom", SELDOM, all, List.of(), List.of(), List.of(), List.of()),
+                new TokenFile.Entry(
+                    "leaver", LEAVER, List.of(), all, List.of(), List.of(), List.of()),
+                new TokenFile.Entry(
+                    "scraper", SCRAPER, List.of(), List.of(), List.of(), all, List.of())))
         .write(directory.resolve("tokens.json"));
     cluster =
         LocalCluster.start(
@@ -148,6 +162,31 @@ class TokensTest {
     as(SCRAPER).post("/v1/purge", "{'queue':'mail'}").error(403);
     as(SCRAPER).call("PUT", "/v1/policies/mail/t", "{'paused':true}").error(403);
     as(SCRAPER).get("/v1/dead").error(403);
+  }
+
+  @Test
+  void aTokenThatInspectsSeesItsQueuesJobsAndChangesNone() {
+    as(cluster.access().token())
+        .post(
+            "/v1/jobs",
+            "{'jobs':[{'id':'one','queue':'seen','type':'t'},{'id':'two','queue':'unseen','type':'t'}]}")
+        .ok();
+    Api support = as(SUPPORT);
+
+    support.get("/v1/jobs/one").ok();
+    assertThat(support.get("/v1/waiting?queue=seen").ok().get("jobs")).hasSize(1);
+    support.get("/v1/dead?queue=seen").ok();
+    support.get("/v1/workers?queue=seen").ok();
+    support.get("/v1/jobs/two").error(404);
+    support.get("/v1/jobs/two?queue=unseen").error(403);
+    support.get("/v1/waiting").error(403);
+    support.get("/v1/backup").error(403);
+    support.call("DELETE", "/v1/jobs/one?queue=seen", "").error(403);
+    support.call("DELETE", "/v1/jobs/one", "").error(403);
+    support.post("/v1/purge", "{'queue':'seen','to_ms':1}").error(403);
+    support.post("/v1/dead/redrive", "{'queue':'seen'}").error(403);
+    support.post("/v1/leases", "{'queue':'seen'}").error(403);
+    support.get("/v1/jobs/one").ok();
   }
 
   @Test

@@ -9,5 +9,7 @@ public enum Right {
   /** Look at, cancel and redrive jobs, and set policies. On every queue, also run the cluster. */
   ADMIN,
   /** Read statistics, metrics and policies, as the other rights also may, and nothing more. */
-  READ
+  READ,
+  /** Look up and list jobs, dead letters and workers, and change nothing. */
+  INSPECT
 }

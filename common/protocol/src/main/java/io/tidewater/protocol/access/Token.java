@@ -1,7 +1,9 @@
 package io.tidewater.protocol.access;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A named secret, and for each right the queues that it has it on. */
 public record Token(String name, String secret, Map<Right, Set<String>> grants) {
@@ -13,10 +15,20 @@ public record Token(String name, String secret, Map<Right, Set<String>> grants) 
   }
 
   public boolean allowsAnything(String queue) {
-    return allows(Right.PRODUCE, queue)
-        || allows(Right.WORK, queue)
-        || allows(Right.ADMIN, queue)
-        || allows(Right.READ, queue);
+    return grants.keySet().stream().anyMatch(right -> allows(right, queue));
+  }
+
+  public boolean seesJobsOf(String queue) {
+    return allows(Right.ADMIN, queue) || allows(Right.INSPECT, queue);
+  }
+
+  /** In order. */
+  public List<String> queuesSeen() {
+    return Stream.of(Right.ADMIN, Right.INSPECT)
+        .flatMap(right -> queuesOf(right).stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   public Set<String> queuesOf(Right right) {

@@ -20,6 +20,10 @@ final class Counters {
     long completed;
     long failed;
     long removed;
+
+    /** Some of the removed. */
+    long agedOut;
+
     private long touchedInTick;
 
     private Counts(TypeName name) {
@@ -36,6 +40,10 @@ final class Counters {
 
     void countFailed() {
       failed++;
+    }
+
+    void countAgedOut() {
+      agedOut++;
     }
 
     void countRemoved() {

@@ -29,12 +29,14 @@ final class Deadlines implements Proposals.Watcher {
   private record Block(long first, long atMillis) {}
 
   private final Supplier<Policies> policies;
+  private final DeadLetterDeadlines letters;
   private final Map<Long, Block> byFirst = new HashMap<>();
   private final TreeSet<Block> byTime =
       new TreeSet<>(Comparator.comparingLong(Block::atMillis).thenComparingLong(Block::first));
   private int keptByLastPruning;
 
-  Deadlines(Supplier<Policies> policies) {
+  Deadlines(Supplier<Policies> policies, DeadLetterDeadlines letters) {
+    this.letters = letters;
     this.policies = policies;
   }
 
@@ -70,6 +72,7 @@ final class Deadlines implements Proposals.Watcher {
   @Override
   public void changed(JobRef job) {
     note(job.sequence(), of(job));
+    letters.note(job.sequence(), letters.of(job));
   }
 
   void note(long sequence, long atMillis) {

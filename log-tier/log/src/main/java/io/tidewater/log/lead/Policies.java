@@ -18,6 +18,7 @@ public final class Policies {
   private final Topology topology;
   private final Set<String> queuesThatRemember = new HashSet<>();
   private final Map<TypeName, Long> expiries = new HashMap<>();
+  private final Map<TypeName, Long> deadLetterKeeps = new HashMap<>();
   private final Map<String, Long> quotas = new HashMap<>();
   private final List<String> queuesWithQuota;
   private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
@@ -33,6 +34,9 @@ public final class Policies {
           }
           if (policy.expiresInMillis() != null) {
             expiries.put(name, policy.expiresInMillis());
+          }
+          if (policy.keepDeadMillis() != null) {
+            deadLetterKeeps.put(name, policy.keepDeadMillis());
           }
           if (policy.keyConcurrency() != null) {
             keyConcurrencies.put(Line.of(name.queue(), 0).queue(), policy.keyConcurrency());
@@ -97,6 +101,20 @@ public final class Policies {
 
   int keyConcurrency(Line line) {
     return keyConcurrencies.isEmpty() ? 1 : keyConcurrencies.getOrDefault(line.queue(), 1);
+  }
+
+  /** Those that policies set, under the policies' names. */
+  Map<TypeName, Long> deadLetterKeeps() {
+    return deadLetterKeeps;
+  }
+
+  /** 0 for ever. */
+  long keepDeadMillis(TypeName name) {
+    Long millis =
+        deadLetterKeeps.isEmpty()
+            ? null
+            : topology.policyOf(name.queue(), name.type()).keepDeadMillis();
+    return millis == null ? 0 : millis;
   }
 
   long quotaBytes(String queue) {

@@ -136,6 +136,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Schedules schedules;
   private final MapInForce mapInForce;
   private final Expiry expiry;
+  private final DeadLetterAging aging;
   private final Fronts fronts;
   private final KeyTurns turns;
   private final List<Janitor> forgetters;
@@ -167,7 +168,8 @@ public final class ShardLeader implements Issuer.Host {
     term = group.term();
     clock = new ShardClock(platform.clock());
     reads = new StoreReads(store);
-    Deadlines deadlines = new Deadlines(policies);
+    var letterDeadlines = new DeadLetterDeadlines(policies);
+    Deadlines deadlines = new Deadlines(policies, letterDeadlines);
     fronts = new Fronts(store, policies);
     proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines, fronts);
     fences = new Fences(store, proposals, policies, clock, platform.network());
@@ -236,6 +238,9 @@ public final class ShardLeader implements Issuer.Host {
             clock,
             enqueueTimes,
             entryBytes);
+    aging =
+        new DeadLetterAging(
+            store, proposals, hashRange, idHolders, counters, letterDeadlines, clock);
     expiry =
         new Expiry(
             store,
@@ -386,6 +391,7 @@ public final class ShardLeader implements Issuer.Host {
     if (relay != null) {
       schedules.tick();
       expiry.tick();
+      aging.tick();
       turns.tick();
       queueQuotas.tick();
     }

@@ -63,15 +63,16 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
 
   private static LogType counted(Counters.Counts counts) {
     return new LogType(
-        counts.name(),
-        0,
-        0,
-        0,
-        0,
-        0,
-        counts.enqueued,
-        counts.completed,
-        counts.failed,
-        counts.removed);
+            counts.name(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            counts.enqueued,
+            counts.completed,
+            counts.failed,
+            counts.removed)
+        .withAgedOut(counts.agedOut);
   }
 }

@@ -45,6 +45,7 @@ public final class PolicyForms {
             case EXPIRES_IN_MS -> set.withExpiry(in.integer());
             case KEY_CONCURRENCY ->
                 set.withKeyConcurrency((int) in.integer(1, PolicyChange.KEY_CONCURRENCY_MAX));
+            case KEEP_DEAD_MS -> set.withKeepDead(in.integer());
             case LIMIT -> set.withLimit(in.string());
             case LABELS -> set.withLabels(in.map(ITEMS_READ_MAX, JsonInput::string));
           };
@@ -97,7 +98,8 @@ public final class PolicyForms {
             null,
             policy.limit(),
             policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null,
-            policy.keyConcurrency());
+            policy.keyConcurrency(),
+            policy.keepDeadMillis());
     return out -> write(out, filled, true);
   }
 
@@ -111,6 +113,7 @@ public final class PolicyForms {
     writeNumber(out, "max_run_ms", policy.maxRunMillis(), withNulls);
     writeNumber(out, "remember_ms", policy.rememberMillis(), withNulls);
     writeNumber(out, "expires_in_ms", policy.expiresInMillis(), withNulls);
+    writeNumber(out, "keep_dead_ms", policy.keepDeadMillis(), withNulls);
     writeNumber(out, "rate_per_s", policy.ratePerSecond(), withNulls);
     writeNumber(out, "concurrency", policy.concurrency(), withNulls);
     writeNumber(out, "key_concurrency", policy.keyConcurrency(), withNulls);

@@ -73,6 +73,7 @@ public final class StatsForms {
           out.writeNumberProperty("completed", type.log().completed());
           out.writeNumberProperty("failed", type.log().failed());
           out.writeNumberProperty("removed", type.log().removed());
+          out.writeNumberProperty("aged_out", type.log().agedOut());
         });
   }
 

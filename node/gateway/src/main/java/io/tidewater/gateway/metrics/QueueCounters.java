@@ -33,7 +33,11 @@ final class QueueCounters {
           new Counter("tidewater_jobs_completed", "Jobs completed", LogType::completed),
           new Counter("tidewater_attempts_failed", "Attempts that failed", LogType::failed),
           new Counter(
-              "tidewater_jobs_removed", "Jobs cancelled, purged or deleted", LogType::removed));
+              "tidewater_jobs_removed", "Jobs cancelled, purged or deleted", LogType::removed),
+          new Counter(
+              "tidewater_jobs_aged_out",
+              "Dead letters deleted under keep_dead_ms",
+              LogType::agedOut));
   private final Set<String> named = new HashSet<>();
   private Map<TypeName, LogType> previous = Map.of();
 

@@ -606,6 +606,7 @@ components:
         concurrency: {type: integer, nullable: true}
         limit: {type: string, nullable: true}
         expires_in_ms: *optionalLong
+        keep_dead_ms: *optionalLong
         weight: {type: number, nullable: true}
         paused: {type: boolean, nullable: true}
         queue_quota_bytes: *optionalLong
@@ -626,6 +627,7 @@ components:
         concurrency: {type: integer, nullable: true}
         limit: {type: string, nullable: true}
         expires_in_ms: *optionalLong
+        keep_dead_ms: *optionalLong
         weight: {type: number}
         paused: {type: boolean}
         queue_quota_bytes: *optionalLong
@@ -738,3 +740,4 @@ components:
         completed: *long
         failed: *long
         removed: *long
+        aged_out: {type: integer, format: int64, description: Those of the removed that were dead letters past keep_dead_ms}

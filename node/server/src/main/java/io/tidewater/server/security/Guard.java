@@ -94,8 +94,8 @@ public final class Guard implements Link {
   private void pass(Message message) {
     if (message instanceof ShardRequest.Lookup lookup
         && lookup.queues().isEmpty()
-        && !token.allows(Right.ADMIN, Token.EVERY_QUEUE)) {
-      List<String> own = token.queuesOf(Right.ADMIN).stream().sorted().toList();
+        && !token.seesJobsOf(Token.EVERY_QUEUE)) {
+      List<String> own = token.queuesSeen();
       node.accept(
           this,
           new ShardRequest.Lookup(

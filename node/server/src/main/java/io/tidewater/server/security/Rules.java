@@ -1,5 +1,6 @@
 package io.tidewater.server.security;
 
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
@@ -30,17 +31,23 @@ final class Rules {
       case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
       case WorkerRequest.ListWorkers list -> {
         String queue = list.queue().isEmpty() ? Token.EVERY_QUEUE : list.queue();
-        yield token.allows(Right.ADMIN, queue) ? null : need(token, Right.READ, queue);
+        yield token.seesJobsOf(queue) ? null : need(token, Right.READ, queue);
       }
       case ShardRequest.Lookup lookup ->
-          token.queuesOf(Right.ADMIN).isEmpty()
-              ? token + " has no admin right"
+          token.queuesSeen().isEmpty()
+              ? token + " has no admin right, nor an inspect right"
               : lookup.queues().stream()
-                  .map(queue -> need(token, Right.ADMIN, queue))
+                  .map(queue -> needToSee(token, queue))
                   .filter(Objects::nonNull)
                   .findFirst()
                   .orElse(null);
       case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
+      case ShardRequest.Sweep sweep
+          when sweep.operation() == Operation.LIST_DEAD
+              || sweep.operation() == Operation.LIST_WAITING ->
+          needToSee(
+              token,
+              sweep.selection().queue().isEmpty() ? Token.EVERY_QUEUE : sweep.selection().queue());
       case ShardRequest.Sweep sweep -> needToSweep(token, sweep.selection().queue());
       case ShardRequest.GetBound bound -> needToSweep(token, bound.queue());
       case ControlRequest.GetPolicy get ->
@@ -54,6 +61,12 @@ final class Rules {
               isBeyondAQueue(change) ? Token.EVERY_QUEUE : change.name().queue());
       default -> need(token, Right.ADMIN, Token.EVERY_QUEUE);
     };
+  }
+
+  private static @Nullable String needToSee(Token token, String queue) {
+    return token.seesJobsOf(queue)
+        ? null
+        : need(token, Right.ADMIN, queue) + ", nor an inspect right";
   }
 
   private static @Nullable String needToSweep(Token token, String queue) {

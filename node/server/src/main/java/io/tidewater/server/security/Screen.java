@@ -7,7 +7,6 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeStats;
-import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.Reply;
@@ -40,7 +39,7 @@ final class Screen {
 
   private static ShardReply.Page page(Token token, ShardReply.Page page) {
     List<JobView> visible =
-        page.jobs().stream().filter(view -> token.allows(Right.ADMIN, view.job().queue())).toList();
+        page.jobs().stream().filter(view -> token.seesJobsOf(view.job().queue())).toList();
     int hidden = page.jobs().size() - visible.size();
     return new ShardReply.Page(page.requestId(), page.count() - hidden, visible, page.cursor());
   }

@@ -1,5 +1,6 @@
 package io.tidewater.server.security;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
@@ -33,7 +34,7 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
   private static final int SECRET_CHARS_MIN = 16;
   private static final String SHAPE =
       "expected JSON with cluster_secret and tokens, each token with name, secret,"
-          + " and any of produce, work, admin and read";
+          + " and any of produce, work, admin, read and inspect";
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -42,20 +43,25 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
-  /** One token, and its queues for each right. */
+  /**
+   * One token, and its queues for each right. An unused {@code inspect} is left out, as release
+   * 18101d19 refuses it.
+   */
   public record Entry(
       String name,
       String secret,
       List<String> produce,
       List<String> work,
       List<String> admin,
-      List<String> read) {
+      List<String> read,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> inspect) {
     /** A right that the file leaves out is on no queue. */
     public Entry {
       produce = orNone(produce);
       work = orNone(work);
       admin = orNone(admin);
       read = orNone(read);
+      inspect = orNone(inspect);
       // The name doubles as an SQS access key ID, in a header whose parts '/' and ',' divide.
       if (!name.matches("[\\w.-]{1,128}")) {
         throw new IllegalArgumentException(
@@ -80,7 +86,9 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
               Right.ADMIN,
               Set.copyOf(admin),
               Right.READ,
-              Set.copyOf(read)));
+              Set.copyOf(read),
+              Right.INSPECT,
+              Set.copyOf(inspect)));
     }
 
     @Override

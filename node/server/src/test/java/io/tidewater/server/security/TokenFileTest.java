@@ -18,7 +18,8 @@ class TokenFileTest {
   @Test
   void aFileThatHoldsNullLeavesTheTokensAsTheyWere(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("tokens.json");
-    var entry = new TokenFile.Entry("a", SECRET, List.of(), List.of(), List.of(), List.of());
+    var entry =
+        new TokenFile.Entry("a", SECRET, List.of(), List.of(), List.of(), List.of(), List.of());
     new TokenFile(SECRET, List.of(entry)).write(file);
     Security security = new Security(null, file);
     Files.writeString(file, "null\n");

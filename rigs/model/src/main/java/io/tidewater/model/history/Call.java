@@ -116,6 +116,7 @@ public sealed interface Call {
     PAUSED,
     CONCURRENCY,
     KEY_CONCURRENCY,
+    KEEP_DEAD,
     RATE,
     /** A flag: the type names the shared limit. */
     LIMIT

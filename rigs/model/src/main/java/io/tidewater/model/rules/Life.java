@@ -294,6 +294,42 @@ final class Life {
 
   /** Every state that this one may have become, unasked, at some moment of the span. */
   Stream<State> pass(State state, Span now) {
+    return passLive(state, now).flatMap(later -> ageOut(later, now));
+  }
+
+  private Stream<State> ageOut(State state, Span now) {
+    Stream<State> states = Stream.of(state);
+    for (Job letter : state.dead()) {
+      states = states.flatMap(each -> ageOut(each, letter, now));
+    }
+    return states;
+  }
+
+  /** As a deletion does, it leaves the ID held. */
+  private Stream<State> ageOut(State state, Job letter, Span now) {
+    Span died = ((Dead) letter.phase()).since();
+    Stream<State> next = Stream.of();
+    boolean mayStay = true;
+    for (Policies.Period period :
+        policies
+            .during(queue, letter.type(), Field.KEEP_DEAD, new Span(died.from(), now.to()))
+            .toList()) {
+      Span due =
+          died.plus(period.number())
+              .orLater(new Span(period.maybe().from(), period.surely().from()));
+      Span gone = new Span(due.from(), timeline.doneBy(due.to()));
+      if (period.number() > 0 && gone.mayBeBy(now) && gone.mayBeBy(period.maybe())) {
+        Span at = new Span(gone.from(), Math.min(gone.to(), now.to()));
+        next =
+            Stream.concat(
+                next, Stream.of(Operations.delete(this, state, List.of(letter), at).state()));
+        mayStay &= now.mayBeBy(gone) || gone.to() > period.surely().to();
+      }
+    }
+    return Stream.concat(when(mayStay, state), next);
+  }
+
+  private Stream<State> passLive(State state, Span now) {
     Job job = state.live();
     if (job == null) {
       return Stream.of(state);
@@ -311,7 +347,8 @@ final class Life {
     if (!run.renewed() && timeline.has(Upset::losesDispatcher, young)) {
       next = Stream.concat(next, forget(job, run).map(state::with));
     }
-    return Stream.concat(when(now.mayBeBy(ended), state), next.flatMap(each -> pass(each, now)));
+    return Stream.concat(
+        when(now.mayBeBy(ended), state), next.flatMap(each -> passLive(each, now)));
   }
 
   /** A lease that goes with its dispatcher before it is on record was as good as never given. */

@@ -39,8 +39,7 @@ final class Operations {
               choices(state.unfinished(), scan).flatMap(jobs -> retryNow(state, jobs, now));
           case REDRIVE -> choices(state.dead(), scan).flatMap(jobs -> redrive(state, jobs, now));
           case DELETE_DEAD ->
-              choices(state.dead(), scan)
-                  .map(jobs -> delete(holdingFor(life, state, jobs, now), jobs));
+              choices(state.dead(), scan).map(jobs -> delete(life, state, jobs, now));
         };
     return call.dryRun() ? done.map(each -> new Counted(state, each.count)) : done;
   }
@@ -85,7 +84,8 @@ final class Operations {
         });
   }
 
-  private static Counted delete(State state, List<Job> letters) {
+  static Counted delete(Life life, State before, List<Job> letters, Span now) {
+    State state = holdingFor(life, before, letters, now);
     List<Job> rest = state.dead().stream().filter(job -> !letters.contains(job)).toList();
     return new Counted(state.withDead(rest), letters.size());
   }

@@ -58,6 +58,7 @@ public final class Grammar {
           policy("set-lease", 2, TIMES),
           policy("set-remember", 2, TIMES),
           policy("set-expires", 2, TIMES),
+          policy("set-keep-dead", 2, TIMES),
           policy("set-paused", 2, "1 1 0"),
           policy("set-concurrency", 2, "1 1 2"),
           new Verb("set-key-concurrency", 2, new Option("to", 100, "1 2 2 3"), CLEAR, QUEUE),
@@ -184,6 +185,7 @@ public final class Grammar {
     return feature.endsWith(" tenant")
         || feature.endsWith(" priority")
         || feature.endsWith(" order")
+        || feature.startsWith("set-keep-dead")
         || feature.startsWith("set-key-concurrency");
   }
 

@@ -221,6 +221,7 @@ public final class NativeCalls {
           case LEASE -> Map.entry(PolicyChange.Field.LEASE_MS, none.withLease(number));
           case REMEMBER -> Map.entry(PolicyChange.Field.REMEMBER_MS, none.withRemember(number));
           case EXPIRES -> Map.entry(PolicyChange.Field.EXPIRES_IN_MS, none.withExpiry(number));
+          case KEEP_DEAD -> Map.entry(PolicyChange.Field.KEEP_DEAD_MS, none.withKeepDead(number));
           case PAUSED -> Map.entry(PolicyChange.Field.PAUSED, none.withPaused(number > 0));
           case CONCURRENCY ->
               Map.entry(PolicyChange.Field.CONCURRENCY, none.withConcurrency((int) number));
