@@ -132,11 +132,13 @@ final class EnqueueLine {
       }
     }
     lookups++;
+    boolean onBeat = proposals.awaitLookUp();
     reads.findIds(
         ids,
         jobsWithId -> {
           lookups--;
           batch.forEach(request -> decide(request, jobsWithId, hasRoom));
+          proposals.lookedUp(onBeat);
           proposals.flushIfFull();
         });
   }

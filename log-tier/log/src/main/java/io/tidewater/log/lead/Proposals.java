@@ -107,6 +107,7 @@ public final class Proposals {
   private long succeededBelow;
 
   private long sentAtNanos;
+  private long lookUpEndsAtNanos;
   private long errorChars;
   private boolean stopped;
 
@@ -124,6 +125,7 @@ public final class Proposals {
     this.group = group;
     clock = platform.clock();
     background = platform.background();
+    lookUpEndsAtNanos = clock.monotonicNanos();
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
     forgetWhoSucceedsWhom();
@@ -482,9 +484,31 @@ public final class Proposals {
     }
   }
 
+  /**
+   * Has the entry wait for some jobs' IDs to be read, but not for long. Returns whether this is a
+   * beat.
+   */
+  boolean awaitLookUp() {
+    lookUpEndsAtNanos = clock.monotonicNanos() + background.beatNanos() / 2;
+    return !background.isGathering();
+  }
+
+  /** Those jobs have been decided. If they came on a beat, they do not wait for another. */
+  void lookedUp(boolean cameOnBeat) {
+    lookUpEndsAtNanos = clock.monotonicNanos();
+    if (open != null) {
+      open.metBeat |= cameOnBeat;
+    }
+  }
+
   /** An entry costs each replica a sync and several wake-ups, so a busy node begins one a beat. */
   private boolean hasGathered(Proposal proposal) {
     proposal.metBeat |= !background.isGathering();
+    long lookUpNanos = lookUpEndsAtNanos - clock.monotonicNanos();
+    if (lookUpNanos > 0) {
+      background.flushWithin(lookUpNanos);
+      return false;
+    }
     return proposal.metBeat
         && (inFlight.isEmpty() || clock.monotonicNanos() - sentAtNanos >= GATHER_NANOS_MAX);
   }
