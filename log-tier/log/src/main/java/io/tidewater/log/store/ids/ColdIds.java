@@ -123,6 +123,7 @@ public final class ColdIds {
 
   /** To be called between checkpoints. */
   public Step nextStep() {
+    merges.removeIf(this::giveUpIfEmptied);
     List<IdTable> emptied = new ArrayList<>();
     long[] live = new long[tables.size()];
     for (int i = 0; i < live.length; i++) {
@@ -135,7 +136,6 @@ public final class ColdIds {
     }
     // A merge takes room before it gives any back.
     if (space.isFull()) {
-      merges.removeIf(this::giveUpIfEmptied);
       return new Step(emptied, null);
     }
     List<IdTable> inputs = chooseInputs(live);
