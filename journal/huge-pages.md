@@ -3,7 +3,7 @@
 ## The problem
 
 The state machines' time is [cache misses](cache-misses.md), spread thinly over hundreds of lines. In a virtual machine each miss on a small page is also a walk of two page tables.
-G1 with huge pages saved 12 to 19%, and again 16% here, but its pauses were 3 to 16 ms. ZGC's heap is shared memory, and Linux by default gives that no huge pages, whatever the JVM asks.
+G1 with huge pages saved 12 to 19%, and 17% in a new run, but its pauses were 3 to 16 ms. ZGC's heap is shared memory, and Linux by default gives that no huge pages, whatever the JVM asks.
 
 ## What was measured
 
