@@ -4,14 +4,10 @@ import static io.tidewater.dispatch.policy.Times.BEHIND;
 import static io.tidewater.dispatch.policy.Times.LASTING;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The types that wait for a pool's slots, in order within each tier. */
@@ -24,11 +20,13 @@ final class WaitingFlows<D extends Demand> {
   private static final double STARVED = -1;
 
   /** A flow's place. Its ranks must not change while it is there. */
-  static final class Place {
+  static final class Place extends FlowLine.Seat {
+    /** A backlog's second seat, in the line of those that catch up. */
+    private FlowLine.@Nullable Seat catchingUp;
+
     private @Nullable Tier tier;
     private double rank;
     private double tieRank;
-    private double cost;
     private boolean starved;
 
     /** Slot time used over weight, on the pool's virtual clock. */
@@ -40,7 +38,7 @@ final class WaitingFlows<D extends Demand> {
     }
   }
 
-  private final Map<Tier, SortedSet<Flow<D>>> tiers = new EnumMap<>(Tier.class);
+  private final Map<Tier, FlowLine<D>> tiers = new EnumMap<>(Tier.class);
   private final Shares shares;
   private final Slowdown slowdown;
   private int count;
@@ -66,7 +64,7 @@ final class WaitingFlows<D extends Demand> {
   }
 
   int countIn(Tier tier) {
-    SortedSet<Flow<D>> flows = tiers.get(tier);
+    FlowLine<D> flows = tiers.get(tier);
     return flows == null ? 0 : flows.size();
   }
 
@@ -74,13 +72,16 @@ final class WaitingFlows<D extends Demand> {
     return countIn(tier) == 0 ? null : flowsIn(tier).first();
   }
 
-  Collection<Flow<D>> in(Tier tier) {
-    return countIn(tier) == 0 ? List.of() : flowsIn(tier);
+  /** By rank. */
+  List<Flow<D>> in(Tier tier) {
+    return countIn(tier) == 0
+        ? List.of()
+        : flowsIn(tier).members().stream().sorted(WaitingFlows::byRank).toList();
   }
 
   List<Flow<D>> all() {
     List<Flow<D>> all = new ArrayList<>(count);
-    tiers.forEach((tier, flows) -> all.addAll(tier == Tier.CATCHING_UP ? List.of() : flows));
+    tiers.forEach((tier, flows) -> all.addAll(tier == Tier.CATCHING_UP ? List.of() : flows.members()));
     return all;
   }
 
@@ -100,8 +101,8 @@ final class WaitingFlows<D extends Demand> {
     Conduct conduct = flow.conduct();
     Place place = flow.place();
     double weight = flow.demand().weight();
-    place.cost = (conduct.running() + 1) * conduct.habit() / weight;
-    place.rank = place.cost;
+    double cost = (conduct.running() + 1) * conduct.habit() / weight;
+    place.rank = cost;
     place.tieRank = (double) (now - flow.demand().waitedFor(now));
     if (tier == Tier.UNTRIED) {
       // A try does the most good for a busy type, and a recent completion is a good sign.
@@ -122,10 +123,11 @@ final class WaitingFlows<D extends Demand> {
       countShared++;
     }
     place.tier = tier;
-    flowsIn(tier).add(flow);
+    flowsIn(tier).add(flow, place, 0, place.rank, place.tieRank);
     // Among a few, its fair share is enough.
     if (tier == Tier.BACKLOG && (isModest(flow) || Shares.assuredOf(count) > 0)) {
-      flowsIn(Tier.CATCHING_UP).add(flow);
+      place.catchingUp = new FlowLine.Seat();
+      flowsIn(Tier.CATCHING_UP).add(flow, place.catchingUp, cost, place.rank, place.tieRank);
     }
     count++;
   }
@@ -135,7 +137,7 @@ final class WaitingFlows<D extends Demand> {
     var weights = new DoubleSummaryStatistics();
     tiers.forEach((tier, flows) -> {
       if (tier.isShared()) {
-        flows.forEach(flow -> weights.accept(flow.demand().weight()));
+        flows.members().forEach(flow -> weights.accept(flow.demand().weight()));
       }
     });
     double perWeight = weights.getMin() < weights.getMax() ? 1 / weights.getSum() : 0;
@@ -165,13 +167,15 @@ final class WaitingFlows<D extends Demand> {
   }
 
   void remove(Flow<D> flow) {
-    Tier tier = flow.place().tier;
+    Place place = flow.place();
+    Tier tier = place.tier;
     if (tier != null) {
-      flowsIn(tier).remove(flow);
-      if (tier == Tier.BACKLOG) {
-        flowsIn(Tier.CATCHING_UP).remove(flow);
+      flowsIn(tier).remove(place);
+      if (place.catchingUp != null) {
+        flowsIn(Tier.CATCHING_UP).remove(place.catchingUp);
+        place.catchingUp = null;
       }
-      flow.place().tier = null;
+      place.tier = null;
       count--;
       countShared -= tier.isShared() ? 1 : 0;
     }
@@ -193,24 +197,12 @@ final class WaitingFlows<D extends Demand> {
     return byTie != 0 ? byTie : Long.compare(a.id(), b.id());
   }
 
-  private static int byCost(Flow<?> a, Flow<?> b) {
-    return a.place().cost != b.place().cost
-        ? Double.compare(a.place().cost, b.place().cost)
-        : byRank(a, b);
-  }
-
   /** Such a type goes next, however many slots its long jobs hold. */
   private static boolean isStarved(Flow<?> flow, long now) {
     return now - flow.conduct().startedAt() > LASTING;
   }
 
-  private SortedSet<Flow<D>> flowsIn(Tier tier) {
-    return tiers.computeIfAbsent(tier, WaitingFlows::newLine);
-  }
-
-  private static <D extends Demand> SortedSet<Flow<D>> newLine(Tier tier) {
-    Comparator<Flow<D>> order =
-        tier == Tier.CATCHING_UP ? WaitingFlows::byCost : WaitingFlows::byRank;
-    return new TreeSet<>(order);
+  private FlowLine<D> flowsIn(Tier tier) {
+    return tiers.computeIfAbsent(tier, _ -> new FlowLine<>());
   }
 }
