@@ -23,5 +23,6 @@ So code gains about 5% by itself, and the heap 5 to 8% more. An earlier single t
 
 `-XX:+UseTransparentHugePages` covers the code. For the heap, `HeapGrowth` calls `MADV_COLLAPSE` on the process's own mapping once it has grown, which needs Linux 6.1 and no privilege. An older kernel declines, and nothing changes.
 
-The move took 0.6 s a GB on memory that the host had already supplied, and 3 s a GB on the rest. That would slow [a cold node](cold-start.md), so it goes in pieces of 32 MB, and rests ten times as long as it has had to wait for a core.
+The move took 0.6 s a GB on memory that the host had already supplied, and 3 s a GB on the rest. That would slow [a cold node](cold-start.md), so it goes in pieces of 32 MB, and under eight cores it rests twenty times as long as each took.
+Resting only after a wait for a core did not work: a thread that has slept is served at once, so it still took 4 to 6 s of the first 25, and the worst wait was 954 ms.
 A thread that touches the 2 MB being copied waits for that copy, 1 to 6 ms. Heap that grows later stays on small pages.

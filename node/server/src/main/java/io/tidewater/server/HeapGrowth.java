@@ -4,8 +4,6 @@ import io.tidewater.platform.HugePages;
 import io.tidewater.platform.Linux;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +23,7 @@ public final class HeapGrowth {
   private static final int PIECE_BYTES = 128 << 10;
 
   private static final int MOVE_BYTES = 32 << 20;
-  private static final int RESTS_PER_WAIT = 10;
+  private static final int RESTS_PER_MOVE = 20;
   private static final Logger LOG = LoggerFactory.getLogger(HeapGrowth.class);
 
   private HeapGrowth() {}
@@ -63,13 +61,13 @@ public final class HeapGrowth {
     }
   }
 
-  /** All of it takes some seconds of a core, so a wait for one is followed by a longer rest. */
+  /** All of it takes some seconds of a core, which a small node that is still cold cannot spare. */
   private static void moveGivingWay(MemorySegment piece) throws InterruptedException {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    long idleNanos = System.nanoTime() - threads.getCurrentThreadCpuTime();
+    long startNanos = System.nanoTime();
     HugePages.move(piece);
-    long waitedNanos = System.nanoTime() - threads.getCurrentThreadCpuTime() - idleNanos;
-    Thread.sleep(Duration.ofNanos(RESTS_PER_WAIT * waitedNanos));
+    if (Runtime.getRuntime().availableProcessors() < MemoryPlan.SPARE_CORE_FROM) {
+      Thread.sleep(Duration.ofNanos(RESTS_PER_MOVE * (System.nanoTime() - startNanos)));
+    }
   }
 
   private static void growTo(long bytes) {

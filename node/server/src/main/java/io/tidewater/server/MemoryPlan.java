@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * @param dispatchBytes the part of the heap that bounds the dispatch tier
  */
 public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
+  /** With so many cores, the work of starting has one that no job needs. */
+  static final int SPARE_CORE_FROM = 8;
+
   private static final long MIB = 1 << 20;
   private static final long TOTAL_BYTES_MIN = 384 * MIB;
   private static final long DISPATCH_BYTES_MIN = 4 * MIB;
@@ -116,7 +119,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   /** A small node compiles on cores that its jobs need. See journal/cold-start.md. */
   private static List<String> compilerFlags(int cores) {
     List<String> flags = new ArrayList<>();
-    if (cores < 8) {
+    if (cores < SPARE_CORE_FROM) {
       // Smaller units halve the compiler's work, and their code is a few percent slower.
       flags.addAll(
           List.of(
