@@ -19,7 +19,7 @@ Alone in a JVM, the rehearsal's 30,000 jobs cause 15 s of optimising compilation
 |---|---|---|---|---|
 | 0a8de011 | 13,166 ms | Not by 16 s | 43 s | |
 | With the [generated codec](record-codec.md#generated-classes), at 51be78f4 | 1,567 ms | 10 s | 38 s | 16.0 s |
-| The rehearsal ends when it has no core to itself (and 2c113f0b's threads) | 428 ms | 4 s | 22 s | 8.0 s |
+| **The rehearsal ends when it has no core to itself** (and 2c113f0b's threads) | 428 ms | 4 s | 22 s | 8.0 s |
 | And less inlining | 175 ms | 2 s | 18 s | 3.5 s |
 
 The first two rows were a quarter of an hour apart on that host, and a cluster at its limit magnifies any difference, so the codec may not deserve all of that step.
@@ -51,7 +51,10 @@ Three nodes of one run with different flags, at 25,000 jobs/s from the 30th to t
 | No branch left out | 6.8 | 18.6 | 10.9 |
 | Less inlining, and fewer passes over loops | 3.9 | 17.5 | 10.5 |
 
-So less inlining costs 6 to 9% of the Java code's time, or about 4% of a warm node's CPU. Nodes of under eight cores pay that.
+So less inlining costs 6 to 9% of the Java code's time, or about 4% of a warm node's CPU. On an idle 32-core machine, one run each of `brownout-short.json` cost 112 µs a job by default and 121 with it,
+though the compiler fell from 12.5 to 6.4. The generator also took 7% more in the second run, which leaves about 7% for the flags.
+
+That price never ends. Nodes of under four cores pay it, as they have no core for the compiler. Those with four do not: even on shared cores, it saved them only a quarter of a second.
 
 ## Not taken
 

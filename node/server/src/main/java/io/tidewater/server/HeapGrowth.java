@@ -23,6 +23,7 @@ public final class HeapGrowth {
   private static final int PIECE_BYTES = 128 << 10;
 
   private static final int MOVE_BYTES = 32 << 20;
+  private static final int CORES_WITH_ONE_TO_SPARE = 8;
   private static final int RESTS_PER_MOVE = 20;
   private static final Logger LOG = LoggerFactory.getLogger(HeapGrowth.class);
 
@@ -65,7 +66,7 @@ public final class HeapGrowth {
   private static void moveGivingWay(MemorySegment piece) throws InterruptedException {
     long startNanos = System.nanoTime();
     HugePages.move(piece);
-    if (Runtime.getRuntime().availableProcessors() < MemoryPlan.SPARE_CORE_FROM) {
+    if (Runtime.getRuntime().availableProcessors() < CORES_WITH_ONE_TO_SPARE) {
       Thread.sleep(Duration.ofNanos(RESTS_PER_MOVE * (System.nanoTime() - startNanos)));
     }
   }

@@ -13,9 +13,6 @@ import java.util.stream.Stream;
  * @param dispatchBytes the part of the heap that bounds the dispatch tier
  */
 public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
-  /** With so many cores, the work of starting has one that no job needs. */
-  static final int SPARE_CORE_FROM = 8;
-
   private static final long MIB = 1 << 20;
   private static final long TOTAL_BYTES_MIN = 384 * MIB;
   private static final long DISPATCH_BYTES_MIN = 4 * MIB;
@@ -118,22 +115,18 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
 
   /** A small node compiles on cores that its jobs need. See journal/cold-start.md. */
   private static List<String> compilerFlags(int cores) {
-    List<String> flags = new ArrayList<>();
-    if (cores < SPARE_CORE_FROM) {
-      // Smaller units halve the compiler's work, and their code is a few percent slower.
-      flags.addAll(
-          List.of(
-              "-XX:InlineSmallCode=500",
-              "-XX:FreqInlineSize=100",
-              "-XX:MaxInlineLevel=9",
-              "-XX:LoopUnrollLimit=0"));
-    }
-    if (cores < 4) {
-      // Otherwise it leaves out branches not yet taken, and starts again when an overload takes
-      // them.
-      flags.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-    }
-    return flags;
+    return cores >= 4
+        ? List.of()
+        : List.of(
+            // Smaller units halve the compiler's work, and cost a warm node 4 to 7% of its CPU.
+            "-XX:InlineSmallCode=500",
+            "-XX:FreqInlineSize=100",
+            "-XX:MaxInlineLevel=9",
+            "-XX:LoopUnrollLimit=0",
+            // Or it leaves out branches not yet taken, and starts again when an overload takes
+            // them.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0");
   }
 
   /** Keeps the JVM's own memory within its allowance, however many cores the machine has. */

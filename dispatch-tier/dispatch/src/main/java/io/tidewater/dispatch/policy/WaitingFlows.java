@@ -81,7 +81,8 @@ final class WaitingFlows<D extends Demand> {
 
   List<Flow<D>> all() {
     List<Flow<D>> all = new ArrayList<>(count);
-    tiers.forEach((tier, flows) -> all.addAll(tier == Tier.CATCHING_UP ? List.of() : flows.members()));
+    tiers.forEach(
+        (tier, flows) -> all.addAll(tier == Tier.CATCHING_UP ? List.of() : flows.members()));
     return all;
   }
 
