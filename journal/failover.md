@@ -77,3 +77,20 @@ Nothing was changed. Readiness says that a node has caught up, and one that also
 
 Three nodes on one 8-core machine stall at their first spill. At 3085932 that cost an election with no fault, and the logs blamed slow ID look-ups and the log's
 writes. On twelve busy cores with the data in memory, throughput halved at the same moment, so we suspect the compiler and not the disk. It was not profiled.
+
+## Later: the election's jitter, and the drain's meter
+
+A follower stood after 350 ms of silence and up to 200 ms more, drawn at random. The earlier of two draws should win, but a trailing follower cannot, so the group waited for one draw alone. Pre-votes already settle ties,
+so a first try now has a quarter of the jitter. The shortest silence is the same. The longest gap between commits in a simulated group of three, over 100 seeds:
+
+| Median / worst, ms | Before | After |
+|---|---|---|
+| The leader is killed | 156 / 206 | 128 / 154 |
+| It falls silent | 465 / 554 | 379 / 405 |
+| The same with five voters, 2 ms apart | 414 / 554 | 380 / 415 |
+
+On real nodes at 4,500 jobs/s and six shared cores, the slowest enqueue after a cut was 451 to 777 ms in four cuts before, and 453 to 684 in four after: no gain shows there. The client needs 450 ms of its own to give a node up, so that is now the floor.
+
+When the node that was cut off was the dispatcher, healthy jobs waited 1.78 to 1.99 s in four cuts, though it was written off after 1.1 s. The last jobs of every age all started at about the same moment, which pointed to a rate and not a timeout.
+They were over half a second old, so they counted as a backlog, and the drain's meter began them at its lowest rate. With jobs under 2 s old left unmetered, two cuts gave 1.32 and 1.36 s.
+That exemption now holds only for 2 s after a write-off, so that the end of a real drain still yields to enqueues.

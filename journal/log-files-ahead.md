@@ -1,0 +1,62 @@
+# What holds up the log's writer
+
+## The problem
+
+`brownout.json` missed its enqueue p99 at scale 1. A trace of 18101d19 showed that 83 to 100% of a stall's slowest enqueues had met a write of the log of over 6 ms, but not which call blocked.
+The writer also created, cleared, filled and unlinked files, and synced their folder, so those were the suspects.
+
+## The measurement
+
+`scripts/disk-calls` times every call on a node's files, and says what ran beside the writer's slow ones. The workload was `brownout-short.json` with one total stall of 25 s, at scale 1, on an idle
+32-core virtual machine with ext4, no journal and `discard`. The code was 11dcdbf4. The host spoilt the first of three runs. Figures are for three nodes together.
+
+| Through the page cache, two runs | Calm | Stall, 23 s | Recovery, 22 s |
+|---|---|---|---|
+| Enqueue p99, ms | 12.6, 14.8 | 23.1, 21.6 | 22.1, 22.0 |
+| `fdatasync` of a segment: median, ms | 0.32, 0.36 | 0.50, 0.49 | 0.62, 0.63 |
+| Its p99 | 1.4, 1.5 | 2.5, 2.4 | 3.9, 3.1 |
+| Time in those of 5 ms or more, ms | 7, 153 | 242, 131 | 571, 689 |
+| Time in `pwrite`s of 5 ms or more | 0 | 23, 0 | 359, 157 |
+| The writers' CPU, ms a second | 367, 384 | 545, 542 | 941, 699 |
+
+So the guess was wrong. **The calls that block are the sync and the write themselves**, and in nine tenths of that time no other call of the nodes was slow: it is the device, or the kernel finding new pages.
+Creating and unlinking never showed. And on this machine the disk was slow for under 0.4% of a stall, too little to set its p99. The earlier trace came from a machine with a slower disk.
+What is left in a stall is [the log's thread](#the-logs-thread).
+
+## What the disk gives
+
+Three writers of 300 KB every 2.2 ms, in C, on a shared machine of the same kind. One run each.
+
+| Writes | Median, ms | p99 | CPU a write, µs |
+|---|---|---|---|
+| Cached, to new files | 0.66 | 1.3 | 300 |
+| The same after `fallocate`; after `ftruncate` | 0.70; 0.76 | 3.0; 2.5 | 272; 290 |
+| Cached, over old blocks whose pages have gone | 0.60 | 1.2 | 237 |
+| **Cached, over old blocks and pages** | **0.41** | **0.7** | **166** |
+| Direct, to new files | 0.50 | 1.4 | 151 |
+| Direct, over old blocks: the floor | 0.35 | 0.65 | 96 |
+| The same with `O_DSYNC` for the sync | 0.45 | 0.9 | 123 |
+| Direct and new, while 380 MB/s are freed 16 MB at a time | 0.51 | 3.6 | |
+| The same, 1 MB at a time | 0.60 | 1.5 | |
+
+## What was tried
+
+| Option | Result | |
+|---|---|---|
+| Always write growing files past the cache | The writers' CPU in the recovery halved, and one run had a p99 of 18.8 ms there. But the drain then read 160 to 215 MB/s from the device, and in two runs of three that slowed down, with p99s of 54 and 340 ms | No. The device's bytes are scarcer than the CPU |
+| Write past the cache in calm too | It would save 70 µs a write, or 2 µs a job. Retries and delayed jobs would be read from the device, and the cache would have to refill just as a stall begins | Not built |
+| Preallocate new files | No gain above | No |
+| Make the next file ready a segment ahead, on another thread (`FileChores`) | One write in about 55 had carried one or two more syncs. Not timed alone | Yes |
+| Give emptied kept segments back to the log | Each saves a discard, and turns the first row above into the fourth. It helps only while a backlog both drains and is fed, as in a long slowdown; a short recovery frees its segments at the end | Yes |
+| Free the rest an eighth at a time | The last two rows above | Yes |
+
+Chores are one queue, in order, because files must leave the log oldest first. The writer does those that it has had to wait for, so a slow helper costs time and nothing else.
+A flag on each file was the first design. A late helper could then have cleared a segment that was already in use.
+
+In calm the writer is within 1.7 times of the floor's CPU, and in a stall within 3 times. Its cost is mostly for each write and not for each byte: Java's share, two checksums and a copy, is a twentieth.
+
+## The log's thread
+
+A watchdog took the stack of each round of over 3 ms, at scale 0.6 on twelve cores, at 8e008d4f. In a stall of 22 s, three nodes had 107 such rounds, of up to 10 ms and 473 ms of CPU in all.
+Taking in a spill was half of that. Two thirds of it is the leader's visit to the lane of each of some 3,000 types, all of them cache misses.
+In the recovery the long rounds were plain work, and spent two fifths of their time waiting for a core.
