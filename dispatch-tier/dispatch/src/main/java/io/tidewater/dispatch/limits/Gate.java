@@ -51,6 +51,9 @@ final class Gate {
   private int olderStarts;
   private int newerStarts;
 
+  /** The starts of the latest answers. It falls slowly, as two in a row may be cut short. */
+  private int usualGrant;
+
   /** Starts of jobs that are leased, and wait for that to be recorded. */
   private int pendingStarts;
 
@@ -246,11 +249,17 @@ final class Gate {
     members.forEach(member -> member.enter(epoch));
   }
 
+  /** Whether jobs wait, and it has far fewer starts than usual. A slow rate's often has none. */
+  boolean isCutShortBy(Permit permit) {
+    return !waiting.isEmpty() && permit.starts() < usualGrant / 2;
+  }
+
   /** Returns true if that frees slots, which another dispatcher may be waiting for. */
   boolean grant(Permit permit, long askedAt, long now) {
     startsLapseAt = Math.min(now + STARTS_LAST, askedAt + STARTS_LAST_MAX);
     int held = Math.max(running, runningMax);
     runningMax = permit.runningMax();
+    usualGrant = Math.max(permit.starts(), usualGrant * 3 / 4);
     newerStarts += permit.starts();
     refuseOverdueClaim(now);
     if (claim != null && claim == askedClaim && permit.granted() != null && now < startsLapseAt) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One queue's conversation with its issuer, about all of its limits that are in use here. */
 final class QueuePermits {
   private static final long ASK_EVERY = MILLISECONDS.toNanos(LimitMessage.ASK_MILLIS);
+  private static final long SECOND_TRY_AFTER = ASK_EVERY / 5;
   private static final long RESEND_EVERY = MILLISECONDS.toNanos(LimitMessage.RESEND_MILLIS);
 
   /** The request that awaits its answer, and the gates that it speaks for. */
@@ -46,6 +47,7 @@ final class QueuePermits {
   private long requests;
   private long turns;
   private long askedAt;
+  private long pause = ASK_EVERY;
   private int issuer;
   private boolean hasNews;
   private boolean lostTrack;
@@ -143,7 +145,7 @@ final class QueuePermits {
 
   void askIfDue(Network network, Topology topology, long now) {
     long wait =
-        request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(ASK_EVERY, askedAt - hurriedAt);
+        request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(pause, askedAt - hurriedAt);
     if (now - askedAt < wait) {
       return;
     }
@@ -189,12 +191,21 @@ final class QueuePermits {
       gates.values().forEach(gate -> gate.enter(granted.epoch()));
       hurry(now);
     }
+    boolean cutShort = false;
     for (int i = 0; i < answered.gates().size(); i++) {
       Gate gate = answered.gates().get(i);
+      cutShort |= gate.isCutShortBy(granted.permits().get(i));
       if (gate.grant(granted.permits().get(i), answered.madeAt(), now)) {
         askSoon();
       }
       gate.wake(now);
+    }
+    // Starts leave the issuer's window a whole number of rounds after they entered it, so a request
+    // that comes a moment early finds it full. One more try saves the round, and keeps the beat.
+    if (pause == SECOND_TRY_AFTER) {
+      pause = ASK_EVERY - SECOND_TRY_AFTER;
+    } else {
+      pause = cutShort ? SECOND_TRY_AFTER : ASK_EVERY;
     }
     if (!awaitingCount.isEmpty() && onAccount && answered.number() >= awaitedFromRequest) {
       followCount(granted, now);
