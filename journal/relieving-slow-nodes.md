@@ -60,3 +60,15 @@ A node is now not judged in its first 20 s of a role, and the fifth that may be 
 
 A client that makes its own IDs can avoid a slow shard sooner than the cluster can. It keeps two home shards and leaves the slower. Homes also change every megabyte or 10 s, or one bulk producer would fill two shards' disks and feed two dispatchers.
 Finding an ID for a shard takes as many hashes as there are shards, so only its last digits are drawn again. The workloads give their own IDs, and no figure here depends on this.
+
+## Probes before a trial
+
+A node behind a slow link does not lag, and once relieved it commits nothing. So it looked well, got its work back after 30 s, and hurt a third of the jobs until it was relieved again.
+It now times a round trip to up to four peers, twenty times a second, and reports the best peer's mean as its commit time. The rule that relieved it then keeps it so, with no new threshold.
+
+| One node of three is 60 ms away, in simulation (`FarNodeTest`); the 70 s after its relief | Enqueues over 30 ms, of 10,500 | p99 |
+|---|---|---|
+| Trials | 266 | 61 ms |
+| Probes | 0 | 2 ms |
+
+Probes do not touch the disk, and were not tried on a link that loses packets. A node that is slow only at work is still found by a trial.

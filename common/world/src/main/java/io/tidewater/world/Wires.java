@@ -29,6 +29,7 @@ public final class Wires {
   private final World world;
   private final Map<Integer, Route> routes = new HashMap<>();
   private final List<Tap> taps = new ArrayList<>();
+  private final Map<Integer, Long> distanceNanos = new HashMap<>();
   private @Nullable Codec<Message> codec;
   private long latencyNanos = 200_000;
   private double loss;
@@ -52,6 +53,11 @@ public final class Wires {
   /** The mean one-way delay, 200 at first. */
   public void setLatencyMicros(long micros) {
     latencyNanos = micros * 1_000;
+  }
+
+  /** Adds this much to each message between the host and any other. */
+  public void setDistanceMillis(int host, long millis) {
+    distanceNanos.put(host, millis * World.MILLI);
   }
 
   public void setLoss(double probability) {
@@ -149,6 +155,9 @@ public final class Wires {
     Runnable arrival = () -> arrive(from, to, copy);
     int lane = message.traffic().ordinal();
     long arrivalNanos = world.nowNanos() + (remote ? delayNanos() : 1_000);
+    if (remote) {
+      arrivalNanos += distanceNanos.getOrDefault(from, 0L) + distanceNanos.getOrDefault(to, 0L);
+    }
     if (remote && world.chance(reordering)) {
       arrivalNanos += world.latencyNanos(reorderingNanos);
     } else {

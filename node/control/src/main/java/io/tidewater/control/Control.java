@@ -38,6 +38,7 @@ public final class Control implements Component {
   private final Replicas replicas;
   private final HeartbeatProxies deputies;
   private final Arrivals arrivals;
+  private final LinkProbes probes;
   private final Heartbeats heartbeats;
   private final Reception reception;
   private final MapRecovery mapRecovery;
@@ -69,9 +70,11 @@ public final class Control implements Component {
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
     deputies = new HeartbeatProxies(platform, book, cache, pacing.circles());
     arrivals = new Arrivals(platform.clock(), cache);
+    probes = new LinkProbes(platform, cache);
+    var load = new LoadMeter(tiers, cache, arrivals, probes, platform.clock().monotonicMillis());
     heartbeats =
         new Heartbeats(
-            platform, book, cache, replicas, tiers, deputies, arrivals, self, holdsFormat, boot);
+            platform, book, cache, replicas, tiers, deputies, load, self, holdsFormat, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
     mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
     upgradeQuorum = new UpgradeQuorum(platform.clock(), cache, heartbeats);
@@ -152,6 +155,7 @@ public final class Control implements Component {
       }
       case ControlMessage.WhoIsThere question -> addressClaims.receive(question);
       case ControlMessage.StillHere answer -> addressClaims.receive(from, answer);
+      case ControlMessage.Echo echo -> probes.receive(from, echo);
       case ControlMessage.Probe probe -> founding.receive(probe);
       case ControlMessage.Probed probed -> {
         founding.receive(probed);
@@ -257,6 +261,7 @@ public final class Control implements Component {
     reception.tick(leading);
     heartbeats.tick();
     arrivals.tick();
+    probes.tick();
     forwarder.tick();
     watchers.tick();
     statsTree.tick();

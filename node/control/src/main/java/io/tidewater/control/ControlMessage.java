@@ -72,7 +72,8 @@ public sealed interface ControlMessage extends Message {
    * @param dispatched what the busy queues ask of its dispatcher
    * @param arriving by queue, the workers that have just asked it where to subscribe
    * @param lagMicros how long a client's message waits for its threads, on average
-   * @param commitMicros how long the entries that it proposes take, on average; 0 with too few
+   * @param commitMicros how long the entries that it proposes take, on average; 0 with too few. A
+   *     node that is relieved as slow gives its probes' round trip
    */
   record Load(
       long intake,
@@ -81,6 +82,15 @@ public sealed interface ControlMessage extends Message {
       Map<String, QueueLoad> arriving,
       long lagMicros,
       long commitMicros) {}
+
+  /** There and back. See {@link LinkProbes}. */
+  @Tag(670)
+  record Echo(long sentAtNanos, boolean returning) implements ControlMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
 
   /** A group that the sender leads. It names no voters while it is changing them. */
   record Led(int group, long term, List<Integer> voters) {}

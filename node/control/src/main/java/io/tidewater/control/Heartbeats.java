@@ -51,7 +51,7 @@ final class Heartbeats {
       Replicas replicas,
       Tiers tiers,
       HeartbeatProxies deputies,
-      Arrivals arrivals,
+      LoadMeter load,
       ClusterMap.Member self,
       boolean holdsFormat,
       long boot) {
@@ -61,7 +61,7 @@ final class Heartbeats {
     this.replicas = replicas;
     this.tiers = tiers;
     this.deputies = deputies;
-    load = new LoadMeter(tiers, cache, arrivals, platform.clock().monotonicMillis());
+    this.load = load;
     this.self = self;
     this.holdsFormat = holdsFormat;
     this.boot = boot;

@@ -15,14 +15,17 @@ final class LoadMeter {
   private final Tiers tiers;
   private final MapCache cache;
   private final Arrivals arrivals;
+  private final LinkProbes probes;
+  private long probeMicros;
   private Activity last = new Activity();
   private long lastMillis = SAMPLE_MILLIS_MIN;
   private long takenAtMillis;
 
-  LoadMeter(Tiers tiers, MapCache cache, Arrivals arrivals, long nowMillis) {
+  LoadMeter(Tiers tiers, MapCache cache, Arrivals arrivals, LinkProbes probes, long nowMillis) {
     this.tiers = tiers;
     this.cache = cache;
     this.arrivals = arrivals;
+    this.probes = probes;
     takenAtMillis = nowMillis;
   }
 
@@ -34,6 +37,7 @@ final class LoadMeter {
   ControlMessage.Load read(long nowMillis) {
     if (nowMillis - takenAtMillis >= SAMPLE_MILLIS_MIN) {
       last = tiers.takeActivity();
+      probeMicros = probes.takeMicros();
       lastMillis = nowMillis - takenAtMillis;
       takenAtMillis = nowMillis;
     }
@@ -54,7 +58,7 @@ final class LoadMeter {
         arrivals.report(),
         // The longer the lag, the fewer its samples.
         last.lag().micros(1),
-        last.commits().micros(SAMPLES_MIN));
+        Math.max(last.commits().micros(SAMPLES_MIN), probeMicros));
   }
 
   /** A wide queue may be busy though none of its parts is. */

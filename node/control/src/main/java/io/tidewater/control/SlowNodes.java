@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which nodes are so much slower than the rest that those should lead and dispatch for
  * them. Only the comparison counts: where all are busy, nothing is gained by moving work.
  *
- * <p>A relieved node looks well whether it is or not. So it gets its work back on trial, and waits
- * twice as long after each trial that it fails.
+ * <p>A relieved node stays so while it lags or its {@link LinkProbes} are slow. It may also be slow
+ * only at work, so it gets that back on trial, and waits twice as long after each that it fails.
  *
  * <p>A node that has taken on another's work may be slow for that alone, and relieving it would
  * pass on still more. If it does worse than the other did, the other gets the work back. That shows

@@ -144,8 +144,7 @@ final class QueuePermits {
   }
 
   void askIfDue(Network network, Topology topology, long now) {
-    long wait =
-        request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(pause, askedAt - hurriedAt);
+    long wait = request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(pause, askedAt - hurriedAt);
     if (now - askedAt < wait) {
       return;
     }
