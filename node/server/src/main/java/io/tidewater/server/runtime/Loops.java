@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * threads of their own, which pass a loop one batch a beat.
  */
 public final class Loops implements AutoCloseable {
-  private static final int BEATS_PER_PRODUCERS_VISIT = 6;
+  private static final int BEATS_PER_PRODUCERS_VISIT = 3;
 
   /** A slot stands idle until its worker is read. */
   private static final int BEATS_PER_WORKERS_VISIT = 16;
