@@ -9,11 +9,4 @@ public interface Network {
 
   /** A hint for failing over sooner: the node's connection broke, and no new one has come up. */
   boolean isBroken(int node);
-
-  /**
-   * How long this node's own network threads are behind, so that a silence may be its own fault.
-   */
-  default long lagMillis() {
-    return 0;
-  }
 }

@@ -1,7 +1,6 @@
 package io.tidewater.platform;
 
 import io.tidewater.protocol.Clock;
-import java.util.function.LongSupplier;
 
 /**
  * The time by which a node judges its peers' silence. A pause counts for little, so a node that
@@ -20,13 +19,11 @@ public final class RunningTime {
   private static final double SLOWDOWN_MAX = 8;
 
   private final Clock clock;
-  private final LongSupplier networkLagMillis;
   private long lastTickMillis;
   private double strainMillis;
   private double millis;
 
-  public RunningTime(Clock clock, LongSupplier networkLagMillis) {
-    this.networkLagMillis = networkLagMillis;
+  public RunningTime(Clock clock) {
     this.clock = clock;
     lastTickMillis = clock.monotonicMillis();
   }
@@ -36,10 +33,9 @@ public final class RunningTime {
     long gap = now - lastTickMillis;
     lastTickMillis = now;
     strainMillis *= STRAIN_MEMORY_MILLIS / (STRAIN_MEMORY_MILLIS + gap);
-    boolean deaf = networkLagMillis.getAsLong() > STEP_MILLIS_MAX;
-    strainMillis += Math.clamp(deaf ? gap : gap - STEP_MILLIS_MAX, 0, STRAIN_MILLIS_PER_STEP_MAX);
+    strainMillis += Math.clamp(gap - STEP_MILLIS_MAX, 0, STRAIN_MILLIS_PER_STEP_MAX);
     double slowdown =
-        deaf ? SLOWDOWN_MAX : Math.clamp(strainMillis / STRAIN_MILLIS_BORNE, 1, SLOWDOWN_MAX);
+        Math.clamp(strainMillis / STRAIN_MILLIS_BORNE, 1, SLOWDOWN_MAX);
     millis += Math.min(gap, STEP_MILLIS_MAX) / slowdown;
   }
 

@@ -8,8 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RunningTimeTest implements Clock {
   private long nowMillis;
-  private long networkLagMillis;
-  private final RunningTime time = new RunningTime(this, () -> networkLagMillis);
+  private final RunningTime time = new RunningTime(this);
 
   @Override
   public long wallMillis() {
@@ -35,14 +34,6 @@ class RunningTimeTest implements Clock {
   void onePauseCountsForLittleAndDelaysNoLaterFailover() {
     assertThat(tick(1, 10_000)).isEqualTo(50);
     assertThat(tick(100, 10)).isEqualTo(1_000);
-  }
-
-  @Test
-  void aNodeWhoseNetworkThreadsAreBehindIsPatientThoughItsOwnRunsWell() {
-    networkLagMillis = 300;
-    assertThat(tick(200, 10)).isEqualTo(250);
-    networkLagMillis = 0;
-    assertThat(tick(100, 10)).isLessThan(400);
   }
 
   @Test

@@ -46,7 +46,7 @@ final class FailureDetector {
 
   FailureDetector(Platform platform) {
     this.platform = platform;
-    time = new RunningTime(platform.clock(), platform.network()::lagMillis);
+    time = new RunningTime(platform.clock());
   }
 
   void shardsAre(int count) {

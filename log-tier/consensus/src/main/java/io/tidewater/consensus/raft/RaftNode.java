@@ -22,7 +22,7 @@ public final class RaftNode {
   public RaftNode(Platform platform, long walBytesMax) throws IOException {
     this.platform = platform;
     self = platform.self();
-    time = new RunningTime(platform.clock(), platform.network()::lagMillis);
+    time = new RunningTime(platform.clock());
     outbox = new Outbox(platform.network());
     wal = new Wal(platform, time, walBytesMax);
     sharedSync = new SharedSync(platform);

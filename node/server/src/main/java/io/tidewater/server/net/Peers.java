@@ -40,7 +40,6 @@ public final class Peers implements Network {
   private final Strand log;
   private final Strand dispatch;
   private final Transport transport;
-  private final IoLag ioLag;
   private final Settings settings;
   private final AddressBook book;
   private final Clock clock;
@@ -64,7 +63,6 @@ public final class Peers implements Network {
     this.log = log;
     this.dispatch = dispatch;
     this.transport = transport;
-    ioLag = new IoLag(transport.group(), clock);
     this.settings = settings;
     this.book = book;
     this.clock = clock;
@@ -112,15 +110,9 @@ public final class Peers implements Network {
     return true;
   }
 
-  @Override
-  public long lagMillis() {
-    return ioLag.millis();
-  }
-
   public synchronized void tick() {
     nowMillis = clock.monotonicMillis();
     if (++ticks % TICKS_PER_SWEEP == 0) {
-      ioLag.probe();
       unsentBytes = 0;
       for (Iterator<Peer> each = peers.values().iterator(); each.hasNext(); ) {
         Collection<PeerChannel> channels = each.next().channels.values();

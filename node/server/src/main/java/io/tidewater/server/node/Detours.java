@@ -111,11 +111,6 @@ final class Detours implements Network {
     return direct.isBroken(node);
   }
 
-  @Override
-  public long lagMillis() {
-    return direct.lagMillis();
-  }
-
   /** Notes what has come straight from a node, and hands on what is for this one. */
   void receive(int from, Message message, BiConsumer<Integer, Message> receiver) {
     silences.remove(from);

@@ -53,7 +53,7 @@ final class Reach {
     this.listener = listener;
     self = platform.self();
     network = platform.network();
-    time = new RunningTime(platform.clock(), network::lagMillis);
+    time = new RunningTime(platform.clock());
   }
 
   boolean isCutOff() {

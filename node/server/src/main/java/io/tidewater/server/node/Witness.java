@@ -42,7 +42,7 @@ final class Witness {
   Witness(Platform platform, Supplier<Topology> topology) {
     this.topology = topology;
     network = platform.network();
-    time = new RunningTime(platform.clock(), network::lagMillis);
+    time = new RunningTime(platform.clock());
   }
 
   void check(Link client, Routing.CheckNode request) {
