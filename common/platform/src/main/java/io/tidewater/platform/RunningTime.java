@@ -34,8 +34,7 @@ public final class RunningTime {
     lastTickMillis = now;
     strainMillis *= STRAIN_MEMORY_MILLIS / (STRAIN_MEMORY_MILLIS + gap);
     strainMillis += Math.clamp(gap - STEP_MILLIS_MAX, 0, STRAIN_MILLIS_PER_STEP_MAX);
-    double slowdown =
-        Math.clamp(strainMillis / STRAIN_MILLIS_BORNE, 1, SLOWDOWN_MAX);
+    double slowdown = Math.clamp(strainMillis / STRAIN_MILLIS_BORNE, 1, SLOWDOWN_MAX);
     millis += Math.min(gap, STEP_MILLIS_MAX) / slowdown;
   }
 
