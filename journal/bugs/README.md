@@ -288,6 +288,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [SQS messages that timed out halved their queue's limit on messages in flight](sqs-timeouts-cap-in-flight.md)
 - [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
 - [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
+- [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
 - [Counts by type could be just over a second old](counts-over-a-second-old.md)
 - [After an outage, a schedule's stale ticks ran though they had an expiry](stale-ticks-run.md)
 - [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)

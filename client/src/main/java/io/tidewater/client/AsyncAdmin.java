@@ -19,6 +19,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
@@ -157,6 +158,16 @@ public final class AsyncAdmin {
   public CompletableFuture<Defined> putSchedule(String name, @Nullable Schedule schedule) {
     Objects.requireNonNull(name, "name");
     String problem = schedule == null ? null : schedule.check();
+    if (problem != null || schedule == null || schedule.job().standing() == null) {
+      return putSchedule(name, schedule, problem);
+    }
+    // A node of an earlier release would leave that out, and say nothing.
+    return topology()
+        .thenCompose(now -> putSchedule(name, schedule, now.lacksFormat(Standing.FEATURE)));
+  }
+
+  private CompletableFuture<Defined> putSchedule(
+      String name, @Nullable Schedule schedule, @Nullable String problem) {
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
         : edit(

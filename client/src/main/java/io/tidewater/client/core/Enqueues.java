@@ -7,6 +7,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
@@ -126,9 +127,12 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   /** It would be saved just after its caller gave up, and the caller's repeat would be too. */
   @Override
   boolean isTooLate(Pending pending, int shard) {
-    // A leader of an earlier release would take its ID for an ordinary one.
+    // A leader of an earlier release would take its ID for an ordinary one, and drop its standing.
     String lack =
         OrderedId.isOne(pending.job.id()) ? cluster.topology().lacksFormat("order_key") : null;
+    if (lack == null && pending.job.standing() != null) {
+      lack = cluster.topology().lacksFormat(Standing.FEATURE);
+    }
     if (lack != null) {
       inFlight.fail(pending, Failure.INVALID, lack);
       return true;

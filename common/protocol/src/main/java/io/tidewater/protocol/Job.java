@@ -34,7 +34,7 @@ public record Job(
     @Extension(87) @Nullable Long version,
     @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis,
     @Extension(value = 570, advisory = true) @Nullable Lineage lineage,
-    @Extension(740) @Nullable Standing standing,
+    @Extension(value = 740, advisory = true) @Nullable Standing standing,
     @Extension(value = 700, advisory = true) @Nullable Long sequence) {
   /** What a tenant's objects and its line at a dispatcher take, counted as characters. */
   private static final int TENANT_CHARS = 96;

@@ -24,7 +24,7 @@ public record NewJob(
     int plainBytes,
     long expiresInMillis,
     boolean runsAgain,
-    @Extension(741) @Nullable Standing standing) {
+    @Extension(value = 741, advisory = true) @Nullable Standing standing) {
   /** A job with no options. */
   public NewJob(
       String id,

@@ -6,8 +6,17 @@ import io.tidewater.model.script.Grammar;
 import io.tidewater.model.script.Script;
 import io.tidewater.model.script.Trial;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Records;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.ControlReply.MapUpdate;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.cluster.Scenario;
@@ -60,6 +69,24 @@ class HeldFormatTest {
   @MethodSource("raisedSeeds")
   void theFormatCanBeRaisedUnderLoad(long seed) {
     assertThat(SimulationTest.pass(seed).counts()).containsKey("the format was raised");
+  }
+
+  /** Its workers get such jobs, and without tokens every client gets the schedules. */
+  @Test
+  void theLastReleasesClientsCanReadAJobWithATenant() throws IOException {
+    NewJob template =
+        new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0])
+            .with(new Standing("acme", Priority.HIGH));
+    var view =
+        new JobView(new JobKey(1, 2), Job.of(template, 1, 1), JobView.State.WAITING, 0, 1, "");
+    var schedule = new Schedule("", Schedule.DEFAULT_ZONE, 1_000, template);
+
+    assertThat(
+            LastRelease.cannotRead(() -> {
+              Node.codec().encode(new ShardReply.Page(1, 1, List.of(view), new byte[0]));
+              Node.codec().encode(new ControlRequest.PutSchedule(1, "s", schedule));
+            }))
+        .isEmpty();
   }
 
   @Test
