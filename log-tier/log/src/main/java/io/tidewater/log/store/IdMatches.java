@@ -158,11 +158,7 @@ public final class IdMatches {
   }
 
   private Rows.Stored withStatus(Rows.Stored plain) throws IOException {
-    long sequence = plain.slot().sequence();
-    Rows.Stored changed =
-        store.index().slots().mayHaveStatusRow(sequence)
-            ? store.index().readStatus(sequence)
-            : null;
+    Rows.Stored changed = store.index().findStatus(plain.slot().sequence());
     return changed != null ? changed : plain;
   }
 

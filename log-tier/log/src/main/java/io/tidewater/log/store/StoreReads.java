@@ -86,7 +86,7 @@ public final class StoreReads {
               List<Rows.Stored> rows = new ArrayList<>();
               for (long[] candidates : List.of(withStatus.toLongArray(), residents)) {
                 for (long sequence : candidates) {
-                  Rows.Stored row = store.index().readStatus(sequence);
+                  Rows.Stored row = store.index().findStatus(sequence);
                   if (row != null) {
                     rows.add(row);
                   } else {

@@ -152,7 +152,7 @@ final class CheckpointWriter {
         slot.sequence(),
         slot.lane(),
         slot.length(),
-        index.readStatus(job.sequence()),
+        index.findStatus(job.sequence()),
         strays.isAboveCut(slot));
     count(slot, job.status());
   }
@@ -207,7 +207,7 @@ final class CheckpointWriter {
     // A job that finished before its first status was flushed has no status row.
     LongArrayList unflushed = new LongArrayList();
     for (long sequence : withStatus.toLongArray()) {
-      Rows.Stored row = index.readStatus(sequence);
+      Rows.Stored row = index.findStatus(sequence);
       if (row != null) {
         uncount(sequence, row.slot().lane(), row.slot().length(), row, above.contains(sequence));
       } else {

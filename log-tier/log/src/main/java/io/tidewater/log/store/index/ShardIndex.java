@@ -96,6 +96,11 @@ public final class ShardIndex {
     file.salvaged().and(file.dead());
   }
 
+  /** Like {@link #readStatus}, but it reads nothing for a job whose first status is still unwritten. */
+  public Rows.@Nullable Stored findStatus(long sequence) throws IOException {
+    return slots.mayHaveStatusRow(sequence) ? readStatus(sequence) : null;
+  }
+
   public Rows.@Nullable Stored readStatus(long sequence) throws IOException {
     byte[] value = index.get(keys.of(Keys.STATUS, sequence));
     return value == null ? null : STORED_ROW.decode(value);
