@@ -155,6 +155,7 @@ final class CheckpointWriter {
         index.findStatus(job.sequence()),
         strays.isAboveCut(slot));
     count(slot, job.status());
+    putRows(slot, job.statusOrInitial());
   }
 
   /** Uncounts the finished jobs. Returns the other jobs of the files that go. */
@@ -250,7 +251,7 @@ final class CheckpointWriter {
           slot.hash(),
           slot.lane(),
           slot.enqueuedAtMillis(),
-          !file.withStatus().contains(file.bit(slot.sequence())),
+          file.isPlain(slot.sequence()),
           slot.tenantIfAny());
     }
     plan.slots().add(file, writer.write(damaged), _ -> file.id(), changes);
@@ -275,7 +276,11 @@ final class CheckpointWriter {
     }
     List<Rows.Slot> slots = file.kept() == null ? writer.write(damaged) : writer.leaveInLog();
     for (int i = 0; i < slots.size(); i++) {
-      count(slots.get(i), jobs.get(i).ref().status());
+      JobRef job = jobs.get(i).ref();
+      count(slots.get(i), job.status());
+      if (job.status() != null && !isJustBlocked(job)) {
+        putRows(slots.get(i), job.status());
+      }
     }
     plan.slots()
         .add(file, slots, file.kept() == null ? _ -> file.id() : writer::keptSegmentOf, changes);
@@ -292,7 +297,9 @@ final class CheckpointWriter {
       file.inLine().add(file.bit(ref.sequence()));
       spilledPlaces.add(new Place(Line.of(ref), ref.sequence()));
     }
-    if (ref.status() != null) {
+    if (isJustBlocked(ref)) {
+      file.addJustBlocked(ref.sequence(), job.statusIndex());
+    } else if (ref.status() != null) {
       file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
     }
     writer.add(
@@ -308,15 +315,21 @@ final class CheckpointWriter {
     lanes.count(slot.lane(), slot.length(), status, 1);
     lanes.countBySide(
         slot.sequence(), strays.isAboveCut(slot), slot.lane(), slot.length(), status, 1);
-    if (status != null) {
-      index.putStatus(slot, status, changes);
-      plan.due().note(slot, status, 1);
     }
+
+  private void putRows(Rows.Slot slot, Status status) {
+    index.putStatus(slot, status, changes);
+    plan.due().note(slot, status, 1);
+  }
+
+  private static boolean isJustBlocked(JobRef job) {
+    return job.isInLine() && Status.justBlocked(job.enqueuedAtMillis()).equals(job.status());
   }
 
   private void uncount(
       long sequence, int lane, int length, Rows.@Nullable Stored statusRow, boolean isAboveCut) {
-    Status status = statusRow == null ? null : statusRow.status();
+    Status status =
+        statusRow == null ? index.slots().statusWithoutRow(sequence) : statusRow.status();
     lanes.count(lane, length, status, -1);
     lanes.countBySide(sequence, isAboveCut, lane, length, status, -1);
     if (statusRow != null && status != null) {

@@ -366,7 +366,9 @@ public final class ColdJobs {
         Objects.requireNonNull(name),
         slot.length(),
         slot.enqueuedAtMillis(),
-        stored.status(),
+        stored.status() == null && file.blocked().contains(file.bit(slot.sequence()))
+            ? Status.justBlocked(slot.enqueuedAtMillis())
+            : stored.status(),
         stored.file(),
         slot.offset(),
         slot.tenantIfAny(),

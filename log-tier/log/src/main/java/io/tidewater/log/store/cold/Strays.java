@@ -75,7 +75,7 @@ public final class Strays {
             isAboveCut(slot),
             slot.lane(),
             slot.length(),
-            row == null ? null : row.status(),
+            row == null ? index.slots().statusWithoutRow(slot.sequence()) : row.status(),
             1);
       }
     }

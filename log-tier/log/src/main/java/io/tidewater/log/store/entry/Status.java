@@ -175,6 +175,11 @@ public record Status(
         : null;
   }
 
+  /** That of a new job which only waits for its turn. The index keeps just a bit for it. */
+  public static Status justBlocked(long enqueuedAtMillis) {
+    return bare(Kind.BLOCKED, 0, enqueuedAtMillis, "", null, null);
+  }
+
   /** Without what only cluster format 5 has. */
   public Status inFormatFour() {
     Invariant.check(kind != Kind.ENDING, "format 4 has no status for a removed job", this);

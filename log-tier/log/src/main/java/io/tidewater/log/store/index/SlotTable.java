@@ -86,6 +86,9 @@ final class SlotTable {
   /** The jobs that may have a status row, counted from the first. It is replaced, never changed. */
   private volatile RoaringBitmap withStatus = new RoaringBitmap();
 
+  /** Likewise, those that are blocked, with such a row or without. */
+  private volatile RoaringBitmap blocked = new RoaringBitmap();
+
   SlotTable(Summary summary) {
     file = summary.file();
     first = summary.first();
@@ -127,8 +130,14 @@ final class SlotTable {
     return withStatus;
   }
 
-  void setWithStatus(RoaringBitmap jobs) {
-    withStatus = jobs;
+  RoaringBitmap blocked() {
+    return blocked;
+  }
+
+  /** Nothing may change the file from now on. */
+  void follow(SpillFile written) {
+    withStatus = written.withStatus();
+    blocked = written.blocked();
   }
 
   void setLive(RoaringBitmap jobs) {

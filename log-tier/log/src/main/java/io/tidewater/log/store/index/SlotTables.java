@@ -1,5 +1,6 @@
 package io.tidewater.log.store.index;
 
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.wire.Codec;
@@ -47,7 +48,7 @@ public final class SlotTables {
           new Index.Put(keys.of(Keys.SLOT_TABLE, file.id()), SUMMARY.encode(encoded.summary())));
       changes.add(new Index.PutBlob(keys.of(Keys.SLOT_BLOB, file.id()), encoded.blob()));
       SlotTable table = new SlotTable(encoded.summary());
-      table.setWithStatus(file.withStatus().clone());
+      table.follow(file.copy());
       added.add(table);
     }
 
@@ -74,7 +75,7 @@ public final class SlotTables {
     public void publish() {
       for (SpillFile file : changed) {
         SlotTable table = Objects.requireNonNull(tableOf(tables, file.first()));
-        table.setWithStatus(file.withStatus());
+        table.follow(file);
         table.setLive(file.live());
       }
       replaced.removeAll(deleted);
@@ -126,7 +127,7 @@ public final class SlotTables {
           if (file == null) {
             return replaced.add(table.file());
           }
-          table.setWithStatus(file.withStatus().clone());
+          table.follow(file.copy());
           table.setLive(file.live().clone());
           return found.add(table);
         });
@@ -169,6 +170,14 @@ public final class SlotTables {
 
   public boolean has(SpillFile file) {
     return tableOf(tables, file.first()) != null;
+  }
+
+  /** The status by which the index counts a job that has no row for one. Its time means nothing. */
+  public @Nullable Status statusWithoutRow(long sequence) {
+    SlotTable table = tableOf(tables, sequence);
+    return table != null && table.blocked().contains((int) (sequence - table.first()))
+        ? Status.justBlocked(0)
+        : null;
   }
 
   public boolean mayHaveStatusRow(long sequence) {

@@ -35,6 +35,7 @@ public final class SpillFile {
   /** Those with an order key that {@linkplain Status#keepsPlace keep their places}. */
   private final RoaringBitmap inLine;
 
+  /** One that is not also {@link #withStatus} is {@linkplain Status#justBlocked just blocked}. */
   private final RoaringBitmap blocked;
 
   /** It is not stored, so it starts as every job that waits or runs with a status. */
@@ -313,6 +314,16 @@ public final class SpillFile {
     live.add(bit(sequence));
   }
 
+  public void addJustBlocked(long sequence, long index) {
+    blocked.add(bit(sequence));
+    statusIndex = Math.max(statusIndex, index);
+  }
+
+  /** Whether its record says all about it. */
+  public boolean isPlain(long sequence) {
+    return !withStatus.contains(bit(sequence)) && !blocked.contains(bit(sequence));
+  }
+
   public void finish(long sequence) {
     int bit = bit(sequence);
     if (counted == null) {
@@ -323,6 +334,7 @@ public final class SpillFile {
     check(live.checkedRemove(bit), "a job finishes once", this);
     if (!inLine.isEmpty()) {
       inLine.remove(bit);
+      blocked.remove(bit);
     }
     if (withStatus.contains(bit)) {
       blocked.remove(bit);
