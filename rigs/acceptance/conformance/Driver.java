@@ -62,6 +62,7 @@ public final class Driver {
         }
         System.out.println("gave-up " + job.id());
       }
+      case "order" -> System.out.println("order " + job.orderKey().orElseThrow() + " " + job.sequence().orElseThrow());
       case "crash" -> Runtime.getRuntime().halt(1);
       case "permanent" -> throw JobFailure.permanent("no such user");
       case "snooze" -> throw JobFailure.snooze(Duration.ofMillis(Long.parseLong(words[1])));

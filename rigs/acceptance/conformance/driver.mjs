@@ -17,6 +17,7 @@ async function handle(job) {
   else if (verb === 'watch') await once(job.signal, 'abort').then(() => say('gave-up', job.id));
   else if (verb === 'blind') await sleep(Number(ms));
   else if (verb === 'block') Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, Number(ms));
+  else if (verb === 'order') say('order', job.orderKey, job.sequence);
   else if (verb === 'crash') process.kill(process.pid, 'SIGKILL');
   else if (verb === 'permanent') throw JobFailure.permanent('no such user');
   else if (verb === 'throw' && job.attempt === 1) throw new Error('boom');

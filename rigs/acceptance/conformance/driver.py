@@ -39,6 +39,8 @@ def handle(job: Job) -> None:
         while signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             time.sleep(0.01)
         signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+    elif verb == b"order":
+        say("order", job.order_key, job.sequence)
     elif verb == b"crash":
         os._exit(1)
     elif verb == b"permanent":

@@ -88,3 +88,17 @@ test('a page of another origin cannot enqueue', async () => {
   assert.equal(kind, 'opaque');
   assert.equal((await call('GET', 'jobs/from-elsewhere')).status, 404);
 });
+
+test('a blocked job links to the one that it waits behind', async () => {
+  const jobs = ['first', 'second'].map((id) => ({ id, queue, type: 'ordered', order_key: markup, payload: `${id} edit` }));
+  await call('POST', 'jobs', { jobs });
+  await page.goto(base);
+  await page.getByLabel('Job ID').fill('second');
+  await page.getByLabel('Order key of the job').fill(markup);
+  await page.getByRole('button', { name: 'Look up' }).click();
+  await page.locator('#job dd', { hasText: 'blocked' }).waitFor();
+  await page.locator('#job dd').getByRole('button', { name: /~first$/ }).click();
+  await page.locator('#job pre', { hasText: 'first edit' }).waitFor();
+  assert.equal(await page.locator('#planted').count(), 0);
+  await page.keyboard.press('Escape');
+});

@@ -50,3 +50,34 @@ test('sqs-consumer handles each message, and again after an error', async () => 
   }).finally(() => consumer.stop({ abort: true }));
   assert.deepEqual([done.toSorted(), failures], [bodies.toSorted(), 1]);
 });
+
+test('sqs-consumer gets each group of a FIFO queue in order, also after errors', async () => {
+  const Attributes = { FifoQueue: 'true', ContentBasedDeduplication: 'true' };
+  const { QueueUrl } = await sqs.createQueue({ QueueName: `${randomUUID()}.fifo`, Attributes });
+  const numbers = Array.from({ length: 60 }, (_, i) => i);
+  for (let i = 0; i < numbers.length; i += 10) {
+    const Entries = numbers.slice(i, i + 10).map((n) => ({ Id: `m${n}`, MessageBody: `${n}`, MessageGroupId: `g${n % 3}` }));
+    await sqs.sendMessageBatch({ QueueUrl, Entries });
+  }
+  const done = { g0: [], g1: [], g2: [] };
+  const consumer = Consumer.create({
+    sqs,
+    queueUrl: QueueUrl,
+    batchSize: 10,
+    terminateVisibilityTimeout: true,
+    suppressFifoWarning: true,
+    messageSystemAttributeNames: ['All'],
+    handleMessage: async (message) => {
+      if (message.Body % 7 === 0 && message.Attributes.ApproximateReceiveCount === '1') throw new Error('once');
+      done[message.Attributes.MessageGroupId].push(Number(message.Body));
+      return message;
+    },
+  });
+  await new Promise((resolve, reject) => {
+    consumer.on('error', reject);
+    consumer.on('message_processed', () => Object.values(done).flat().length === numbers.length && resolve());
+    consumer.start();
+  }).finally(() => consumer.stop({ abort: true }));
+  const sentTo = (group) => numbers.filter((n) => n % 3 === group);
+  assert.deepEqual(done, { g0: sentTo(0), g1: sentTo(1), g2: sentTo(2) });
+});

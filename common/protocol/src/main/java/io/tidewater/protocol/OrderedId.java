@@ -6,7 +6,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ID of a job that has an order key, such as {@code ~07c41d2e~chat-42~edit-1}. The key alone
+ * The ID of a job that has an order key, such as {@code ~0a39c022~message-42~edit-1}. The key alone
  * chooses its shard. The digits are the key's length and part of its hash, so no other ID has this
  * form by chance.
  *

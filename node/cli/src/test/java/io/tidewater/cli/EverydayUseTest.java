@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -117,6 +118,23 @@ class EverydayUseTest {
                 .get("attempt")
                 .asInt())
         .isEqualTo(1);
+  }
+
+  @Test
+  void jobsWithAnOrderKeyShowWhatTheyWaitBehindAndRunInOrder() throws Exception {
+    List<String> enqueue = List.of("enqueue", "-q", "ordered", "-t", "t", "--order-key", "doc");
+    String first = run(with(enqueue, "-p", "one")).ok().strip();
+    run(with(enqueue, "-p", "two", "--id", "e2")).ok();
+    assertThat(run("job", "show", "e2", "--order-key", "doc").ok()).contains("blocked", first);
+    String script = "echo $(cat) $TIDEWATER_JOB_ORDER_KEY";
+    assertThat(run("work", "-q", "ordered", "--count", "2", "--", "sh", "-c", script).ok())
+        .isEqualTo("one doc\ntwo doc\n");
+    assertThat(run("policy", "set", "ordered", "--key-concurrency", "3").ok())
+        .containsPattern("key-concurrency +3");
+  }
+
+  private static String[] with(List<String> words, String... more) {
+    return Stream.concat(words.stream(), Stream.of(more)).toArray(String[]::new);
   }
 
   @Test

@@ -185,6 +185,18 @@ class ConformanceTest {
 
   @ParameterizedTest
   @EnumSource
+  void aHandlerSeesItsJobsOrderKeyAndSequence(Client client) throws Exception {
+    String queue = queueOf(Map.of("other", "text"));
+    String job = "{'jobs':[{'id':'a','queue':%s,'type':'t','payload':'order','order_key':'k'}]}";
+    api.post("/v1/jobs", job, queue).ok();
+    long sequence = api.get("/v1/jobs/a?order_key=k&queue=" + queue).ok().get("sequence").asLong();
+    try (Program worker = start(client, "work", queue, 8, 600_000, 0)) {
+      Api.eventually(() -> assertThat(worker.said("order")).containsExactly("k " + sequence));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aShutdownFinishesShortJobsAndGivesLongOnesBackUncharged(Client client) throws Exception {
     String queue = queueOf(Map.of("short", "sleep 1500", "endless", "sleep 600000"));
     try (Program worker = start(client, "work", queue, 8, 600_000, 3_000)) {

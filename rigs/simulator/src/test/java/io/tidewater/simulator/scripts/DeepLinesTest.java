@@ -2,7 +2,9 @@ package io.tidewater.simulator.scripts;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
@@ -102,6 +104,17 @@ class DeepLinesTest {
     nodes.delayReads(0);
     heads().forEach(this::forget);
     assertThat(pollAll()).map(Offer::name).containsExactlyInAnyOrderElementsOf(heads());
+  }
+
+  @Test
+  void aClusterThatHoldsItsFormatRefusesKeysAndTheirConcurrency() {
+    world = new World(0);
+    nodes = new Nodes(world, 1, 1, /* holdsFormat= */ true);
+    await(nodes.found());
+    var job = new Call.Enqueue(new Name("q", "a", "k"), "t", "", 0, null, false, Standing.NONE);
+    assertThat(sendAll(List.of(job))).containsExactly(new Answer.Invalid());
+    assertThatThrownBy(() -> setConcurrency(2)).hasMessageContaining("needs cluster format 5");
+    assertThat(pollAll()).isEmpty();
   }
 
   private void enqueue(int count) {
