@@ -97,7 +97,10 @@ test('a blocked job links to the one that it waits behind', async () => {
   await page.getByLabel('Order key of the job').fill(markup);
   await page.getByRole('button', { name: 'Look up' }).click();
   await page.locator('#job dd', { hasText: 'blocked' }).waitFor();
-  await page.locator('#job dd').getByRole('button', { name: /~first$/ }).click();
+  await page
+    .locator('#job dd')
+    .getByRole('button', { name: /~first$/ })
+    .click();
   await page.locator('#job pre', { hasText: 'first edit' }).waitFor();
   assert.equal(await page.locator('#planted').count(), 0);
   await page.keyboard.press('Escape');

@@ -525,7 +525,8 @@ public final class ShardStore {
         cold.fileBytes() - cold.copiedLiveBytes(),
         0,
         unspilled.jobs() + spilled.jobs(),
-        ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain() + spilled.blocked(), errorBytes),
+        ShardIndex.bytesForStatuses(
+            unspilled.jobs() + spilled.plain() + spilled.blocked(), errorBytes),
         cold.lanes().diskBytes() + hot.lanes().diskBytes());
   }
 

@@ -315,7 +315,7 @@ final class CheckpointWriter {
     lanes.count(slot.lane(), slot.length(), status, 1);
     lanes.countBySide(
         slot.sequence(), strays.isAboveCut(slot), slot.lane(), slot.length(), status, 1);
-    }
+  }
 
   private void putRows(Rows.Slot slot, Status status) {
     index.putStatus(slot, status, changes);

@@ -96,7 +96,9 @@ public final class ShardIndex {
     file.salvaged().and(file.dead());
   }
 
-  /** Like {@link #readStatus}, but it reads nothing for a job whose first status is still unwritten. */
+  /**
+   * Like {@link #readStatus}, but it reads nothing for a job whose first status is still unwritten.
+   */
   public Rows.@Nullable Stored findStatus(long sequence) throws IOException {
     return slots.mayHaveStatusRow(sequence) ? readStatus(sequence) : null;
   }
