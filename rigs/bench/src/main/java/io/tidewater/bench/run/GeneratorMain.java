@@ -102,8 +102,7 @@ public final class GeneratorMain {
           client.admin().topology().map().members().stream()
               .map(member -> URI.create(member.http()))
               .toList();
-      // A handshake costs the generator as much as it costs a node.
-      int threads = assignment.threads() * (door.connections() == Door.Connections.KEPT ? 1 : 3);
+      int threads = assignment.threads() * door.costOfSend(!endpoint.authorityFile().isEmpty());
       return new WebTier(door, nodes, endpoint.token(), endpoint.authorityFile(), threads, java);
     }
   }

@@ -74,6 +74,7 @@ final class Generators implements AutoCloseable {
     Workload workload = trial.workload();
     int parts = count * settings.machines();
     double jobs = workload.offered().integral(0, workload.durationSeconds());
+    int cost = trial.door().costOfSend(!endpoint.authorityFile().isEmpty());
     // Allocation must have seconds of room, so that the collector never makes a thread wait.
     long heapMegabytes =
         (long)
@@ -81,7 +82,7 @@ final class Generators implements AutoCloseable {
                 + (jobs * RECORD_BYTES_A_JOB
                         + connections * HEAP_BYTES_A_CONNECTION
                         + 12 * workload.peakBytesPerSecond()
-                        + 15_000 * workload.peakSendsPerSecond())
+                        + 15_000 * cost * workload.peakSendsPerSecond())
                     / parts
                     / 1e6);
     int threads =
@@ -109,7 +110,7 @@ final class Generators implements AutoCloseable {
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"));
-    if (workload.peakSendsPerSecond() / parts < LIGHT_SENDS_A_PROCESS) {
+    if (cost * workload.peakSendsPerSecond() / parts < LIGHT_SENDS_A_PROCESS) {
       // On a small machine the optimising compiler would cost more CPU than it saves.
       command.add("-XX:TieredStopAtLevel=1");
     }

@@ -24,6 +24,14 @@ public record Door(Protocol protocol, Connections connections, String tokenName)
     RESUMED
   }
 
+  /** Roughly how many times as much CPU a send takes the generator as on a kept connection. */
+  public int costOfSend(boolean tls) {
+    if (connections == Connections.KEPT) {
+      return 1;
+    }
+    return tls ? 8 : 2;
+  }
+
   public boolean overHttp() {
     return protocol != Protocol.JAVA;
   }
