@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a {@link ClientCore} on one event loop, and lets any thread hand it work. */
 @SuppressWarnings("FutureReturnValueIgnored") // Results are passed on to other futures.
-final class Engine {
+final class Engine extends Timer {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
   private static final SecureRandom SEEDS = new SecureRandom();
 
@@ -59,7 +59,6 @@ final class Engine {
   private final Sockets sockets;
   private final ClientCore core;
   private final Runnable drain = this::drain;
-  private final Timer timer;
 
   /**
    * A stack that any thread pushes on, and whoever finds it empty schedules a drain. The drain
@@ -73,8 +72,8 @@ final class Engine {
   private boolean draining;
 
   Engine(Tidewater.Builder options, Transport transport, EventLoop loop) {
+    super(loop);
     this.loop = loop;
-    timer = new Timer(loop, drain);
     sockets = new Sockets(transport, loop, options, this::run);
     core =
         new ClientCore(
@@ -191,6 +190,11 @@ final class Engine {
     return done;
   }
 
+  @Override
+  void ring() {
+    drain();
+  }
+
   private void schedule() {
     try {
       loop.execute(drain);
@@ -233,7 +237,7 @@ final class Engine {
       // Each connection has queued its write on the loop by now.
       written.forEach(task -> after(0, task));
     }
-    timer.ringBy(core.nextTickMillis());
+    ringBy(core.nextTickMillis());
     if (oldest != null || newest != null) {
       schedule();
     }

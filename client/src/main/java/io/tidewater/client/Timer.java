@@ -10,8 +10,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Wakes one client. The clients of a thread that are due together share a task of its loop. */
-final class Timer extends Chain.Member<Timer> {
+/**
+ * What wakes a client, as a part of it, since each event looks at its time. The clients of a thread
+ * that are due together share a task of its loop.
+ */
+abstract class Timer extends Chain.Member<Timer> {
   private static final long GRID_MILLIS = ClientCore.TIMER_GRID_MILLIS;
 
   private static final FastThreadLocal<Map<Long, Slot>> SLOTS =
@@ -37,24 +40,24 @@ final class Timer extends Chain.Member<Timer> {
         timers.remove(timer);
         timer.slot = null;
         timer.atMillis = Long.MAX_VALUE;
-        timer.action.run();
+        timer.ring();
       }
     }
   }
 
   private final EventLoop loop;
-  private final Runnable action;
   private @Nullable Slot slot;
   private long atMillis = Long.MAX_VALUE;
 
-  Timer(EventLoop loop, Runnable action) {
+  Timer(EventLoop loop) {
     this.loop = loop;
-    this.action = action;
   }
 
+  abstract void ring();
+
   /** Rings by a little after that monotonic time, or not at all for {@link Long#MAX_VALUE}. */
-  void ringBy(long dueMillis) {
-    boolean stands = dueMillis != Long.MAX_VALUE && dueMillis >= atMillis - GRID_MILLIS;
+  final void ringBy(long dueMillis) {
+    boolean stands = dueMillis == Long.MAX_VALUE ? slot == null : dueMillis >= atMillis - GRID_MILLIS;
     if (stands || loop.isShuttingDown()) {
       return;
     }
