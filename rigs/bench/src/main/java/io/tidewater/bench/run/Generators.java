@@ -114,6 +114,10 @@ final class Generators implements AutoCloseable {
       // On a small machine the optimising compiler would cost more CPU than it saves.
       command.add("-XX:TieredStopAtLevel=1");
     }
+    if (System.getProperty("os.name").equals("Linux")) {
+      // For compiled code. ZGC would warn that its heap gets none.
+      command.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off:stderr"));
+    }
     command.addAll(settings.generatorFlags());
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), GeneratorMain.class.getName()));
