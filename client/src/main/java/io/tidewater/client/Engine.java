@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import io.netty.channel.EventLoop;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.Clock;
@@ -46,6 +47,9 @@ final class Engine extends Timer {
   private static final AtomicReferenceFieldUpdater<Engine, @Nullable Task> NEWEST =
       AtomicReferenceFieldUpdater.newUpdater(Engine.class, Task.class, "newest");
 
+  private static final AtomicIntegerFieldUpdater<Engine> SCHEDULED =
+      AtomicIntegerFieldUpdater.newUpdater(Engine.class, "scheduled");
+
   private static final class Task {
     final Runnable action;
     @Nullable Task next;
@@ -61,13 +65,14 @@ final class Engine extends Timer {
   private final Runnable drain = this::drain;
 
   /**
-   * A stack that any thread pushes on, and whoever finds it empty schedules a drain. The drain
-   * turns it over into {@link #oldest}. As fields, these cost no cache misses of their own.
+   * A stack that any thread pushes on, and that a drain turns over into {@link #oldest}. As fields,
+   * these cost no cache misses of their own.
    */
   private volatile @Nullable Task newest;
 
   private @Nullable Task oldest;
   private @Nullable List<Runnable> awaitingWrite;
+  private volatile int scheduled;
   private volatile boolean frozen;
   private boolean draining;
 
@@ -92,14 +97,10 @@ final class Engine extends Timer {
 
   void run(Runnable task) {
     Task added = new Task(task);
-    Task before;
     do {
-      before = newest;
-      added.next = before;
-    } while (!NEWEST.compareAndSet(this, before, added));
-    if (before == null) {
-      schedule();
-    }
+      added.next = newest;
+    } while (!NEWEST.compareAndSet(this, added.next, added));
+    schedule();
   }
 
   /** Runs the task once the sockets have been given what the core has to send. For a task. */
@@ -196,15 +197,18 @@ final class Engine extends Timer {
   }
 
   private void schedule() {
-    try {
-      loop.execute(drain);
-    } catch (RejectedExecutionException e) {
-      drainWithoutLoop();
+    if (scheduled == 0 && SCHEDULED.compareAndSet(this, 0, 1)) {
+      try {
+        loop.execute(drain);
+      } catch (RejectedExecutionException e) {
+        drainWithoutLoop();
+      }
     }
   }
 
   /** The threads are gone, and callers must still get their failures. */
   private synchronized void drainWithoutLoop() {
+    scheduled = 0;
     core.close();
     frozen = false;
     while (!draining && (oldest != null || newest != null)) {
@@ -213,6 +217,7 @@ final class Engine extends Timer {
   }
 
   private synchronized void drain() {
+    scheduled = 0;
     if (frozen) {
       return;
     }
