@@ -1,6 +1,5 @@
 package io.tidewater.client;
 
-import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import io.netty.channel.EventLoop;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.Clock;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -57,7 +57,8 @@ abstract class Timer extends Chain.Member<Timer> {
 
   /** Rings by a little after that monotonic time, or not at all for {@link Long#MAX_VALUE}. */
   final void ringBy(long dueMillis) {
-    boolean stands = dueMillis == Long.MAX_VALUE ? slot == null : dueMillis >= atMillis - GRID_MILLIS;
+    boolean stands =
+        dueMillis == Long.MAX_VALUE ? slot == null : dueMillis >= atMillis - GRID_MILLIS;
     if (stands || loop.isShuttingDown()) {
       return;
     }
