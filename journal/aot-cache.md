@@ -21,3 +21,16 @@ It holds no compiled code, and with ZGC no heap objects, so we suppose that lamb
 ## The choice
 
 The rehearsal stays. The cache would also need a training run of 15 s and 25 MB for each build, JDK and collector. It is worth another try on a JDK that caches objects for ZGC, or compiled code.
+
+## On two cores
+
+A node with two cores uses G1 and never rehearses, so the cache is its only help. We trained one on 25 s of `steady.json` at 5,400 jobs/s (`-XX:AOTCacheOutput`, 55 MB, written after SIGTERM),
+and then ran [the restart at 12,000 jobs/s](cold-start.md#two-cores), once each and back to back.
+
+| | Worst wait | Waits under 100 ms from | Compilers, in its second life |
+|---|---|---|---|
+| Without | 10.5 s | 12 s | 8.1 s |
+| With | 4.3 s | 10 s | 7.4 s |
+
+We had expected nothing, as it holds no compiled code, and the compiler's time indeed hardly fell. The gain seems to be an earlier start and quicker first seconds.
+It is not used yet. A cache fits one JDK build and one class path, so an image could carry one and the tarball cannot. A node that trained its own would write it as it stops, which is meant to take under 3 s.

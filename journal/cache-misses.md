@@ -50,10 +50,13 @@ A profile of 0a8de011 at 27,000 jobs/s on 12 cores again had no peak but the [co
 |---|---|---|
 | Hash sets of leases and workers in the dispatcher | 0.7, 2.3 | `Chain`, whose members bring their links |
 | A sender's array of open serials, and its emptied map of answers | 1.1, 1.5 | The newest serial is a field, and an empty map goes |
+| Trees of waiting types, while slots are short | 0, 2.0 | `FlowLine`, a heap with its keys in one array |
 | The balancer's look at every type, 20 times a second | 0.9, 1.1 | None while a pool takes every type and nothing waits |
 
 **Prefetching did not pay.** Misses in a short loop overlap, so we read each type's row, job's row and sender's mark in such a loop before applying an entry ([the patch](cache-misses-prefetch.patch)).
 We expected 40% of the time to apply. One node against two others took 2.45 µs against 2.72 and 2.60 when calm, and 3.94 against 4.15 and 4.21 in a recovery. That is 0.6 µs a job in all, for 90 lines that do nothing.
+
+Numbering types once would remove the same misses that the prefetch hid, so we expect no more of it, and did not build it.
 
 **Copies are not the cost.** A payload is still copied about eleven times, but a copy of 2.6 KB takes 0.1 to 0.3 µs. Only the four or five that make new arrays could go, and only if every record held a slice with an owner.
 

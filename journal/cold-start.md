@@ -60,4 +60,4 @@ That price never ends. Nodes of under four cores pay it, as they have no core fo
 
 - **No optimising compiler** starts best, but the JVM cannot bring it back later.
 - **A lower priority for it** gained less, and a compiler thread that is put off the core inside the JVM holds up every pause.
-- **The ahead-of-time cache** holds profiles but [no compiled code](aot-cache.md), so it cannot save the compiler's time, which is what is short. Our one new attempt to train it wrote nothing, and we did not pursue it.
+- **The ahead-of-time cache** [does help on two cores](aot-cache.md#on-two-cores), and is the next step there. It needs a training run for each build and JDK, which nothing makes yet.
