@@ -213,16 +213,25 @@ final class Lane {
     changed();
   }
 
+  /** Enqueues wait while a spill does this for thousands of lanes, so it touches little. */
   void turnColdThrough(long lastSequence) {
-    JobRef first = firstResidentPlain();
-    if (first != null && first.sequence() <= lastSequence) {
-      addCold(first);
-      residentPlain.removeThrough(lastSequence);
-      if (turns != null) {
-        turns.rewindPlain(Position.of(first));
-        turns.residents().removePlainThrough(lastSequence);
-        dropTakenPlain(turns.residents());
-      }
+    if (residentPlain.isEmpty() || residentPlain.first() > lastSequence) {
+      return;
+    }
+    Position first = Position.of(null, residentPlain.first());
+    if (turns == null && first.compareTo(coldPlain.from()) >= 0) {
+      // Older cold jobs wait, so the lane stays as due and as old as it was.
+      coldPlain.rewind(first);
+    } else {
+      addCold(Objects.requireNonNull(firstResidentPlain()));
+    }
+    residentPlain.removeThrough(lastSequence);
+    if (turns != null) {
+      turns.rewindPlain(first);
+      turns.residents().removePlainThrough(lastSequence);
+      dropTakenPlain(turns.residents());
+    } else if (residentPlain.isEmpty()) {
+      changed();
     }
   }
 
