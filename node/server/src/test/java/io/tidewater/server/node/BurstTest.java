@@ -54,7 +54,10 @@ class BurstTest {
   @Test
   void whatABurstLeavesInTheLogDoesNotHoldUpLaterJobs() {
     startWorker(500);
+    // With quick reads some are pulled before all are committed, and a later job joins the burst.
+    cluster.hosts.forEach(host -> host.drive().setReadDelayMillis(10));
     enqueue(400);
+    cluster.world.runFor(20);
     assertThatALaterJobIsPushed();
   }
 
@@ -78,6 +81,7 @@ class BurstTest {
 
   private void assertThatALaterJobIsPushed() {
     cluster.world.await("some are pulled", () -> pulled.size() > 1, 1_000);
+    assertThat(delivered).as("others still wait in the log").hasSizeLessThan(401);
     String later = enqueue(1).getFirst().id();
     cluster.world.runFor(1_000);
     assertThat(delivered).hasSize(402).doesNotHaveDuplicates();
