@@ -60,3 +60,18 @@ In calm the writer is within 1.7 times of the floor's CPU, and in a stall within
 A watchdog took the stack of each round of over 3 ms, at scale 0.6 on twelve cores, at 8e008d4f. In a stall of 22 s, three nodes had 107 such rounds, of up to 10 ms and 473 ms of CPU in all.
 Taking in a spill was half of that. Two thirds of it is the leader's visit to the lane of each of some 3,000 types, all of them cache misses.
 In the recovery the long rounds were plain work, and spent two fifths of their time waiting for a core.
+
+A lane that already has older cold jobs now only drops its list, with no look at the jobs. In one more run the visits took 60 ms where they had taken 132, and all of taking in 171 against 242. The longest round was still 9 ms,
+and that run's p99 was worse (24 ms against 15) on a busier machine. Doing the visits in slices would end the pause, but every use of a lane would have to allow for jobs that have already gone cold. It is not built.
+
+## Where it stands
+
+One run of the same workload on the idle machine at 0cf6099f. It has the changes to files above, and also new threads, codecs and pacing, which are most of the gain.
+
+| | Calm | Stall | Recovery |
+|---|---|---|---|
+| Enqueue p99, ms | 10.4 | 12.6 | 14.0 |
+| Time in syncs of 5 ms or more, ms | 17 | 229 | 173 |
+| The writers' CPU, ms a second | 477 | 671 | 699 |
+
+The writers' CPU did not fall: three nodes now make 2,100 to 2,300 syncs a second, where they made 1,700. At about 250 µs each, fewer syncs are the way to less.
