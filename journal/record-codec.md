@@ -45,3 +45,6 @@ One encoding and decoding through a direct buffer, with payloads of 2,500 bytes,
 
 On 200,000 random messages of every family, both codecs wrote the same bytes. With one byte of each damaged, they read the same value or both refused it, except for 153 that only the new one refused:
 trailers out of order, or with a number past 32 bits. No release writes either.
+
+In a node the gain is smaller. A later profile at the same load had 8.9 µs a job when calm, and 11.7 in a slower recovery, with other changes in between. A fifth of what is left is copying.
+Most of the rest looks like the first touch of bytes and objects that another thread has made, which no codec can save.
