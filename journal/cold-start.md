@@ -13,7 +13,7 @@ Alone in a JVM, the rehearsal's 30,000 jobs cause 15 s of optimising compilation
 
 ## Shared cores
 
-`steady.json` at 4,500 jobs/s from its first second, with all on four cores and each node told of four. One run each, on a busy host. Waits are the p99 of each 2 s. The generator fell behind in all but the last.
+`steady.json` at 4,500 jobs/s from its first second, with all on four cores and each node told of four. One run each, on a busy host. Waits are the p99 of each 2 s. The generator fell behind in all but the last two.
 
 | | Worst wait | Under 100 ms from | A node's CPU | Its optimising compiler |
 |---|---|---|---|---|
@@ -21,6 +21,7 @@ Alone in a JVM, the rehearsal's 30,000 jobs cause 15 s of optimising compilation
 | With the [generated codec](record-codec.md#generated-classes), at 51be78f4 | 1,567 ms | 10 s | 38 s | 16.0 s |
 | **The rehearsal ends when it has no core to itself** (and 2c113f0b's threads) | 428 ms | 4 s | 22 s | 8.0 s |
 | And less inlining | 175 ms | 2 s | 18 s | 3.5 s |
+| As kept: default inlining, with [huge pages](huge-pages.md) and other later changes | 169 ms | 4 s | 22 s | 7.6 s |
 
 The first two rows were a quarter of an hour apart on that host, and a cluster at its limit magnifies any difference, so the codec may not deserve all of that step.
 
@@ -54,7 +55,7 @@ Three nodes of one run with different flags, at 25,000 jobs/s from the 30th to t
 So less inlining costs 6 to 9% of the Java code's time, or about 4% of a warm node's CPU. On an idle 32-core machine, one run each of `brownout-short.json` cost 112 µs a job by default and 121 with it,
 though the compiler fell from 12.5 to 6.4. The generator also took 7% more in the second run, which leaves about 7% for the flags.
 
-That price never ends. Nodes of under four cores pay it, as they have no core for the compiler. Those with four do not: even on shared cores, it saved them only a quarter of a second.
+That price never ends. Nodes of under four cores pay it, as they have no core for the compiler. Those with four do not: even on shared cores, it saved them a quarter of a second at most.
 
 ## Not taken
 
