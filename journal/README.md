@@ -93,6 +93,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why does the dispatcher have its own thread? | [two-threads](two-threads.md) |
 | How many threads should a job cross? | [threads-by-load](threads-by-load.md) |
 | Where does a busy node wait? | [pacing](pacing.md) |
+| Which thread owns a socket, and when is it read? | [loops-and-beats](loops-and-beats.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
 | Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |
 | How does the relay feed a dispatcher? | [relay](relay.md) |
