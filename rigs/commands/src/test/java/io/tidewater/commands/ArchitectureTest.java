@@ -10,7 +10,6 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
@@ -180,10 +179,7 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /**
-   * Nested classes count as part of the class around them. A library's protected fields are its
-   * offer to subclasses.
-   */
+  /** Nested classes count as part of the class around them. */
   @Test
   void noClassWritesTheFieldsOfAnother() {
     noClasses()
@@ -193,9 +189,6 @@ class ArchitectureTest {
                 "another class declares it",
                 write ->
                     write.getTarget().resolveMember().stream()
-                        .filter(field ->
-                            field.getOwner().getPackageName().startsWith("io.tidewater")
-                                || !field.getModifiers().contains(JavaModifier.PROTECTED))
                         .anyMatch(field ->
                             !outermost(field.getOwner())
                                 .equals(outermost(write.getOriginOwner())))))

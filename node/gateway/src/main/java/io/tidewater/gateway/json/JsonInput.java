@@ -1,5 +1,6 @@
 package io.tidewater.gateway.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.protocol.Limits;
@@ -39,22 +40,20 @@ public final class JsonInput {
   private static final int FIELD_OVERHEAD_BYTES = 48;
 
   private static final JsonFactory FACTORY =
-      new PayloadParser.Factory(
-          JsonFactory.builder()
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNestingDepth(NESTING_MAX)
-                      .maxNameLength(8 << 10)
-                      .maxNumberLength(64)
-                      .maxTokenCount(TOKENS_MAX)
-                      .build())
-              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(NESTING_MAX)
+                  .maxNameLength(8 << 10)
+                  .maxNumberLength(64)
+                  .maxTokenCount(TOKENS_MAX)
+                  .build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   private final JsonParser parser;
-  private final int length;
 
-  private JsonInput(JsonParser parser, int length) {
-    this.length = length;
+  private JsonInput(JsonParser parser) {
     this.parser = parser;
   }
 
@@ -65,7 +64,7 @@ public final class JsonInput {
     }
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), bytes, 0, length)) {
       parser.nextToken();
-      T value = reader.apply(new JsonInput(parser, length));
+      T value = reader.apply(new JsonInput(parser));
       if (parser.nextToken() != null) {
         throw new BadJsonException("malformed JSON: there is more after the end of the object");
       }
@@ -87,19 +86,17 @@ public final class JsonInput {
    * too, as telling it apart would cost as much as parsing.
    */
   public static long overheadOf(byte[] json, int from, int to) {
-    long objects = 0;
-    long fields = 0;
-    int at = from;
-    for (; at + Long.BYTES <= to; at += Long.BYTES) {
-      long word = Words.get(json, at);
-      objects += Long.bitCount(Words.equalTo(word, '{'));
-      fields += Long.bitCount(Words.equalTo(word, ':'));
+    String text = new String(json, from, to - from, ISO_8859_1);
+    return OBJECT_OVERHEAD_BYTES * count(text, '{') + FIELD_OVERHEAD_BYTES * count(text, ':');
+  }
+
+  /** A string's search is vectorised, and a loop over bytes is not. */
+  private static long count(String text, char wanted) {
+    long count = 0;
+    for (int at = text.indexOf(wanted); at >= 0; at = text.indexOf(wanted, at + 1)) {
+      count++;
     }
-    for (; at < to; at++) {
-      objects += json[at] == '{' ? 1 : 0;
-      fields += json[at] == ':' ? 1 : 0;
-    }
-    return OBJECT_OVERHEAD_BYTES * objects + FIELD_OVERHEAD_BYTES * fields;
+    return count;
   }
 
   /** Enters an object. Returns the name of its first field that is not null, or null if none. */
@@ -164,7 +161,7 @@ public final class JsonInput {
 
   /** Such a string is never copied out of the parser, and can only be passed over. */
   public boolean isOverlongString() {
-    return isString() && length > STRING_CHARS_MAX && parser.getStringLength() > STRING_CHARS_MAX;
+    return isString() && parser.getStringLength() > STRING_CHARS_MAX;
   }
 
   private void expectString() {
@@ -193,10 +190,6 @@ public final class JsonInput {
   /** A string as UTF-8, or null if it has half a surrogate pair and so has no such form. */
   public byte @Nullable [] utf8() {
     expectString();
-    byte[] taken = parser instanceof PayloadParser own ? own.takeUtf8() : null;
-    if (taken != null) {
-      return taken;
-    }
     try {
       ByteBuffer bytes =
           UTF_8

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
-import io.tidewater.gateway.json.Words;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
@@ -208,16 +207,9 @@ final class Messages {
     return id;
   }
 
-  private static boolean isPrintable(long word) {
-    return ((word & Words.HIGH_BITS) | Words.below(word, ' ')) == 0;
-  }
-
   /** XML forbids most control characters, U+FFFE and U+FFFF. */
   private static boolean isLegalInXml(byte[] utf8) {
     for (int i = 0; i < utf8.length; i++) {
-      while (i + Long.BYTES < utf8.length && isPrintable(Words.get(utf8, i))) {
-        i += Long.BYTES;
-      }
       byte b = utf8[i];
       if (b < ' ') {
         boolean control = b >= 0 && b != '\t' && b != '\n' && b != '\r';
