@@ -289,6 +289,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
 - [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
 - [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
+- [A job was charged though another of its poll was lost with it](unrecorded-lease-is-no-company.md)
 - [Counts by type could be just over a second old](counts-over-a-second-old.md)
 - [After an outage, a schedule's stale ticks ran though they had an expiry](stale-ticks-run.md)
 - [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)

@@ -219,6 +219,7 @@ public final class Leases {
       lease.taker().removeLease(lease);
       if (lease.token().epoch() != null && !lease.recorded() && lease.extension() != null) {
         // Its worker still waits to hear that it may start.
+        losses.countAsCompany(lease, now);
         reportLoss(lease, /* shared= */ true);
       } else {
         losses.add(lease, now);

@@ -20,6 +20,11 @@ final class Losses {
 
   void add(Lease lease, long now) {
     lostAt.put(lease, now);
+    countAsCompany(lease, now);
+  }
+
+  /** It was company while it was open, and stays so for those that are lost with it. */
+  void countAsCompany(Lease lease, long now) {
     if (!isOwnForSure(lease, now)) {
       lease.taker().company().noteLoss(lease, now);
     }
