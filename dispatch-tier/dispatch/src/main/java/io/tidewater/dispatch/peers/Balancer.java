@@ -59,6 +59,14 @@ public final class Balancer {
   /** By now the kernel's probes have shown every worker that its old connection is dead. */
   private static final long RESTART_NOTICED = 10 * Nanos.SECOND;
 
+  /** Workers that have not shown up at a peer after this long are not awaited. */
+  private static final long JOURNEY_MAX = Nanos.SECOND;
+
+  /** Workers are on their way to a peer, which had this supply without them. */
+  private record Gift(int supply, long at) {}
+
+  private record Route(Pool from, int to) {}
+
   /** A peer's call for polls, kept until it is told again. */
   private record Want(int node, long until) {}
 
@@ -67,6 +75,7 @@ public final class Balancer {
   private final Catalog catalog;
   private final Takers takers;
   private final Map<Pool, Want> pollsWanted = new LinkedHashMap<>();
+  private final Map<Route, Gift> gifts = new HashMap<>();
   private final WorkerPlacer placer;
 
   /** For the queues that are short. It rests at the first miss of the placer that answers. */
@@ -85,6 +94,7 @@ public final class Balancer {
 
   public void tick(long now) {
     pollsWanted.values().removeIf(want -> want.until() < now);
+    gifts.values().removeIf(gift -> now - gift.at() > JOURNEY_MAX);
     placer.tick(now);
     pollsWanted.forEach((pool, want) -> redirectPolls(pool, want.node(), now));
     if (now - toldAt >= TELL_EVERY) {
@@ -258,6 +268,12 @@ public final class Balancer {
 
   private void moveWorkers(Pool pool, String type, Transfer transfer, long now) {
     boolean stranded = transfer.stranded();
+    // A lagging peer is slow to count its newcomers, and would be sent far too many meanwhile.
+    var route = new Route(pool, transfer.node());
+    Gift last = gifts.get(route);
+    if (!stranded && last != null && last.supply() >= transfer.need().supply()) {
+      return;
+    }
     List<Taker> movers = beyondShare(pool, type, transfer);
     if (movers.isEmpty() && (stranded || now - pool.queue().hungryAt() > SATED_AFTER)) {
       movers = idleIn(pool, transfer.need().supply());
@@ -270,6 +286,7 @@ public final class Balancer {
     for (Taker taker : movers) {
       if (now - taker.admittedAt() >= stayMin) {
         takers.dismiss(taker, new WorkerReply.Move(taker.id(), transfer.node()), now);
+        gifts.put(route, new Gift(transfer.need().supply(), now));
       }
     }
   }
