@@ -33,15 +33,47 @@ Filing a blocked job in its lane from the start would save its status, but the l
 
 ## Figures
 
-Three nodes and the generator on six cores of a busy machine, with `bench depth --jobs 2000000` and payloads of 64 B. The keyed runs add `--keys 1000000`, and are of the first build, 06ea920f.
+`bench depth --jobs 2000000`, with three nodes and payloads of 64 B. The keyed runs add `--keys 1000000`. Each cell is one run, unless it has two figures.
 
-| | No keys, one run | A million keys, two runs |
-|---|---|---|
-| Drain from disk, jobs/s | 120,300 | 20,400 and 25,900 |
-| Its server CPU a job, µs | 44 | 269 and 219 |
-| Drain from memory, jobs/s | 101,800 | 49,500 to 66,200 |
-| Fill, jobs/s | 171,000 | 68,000 to 79,000 |
-| Bytes of memory a job a replica | 19 | 61 to 66 |
+| | No keys | A million keys | Share |
+|---|---|---|---|
+| **32 quiet cores**, with both steps below | | | |
+| Drain from disk, jobs/s | 294,600 | 55,400 | **19%** |
+| Its server CPU a job, µs | 69 | 201 | |
+| Drain from memory, jobs/s | 238,100 | 124,700 | 52% |
+| Fill, jobs/s | 372,800 | 155,800 | 42% |
+| **Six cores of a busy machine**, drain from disk | | | |
+| The first build, 06ea920f, jobs/s | 120,300 | 20,400 and 25,900 | 17 and 22% |
+| Its server CPU a job, µs | 44 | 269 and 219 | |
+| With both steps, and other changes, jobs/s | 143,400 | 27,300 | 19% |
+| Its server CPU a job, µs | 37 | 177 | |
 
-**The aim, half the plain rate, was missed.** The riskiest part was thought to be reading the lines, but that took 2% of the CPU.
-Status rows in RocksDB took 15% to read and 6% to write, and preparing checkpoints 14%. A plain job that is drained has no status at all.
+**The aim, half the plain rate, was missed.** Half is also about the roofline of this design: even in memory, a keyed job needs a lease in the log and a turn, where a short plain job needs only its end.
+
+The riskiest part was thought to be reading the lines. In the first build that took 2% of the CPU, while status rows in RocksDB took 15% to read and 6% to write. A plain job that is drained has no such row.
+Two steps followed, which were not measured apart. They may have saved CPU, but the share of the plain rate did not move.
+
+| Commit | Step |
+|---|---|
+| dd46a41a | Read no status row for a job that ends before its first status is written |
+| 9a4c1985 | Keep only a bit, and no row, for a job that is spilled while blocked |
+
+A cold job that gets its turn still has a status row and a due row on each replica, and is then read by itself and not along its lane.
+The next thing to try is to make it plain again whenever the lane's cursor has not yet passed it, as it mostly has not behind a backlog.
+
+## Memory
+
+At two million jobs the keyed runs report 57 to 74 B a job a replica, against 10 to 19. To see whether that grows with the lines, one run filled `--jobs 8000000 --keys 4000000`, with a heap histogram at each fifth. These are MB, as a mean of three nodes.
+
+| Millions of jobs | 1.6 | 3.2 | 4.8 | 6.4 | 8 | 8, settled |
+|---|---|---|---|---|---|---|
+| Live heap | 267 | 321 | 344 | 391 | 375 | 277 |
+| `Front`, the object for a line | 4.6 | 6.8 | 4.1 | 6.6 | 4.5 | 2.1 |
+| Arrays of longs, with the filters among them | 32 | 46 | 48 | 58 | 66 | 42 |
+
+So most of it is hot jobs and unwritten statuses, which have a budget, as the filters do. What does grow is a few bits for each job, and a fence for every 128.
+Anonymous memory was 2.0 to 2.9 GB a node while it filled, and 1.1 to 1.6 GB once settled. That was not broken down.
+
+## One key
+
+`hot-key.json` keeps up with 100 jobs/s on the six cores. A job waits 4.6 ms for its turn at the median, which suggests a ceiling near 200. That was not tried.
