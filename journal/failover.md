@@ -93,4 +93,5 @@ On real nodes at 4,500 jobs/s and six shared cores, the slowest enqueue after a 
 
 When the node that was cut off was the dispatcher, healthy jobs waited 1.78 to 1.99 s in four cuts, though it was written off after 1.1 s. The last jobs of every age all started at about the same moment, which pointed to a rate and not a timeout.
 They were over half a second old, so they counted as a backlog, and the drain's meter began them at its lowest rate. With jobs under 2 s old left unmetered, two cuts gave 1.32 and 1.36 s.
-That exemption now holds only for 2 s after a write-off, so that the end of a real drain still yields to enqueues.
+That exemption now holds only for 2 s after a write-off, so that the end of a real drain still yields to enqueues. In that form two cuts gave 1.44 and 1.69 s, the second while the cores were so busy that a calm wait took 68 ms.
+The write-off's 1.1 s leaves little room under the target of 1.5.

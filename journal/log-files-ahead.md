@@ -74,4 +74,4 @@ One run of the same workload on the idle machine at 0cf6099f. It has the changes
 | Time in syncs of 5 ms or more, ms | 17 | 229 | 173 |
 | The writers' CPU, ms a second | 477 | 671 | 699 |
 
-The writers' CPU did not fall: three nodes now make 2,100 to 2,300 syncs a second, where they made 1,700. At about 250 µs each, fewer syncs are the way to less.
+The writers' CPU did not fall: three nodes now make 2,100 to 2,300 syncs a second, where they made 1,700. At about 250 µs each, fewer syncs are the way to less. At scale 0.6 a node made 350 a second, and the writers took 10 µs a job, calm or stalled.
