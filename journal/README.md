@@ -65,6 +65,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How are five minutes of SQS calls kept in bounded memory? | [sqs-calls](sqs-calls.md) |
 | How is a queue's quota kept exact across shards? | [queue-quotas](queue-quotas.md) |
 | How does a dispatcher learn of leases that it does not hold? | [left-leases](left-leases.md) |
+| How do jobs run in order, with no memory for a key? | [order-keys](order-keys.md) |
+| How are dead letters aged out? | [keep-dead](keep-dead.md) |
 
 ## The disk
 
@@ -72,6 +74,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 |---|---|
 | Why one log for all groups? | [write-ahead-log](write-ahead-log.md) |
 | Buffered writes or O_DIRECT? | [log-writes](log-writes.md) |
+| What holds up the log's writer? | [log-files-ahead](log-files-ahead.md) |
+| Must a commit wait for the leader's disk? | [commit-without-the-leader](commit-without-the-leader.md) |
 | Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
 | Are survivors copied, or segments kept? | [spilling](spilling.md) |
 | How is a backlog written only once? | [write-once](write-once.md) |
@@ -82,6 +86,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why are slots and IDs in blobs? | [index-blobs](index-blobs.md) |
 | How do purge and redrive work at depth? | [bulk-operations-at-depth](bulk-operations-at-depth.md) |
 | What does losing a node cost under a backlog? | [repair-at-depth](repair-at-depth.md) |
+| How does a far replica catch up? | [far-catch-up](far-catch-up.md) |
 | Where are payloads compressed, and how? | [compression](compression.md) |
 | Why was a start after a power cut slow? | [power-loss-start](power-loss-start.md) |
 
@@ -95,11 +100,13 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Where does a busy node wait? | [pacing](pacing.md) |
 | Which thread owns a socket, and when is it read? | [loops-and-beats](loops-and-beats.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
+| Why is a node slow when it has just started? | [cold-start](cold-start.md) |
 | Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |
 | How does the relay feed a dispatcher? | [relay](relay.md) |
 | Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
 | Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |
 | Why does a job cost the log's thread so much, and do JVM flags help? | [cache-misses](cache-misses.md) |
+| What do huge pages gain? | [huge-pages](huge-pages.md) |
 | How short can a failover be? | [failover](failover.md) |
 
 ## Overload and odd shapes
@@ -127,12 +134,14 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How was that controller made simpler? | [slot-controller-rebuilt](slot-controller-rebuilt.md) |
 | How were they shared before, and why did the first adaptive try lose? | [slot-policy](slot-policy.md) |
 | Which types did the earlier policy starve? | [starved-types](starved-types.md) |
+| How does an urgent job pass a backlog? | [priority](priority.md) |
 
 ## Scale
 
 | Question | Entry |
 |---|---|
 | Where do shards go? | [placement](placement.md) |
+| How do moves and splits copy as little as they can? | [one-plan](one-plan.md) |
 | How do 1,000 nodes avoid connecting to one another? | [circles](circles.md) |
 | How does one queue use several dispatchers? | [wide-queues](wide-queues.md) |
 | Where does a worker go, and how wide is a queue? | [placing-workers](placing-workers.md) |

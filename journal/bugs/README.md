@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../../README.md#known-issues).
+Each entry says who found it, how it showed, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists those that are open.
 
 - [A purge that was hung up on ran later, and deleted newer jobs](abandoned-purge-deletes-later-jobs.md)
 - [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
@@ -9,6 +9,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A backup of grown payloads killed two nodes](backup-of-replaced-payloads.md)
 - [A backup took its policies from a cut-off node](backup-takes-stale-policies.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bad-settings-restart-for-ever.md)
+- [The ballast grew into the room of an oversized log](ballast-beside-oversized-log.md)
 - [On an ext4 with no free block, a node with a damaged log did not start](ballast-pays-for-no-folder.md)
 - [One sender's enqueues of an ID swapped at a split](batch-out-of-order-after-split.md)
 - [Slow senders' files took the descriptors that were kept for the log](body-files-use-descriptors.md)
@@ -188,6 +189,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Under a rate and a concurrency, a short stall let too many jobs start in a second](rate-bunches-behind-concurrency.md)
 - [More jobs started in a second than their rate](rate-is-passed.md)
 - [Types with low rates filled the dispatcher, and other queues stopped](rate-limit-pins-types.md)
+- [A rate lost a round now and then](rate-loses-a-round.md)
 - [A rate that was lowered during a failover stopped its type](rate-lowered-in-failover-stops-type.md)
 - [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
 - [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
