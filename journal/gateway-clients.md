@@ -24,3 +24,5 @@ The guess was wrong: a request that stays on one thread saves more than smaller 
 
 In a profile at 63,000 jobs/s, the gateway's threads had 60% of a node's samples. Of those, 28% were the two MD5s that SDKs demand, and 13% Jackson's reading and
 writing of bodies. A hand-written string scanner could win only part of the latter, and was not tried.
+
+Small enqueues were later [gathered in one client](single-jobs.md) after all, once their checks stayed on the loop that read them.

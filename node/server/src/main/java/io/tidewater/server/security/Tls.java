@@ -37,7 +37,7 @@ public final class Tls {
     loaded = load(folder, TlsFiles.read(folder), false);
     if (!OpenSsl.isAvailable()) {
       LOG.warn(
-          "TLS runs on the JDK, whose handshakes cost about ten times as much, as BoringSSL does not load: {}",
+          "TLS runs on the JDK, whose handshakes cost at least twice as much, as BoringSSL does not load: {}",
           OpenSsl.unavailabilityCause().toString());
     }
   }

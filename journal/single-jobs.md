@@ -1,0 +1,79 @@
+# One job a request, over HTTP and SQS
+
+## The problem
+
+A web tier in PHP or Ruby sends one job a request. On eight cores shared with the load, HTTP and SQS held 12,000 such jobs a second where the Java client held 40,000.
+The aim was 45,000 a second through each, with a p99 of 25 ms. Nothing measured that with every job checked, so `bench` gained `--door` and `workloads/web-tier.json`.
+
+## The result
+
+`scripts/cpu-by-thread workloads/web-tier.json 20 30 --door DOOR`, on an idle 32-core machine, one run each, with the gateway of 0cf6099f on a slightly earlier server. Jobs are 2 to 8 KB and have IDs of their own, so two thirds belong to another node.
+
+| Door | Jobs/s | Enqueue p99 | Server CPU a job, of which kernel |
+|---|---|---|---|
+| SQS | 45,160 | 10.4 ms | 257 µs, 98 |
+| HTTP | 45,223 | 11.3 ms | 241 µs, 101 |
+| Java, the calm of another workload | 45,000 | 10.4 ms | 89 µs |
+
+The earlier code was not run on that machine, so **we do not know how much of the step from 12,000 is the 32 cores.**
+
+On six cores of a busy machine, with producers and workers both at the door, `HttpLoad` ran flat out. One run each, and the later build also has the log's new writer, the new loops and the new codec.
+
+| | Before: jobs/s, server µs a job | 15afb07d |
+|---|---|---|
+| SQS, one job of 2 KB in each send, receive and delete | 11,500; 321 | 13,100; 272 |
+| SQS, ten of 5 KB | 16,400; 307 | 23,300; 177 |
+| HTTP, a hundred of 200 B | 83,200; 62 | 137,800; 37 |
+| A lone enqueue by curl, median | 1.8 ms | 1.0 ms |
+
+So batches lost nothing by the single thread described below.
+
+## The designs
+
+SQS at 22,500 jobs/s, with three nodes that were told of 32 cores and shared 12 with the load. One run each, in one sitting. Like runs differ by about 10%.
+
+| Design | Server µs a job | Gateway's threads | Enqueue p99, ms |
+|---|---|---|---|
+| [Each event loop sends its own jobs](single-jobs-each-loop.patch), as before | 308 | 170 | 33 |
+| **Small enqueues are gathered in one client** | 290 | 160 | 30 |
+| That, and [the loops take a beat from their joint load](single-jobs-shared-pace.patch) | 291 | 165 | 26 |
+| That gathering, and [all requests go through the node's `Router`](single-jobs-router.patch) | 281 | 155 | 54 |
+
+**Gathering.** With eight loops and three shards, nearly every job was a batch of its own. Now the loop that read a small request still parses and checks it, and one client for each token sends it.
+[An earlier trial](gateway-clients.md) of a single client lost because the checks and MD5s ran on its thread too. The gain is 6%, most clearly in the threads that read producers: 22.5 µs fell to 16.3.
+
+A hand-over to another thread nearly broke a promise. A `run_again` must not be sent if its caller's hang-up came with it, and the other thread could send it before the loop had seen that.
+So the jobs leave only after the loop's reads.
+
+**The pipe.** The gateway's client reaches its own node through a `Pipe`, which hands messages to an ordinary `ClientSession` with no codec, TLS or socket. Rights, turns and budgets thus apply unchanged, and the client alone resends.
+All four rows have it. Its gain was not measured by itself; by estimate it is under 5 µs a job on three nodes. It also spares a node from having to reach its own advertised address.
+
+**The router.** Passing everything on over the peers' connections leaves the gateway no socket to any shard. It saved 3%, which is within the noise, and had the worst p99.
+Requests that are passed on also skip `EnqueueTurns`, put payloads in line with Raft's messages, and find a silent leader only after 600 ms. So the gateway still dials the other leaders.
+
+## Smaller steps
+
+Neither was timed by itself.
+
+| Step | Why |
+|---|---|
+| A claim that holds no memory takes no lock | Each request took the budgets' locks about ten times, and all loops share them |
+| The key that checks an SQS signature is kept for a second | Deriving it and parsing its date were 5% of a warm gateway's samples |
+
+## A wrong guess: the JSON parser
+
+In the first profile, turning a payload into characters and back was 12% of the gateway. We wrote [a parser](single-jobs-parser.patch) that goes straight to bytes, eight at a time, and used it for an hour. Then we timed it alone, on 5 KB:
+
+| µs a request | No escapes | An eighth are quotes |
+|---|---|---|
+| Jackson | 3.1, 3.3 | 6.3, 6.6 |
+| Ours | 6.3, 7.2 | 7.8, 7.6 |
+| Ours, with a branch so that loads need not wait for each other | 3.2, 4.2 | 7.8, 8.2 |
+
+That profile had been of code that was not yet compiled. Ours was taken out again. The figures in the sections above were taken with its slower form.
+
+## The roofline, and what is left
+
+An SQS send needs a read and a write of a socket, an MD5, a SHA-256, the parse and LZ4: by estimate 35 µs. The gateway takes 160, and no part of its profile has more than a tenth.
+The likely cause is that eight loops of 1,000 requests a second each wake for every one, with cold caches. With one loop it took 83 µs, and the servers 190 in all, at a p99 of 42 ms. In three runs that other work disturbed, two loops took 90, four 117 and eight 111.
+Fewer loops would also halve what a large node can take in handshakes. The next thing to try is to fill the loops in order, and use a further one only when the others are busy.
