@@ -65,6 +65,7 @@ All that is left of Netty's loop, with our own, is 2.3 µs. So a transport witho
 ## Wrong guesses
 
 - **One rule for producers and workers.** While slots are to spare a dispatcher refills the same few workers, which so come back at once. Their beat fell to 1 ms, and their side cost 33 to 38 µs. With the slack of deliveries as a floor it is 8 ms, and 21.
+- **A thread for producers only from eight cores.** One four-core node at 36,000 jobs/s (shared) then had its log's loop 85% busy and a median of 23 ms, where the old plan gave 10. With the thread they are 52% and 7.8 ms, for 64 µs against 55.
 - **Waking a thread for its first write.** It slept again before the round's last. Waking it once after the round took the workers' threads from 0.08 to 0.06 wake-ups a job, with no gain in CPU that we could measure.
 - **Shorter rounds in the client,** 0.5 ms for 1.5, gained nothing in one noisy run.
 
@@ -73,7 +74,9 @@ All that is left of Netty's loop, with our own, is 2.3 µs. So a transport witho
 Calm, a job costs 89 µs against the bare design's 31. The kernel's work on clients' sockets is about 25, and only fewer messages can cut it. A lightly loaded node's profile is flat and cold: at 1,600 jobs/s it wakes four times a beat, and ticks are an eighth of the log's loop.
 
 `brownout-short.json` at scale 2 fell behind in its recovery, at 69,000 jobs/s taken in. The servers took 143 µs a job and the generator 166, which at the full rate is 28 of the machine's 32 cores.
-The busiest kind of server thread was the log's loop, at two thirds of a core on average. So it is the next limit, but on one machine the cores run out first.
+A later quiet run, at 15afb07d, left a third of the machine idle and still fell behind. The log's loop was 82% busy, producers' 53%, workers' 42% and the dispatcher's 36%. **So the log's loop is the limit.**
+The drain did not give way either: 171,000 jobs/s finished while the enqueue p99 was over 100 ms. We did not find why. `DrainGovernor` sees only the time after an enqueue has left the inbox, so look there first.
+At scale 1 that commit passes `brownout.json`, with a p99 of 13.1 ms and 97 µs a job.
 
 To give a node several log loops that share nothing, each would take whole shards, with its own write-ahead log, share of the quota, relay and connections to peers. Control would stay on the first.
 A producer's connection carries all of a node's shards, so the producers' thread would sort its batch by loop. The hard parts are the one log and index that a node's replicas share, and a split that crosses loops.

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  * threads of their own, which pass a loop one batch a beat.
  */
 public final class Loops implements AutoCloseable {
+  private static final int CORES_FOR_CLIENTS_THREADS = 4;
   private static final int BEATS_PER_PRODUCERS_VISIT = 3;
 
   /** A slot stands idle until its worker is read. */
@@ -38,10 +39,10 @@ public final class Loops implements AutoCloseable {
     Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
     Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
     peers = open("log", 1, ofProducers);
-    producers = cores >= 8 ? open("producers", 1, ofProducers) : peers;
+    boolean roomy = cores >= CORES_FOR_CLIENTS_THREADS;
+    producers = roomy ? open("producers", 1, ofProducers) : peers;
     Transport own = open("dispatch", 1, ofWorkers);
-    int workerThreads = Math.min(cores / 4, 3);
-    front = workerThreads > 0 ? open("workers", workerThreads, ofWorkers) : own;
+    front = roomy ? open("workers", Math.min(cores / 4, 3), ofWorkers) : own;
     main = new NodeLoop(peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS);
     dispatch = new NodeLoop(own.threads().getFirst(), front.threads(), DISPATCH_TURN_NANOS);
   }
