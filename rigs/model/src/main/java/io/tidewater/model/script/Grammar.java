@@ -211,6 +211,9 @@ public final class Grammar {
   private List<Step> drawSteps(List<Verb> verbs, int count) {
     List<Verb> urn = new ArrayList<>();
     for (Verb verb : verbs) {
+      if (takesNoDraw(verb.name)) {
+        continue;
+      }
       int least = verb.name.equals("enqueue") ? 1 : 0;
       int weight = verb.weight * Math.max(least, emphasisOf(verb.name));
       urn.addAll(Collections.nCopies(allowed.test(verb.name) ? weight : 0, verb));
@@ -233,6 +236,9 @@ public final class Grammar {
   private Step drawStep(Verb verb) {
     List<String> words = new ArrayList<>();
     for (Option option : verb.options) {
+      if (takesNoDraw(verb.name + " " + option.name)) {
+        continue;
+      }
       int percent =
           option.percent == 100 ? 100 : Math.min(85, option.percent * emphasisOf(option.name));
       if (random.nextInt(100) < percent && allowed.test(verb.name + " " + option.name)) {
@@ -241,6 +247,11 @@ public final class Grammar {
       }
     }
     return new Step(verb.name, words);
+  }
+
+  /** So that without the newest features, a seed has the script that it had before them. */
+  private boolean takesNoDraw(String feature) {
+    return needsNewestFormat(feature) && !allowed.test(feature);
   }
 
   private int emphasisOf(String name) {

@@ -56,6 +56,11 @@ public record Scenario(
   public static final long FIRST_HELD_SEED = 4_000_000_000_000L;
   public static final long FIRST_RAISED_SEED = 5_000_000_000_000L;
 
+  /** In its scripts. The seeds that once failed have neither a beat nor tenants, and keep theirs. */
+  public boolean hasNewestFeatures() {
+    return beatMicros > 0 || tenants;
+  }
+
   /** A run's format is the newest, is held throughout, or is raised in the middle of the load. */
   public enum Upgrade {
     DONE,

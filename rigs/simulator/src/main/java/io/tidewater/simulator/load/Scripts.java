@@ -175,7 +175,7 @@ final class Scripts implements Door {
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
   private boolean allows(String feature) {
     return !Grammar.UPSETS.contains(feature)
-        && (scenario.upgrade() == Scenario.Upgrade.DONE || !Grammar.needsNewestFormat(feature))
+        && (scenario.hasNewestFeatures() || !Grammar.needsNewestFormat(feature))
         && !feature.equals("enqueue bytes");
   }
 

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.scripts;
 
+import java.util.stream.LongStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.model.script.Grammar;
@@ -34,6 +36,17 @@ class ScriptsTest {
   @Test
   void drawnScriptsPassAndEveryPairOfFeaturesMeets() {
     assertThat(new CommandLine(new ScriptsMain()).execute("--seed", "0", "--quick")).isZero();
+  }
+
+  /** The simulator's seeds that once failed play these. The sum is that of 0a8de011. */
+  @Test
+  void withoutTheNewestFeaturesASeedKeepsItsScript() {
+    List<String> scripts =
+        LongStream.range(0, 100)
+            .mapToObj(seed -> Grammar.draw(seed, feature -> !Grammar.needsNewestFormat(feature)).toString())
+            .toList();
+
+    assertThat(scripts.hashCode()).isEqualTo(1467320147);
   }
 
   @Test
