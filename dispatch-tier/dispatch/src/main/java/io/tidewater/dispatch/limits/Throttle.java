@@ -91,6 +91,11 @@ public final class Throttle {
     return !gates.isEmpty() && (now - heldAt < HELD_FOR || !isOpen(now)) ? heldBy : Cause.NONE;
   }
 
+  /** A lease that has left this dispatcher does too, until the issuer has counted again. */
+  public boolean fillsSlots() {
+    return counted > 0 && limitsConcurrency();
+  }
+
   /** Whether forgetting the type now would leave its next start to the issuer's memory alone. */
   public boolean remembersAStart(long now) {
     return remembersAStart(Long.MAX_VALUE, now);

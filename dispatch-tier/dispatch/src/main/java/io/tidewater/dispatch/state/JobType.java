@@ -365,6 +365,7 @@ public final class JobType implements Throttle.Owner {
   /** Whether forgetting it would lose track of a lease or a pull, or let it pass its rate. */
   public boolean isPinned(long now) {
     return leases + adopted > 0
+        || throttle.fillsSlots()
         || lanes.stream().anyMatch(lane -> lane.backlog().hasOpenPulls())
         || throttle.hasJustStarted(now);
   }
