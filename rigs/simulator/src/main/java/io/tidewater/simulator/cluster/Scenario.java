@@ -56,7 +56,9 @@ public record Scenario(
   public static final long FIRST_HELD_SEED = 4_000_000_000_000L;
   public static final long FIRST_RAISED_SEED = 5_000_000_000_000L;
 
-  /** In its scripts. The seeds that once failed have neither a beat nor tenants, and keep theirs. */
+  /**
+   * In its scripts. The seeds that once failed have neither a beat nor tenants, and keep theirs.
+   */
   public boolean hasNewestFeatures() {
     return beatMicros > 0 || tenants;
   }

@@ -1,7 +1,5 @@
 package io.tidewater.simulator.scripts;
 
-import java.util.stream.LongStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.model.script.Grammar;
@@ -10,6 +8,8 @@ import io.tidewater.model.script.Trial;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +43,8 @@ class ScriptsTest {
   void withoutTheNewestFeaturesASeedKeepsItsScript() {
     List<String> scripts =
         LongStream.range(0, 100)
-            .mapToObj(seed -> Grammar.draw(seed, feature -> !Grammar.needsNewestFormat(feature)).toString())
+            .mapToObj(seed ->
+                Grammar.draw(seed, feature -> !Grammar.needsNewestFormat(feature)).toString())
             .toList();
 
     assertThat(scripts.hashCode()).isEqualTo(1467320147);
