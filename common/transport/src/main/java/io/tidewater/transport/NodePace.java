@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's beat: a share of the time that its clients take to come back. Many independent ones
- * hardly notice it. A few that each wait for their answer come back at once, and so get none.
+ * hardly notice it. Those that wait at other nodes meanwhile look the same, so its owner may cap it.
  *
  * <p>Beats are powers of two on the wall clock. A cluster's nodes thus keep step, and what they
  * send each other arrives together. A clock that is wrong costs only that.
@@ -27,6 +27,7 @@ public final class NodePace implements Pace {
   private final int beatsPerVisit;
   private final LongSupplier harmlessNanos;
   private final LongSupplier wallNanos;
+  private LongSupplier longestNanos = () -> Long.MAX_VALUE;
   private volatile long beatNanos;
   private long periodStartNanos = System.nanoTime();
   private long wallAheadNanos;
@@ -49,6 +50,12 @@ public final class NodePace implements Pace {
     this.beatsPerVisit = beatsPerVisit;
     this.harmlessNanos = harmlessNanos;
     this.wallNanos = wallNanos;
+  }
+
+  /** Before its first use. It is asked once a period, while there is a crowd. */
+  public NodePace cappedBy(LongSupplier nanos) {
+    longestNanos = nanos;
+    return this;
   }
 
   @Override
@@ -82,7 +89,7 @@ public final class NodePace implements Pace {
   private long beatAfter(long elapsedNanos) {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
     boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
-    long ofVisit = isCrowd ? elapsedNanos * clients / reads / beatsPerVisit : 0;
+    long ofVisit = isCrowd ? Math.min(elapsedNanos * clients / reads / beatsPerVisit, longestNanos.getAsLong()) : 0;
     long nanos = Math.max(ofVisit, reads == 0 ? 0 : harmlessNanos.getAsLong());
     if (nanos >= BEAT_NANOS_MIN) {
       return Long.highestOneBit(Math.min(nanos, BEAT_NANOS_MAX));

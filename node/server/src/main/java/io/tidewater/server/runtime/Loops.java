@@ -29,6 +29,7 @@ public final class Loops implements AutoCloseable {
 
   private final List<Transport> transports = new ArrayList<>();
   private final WorkerSlack slack = new WorkerSlack();
+  private final BlockedSenders senders = new BlockedSenders();
   private final Transport peers;
   private final Transport producers;
   private final Transport front;
@@ -36,7 +37,7 @@ public final class Loops implements AutoCloseable {
   private final NodeLoop dispatch;
 
   public Loops(int cores) {
-    Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
+    Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0).cappedBy(senders::takeLongestBeatNanos);
     Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
     peers = open("log", 1, ofProducers);
     boolean roomy = cores >= CORES_FOR_CLIENTS_THREADS;
@@ -58,6 +59,10 @@ public final class Loops implements AutoCloseable {
 
   public NodeLoop dispatch() {
     return dispatch;
+  }
+
+  public BlockedSenders senders() {
+    return senders;
   }
 
   public WorkerSlack slack() {
