@@ -72,7 +72,7 @@ These are single runs on an idle machine of 32 cores: `scripts/cpu-by-thread wor
 | 0cf6099f | 30 of 2 | 250 | 139, 49, 30 | 4.6 | 11, 21 |
 
 **The aim of a third, 161 µs, is missed by a tenth.** The counts are level from 3 nodes to 60, but the CPU at 30 is not. Those nodes shared the machine's caches with twice as many, and a JVM on two cores inlines less.
-Which of the two it is was not separated, and 60 real nodes were not run.
+Which of the two it is was not separated, and 60 real nodes were not run. Since then producers have had a thread of their own from four cores, which these figures lack.
 
 ## What it costs
 
@@ -86,14 +86,28 @@ Nine simulated nodes, with 0.7 ms on each link and 0.8 ms to sync. Each cell is 
 
 An unfinished job of a thin log now has two copies for 80 to 120 ms, as one of a busy log always had for 80.
 
-CLOSED
+### Callers that wait for each answer
+
+The beat is a share of the time in which a producer comes back to a node. One that gives its own IDs and waits for each answer comes back rarely too, as it is waiting at the other nodes. So the beat fed on itself, and could climb to 8 ms.
+Its requests tell it apart: the serials show how many jobs it has sent to all nodes, and the floor shows that it has no other out. While nine in ten are like that, the beat is 1 ms (`BlockedSenders`). `steady.json` keeps its 8 ms.
+
+Each caller here is a client of its own. These are all the runs, of 4 s each, on 12 cores of a machine whose load varied a great deal. Figures in the same place in a row were measured within minutes of each other.
+
+| Thousands of jobs a second | 0a8de011, with no beat | With the beat | And this rule |
+|---|---|---|---|
+| 3 nodes, 32 callers | 12.8, 12.8, 8.5 | 10.8, 12.0 | 8.4, 11.1, 5.9 |
+| 3 nodes, 128 callers | 26.6, 34.7, 17.4 | 15.1, 26.9 | 26.7, 27.7, 14.5 |
+| 6 nodes, 32 callers | 4.4 | 3.6 | 7.8 |
+| 6 nodes, 128 callers | 17.6 | 12.1 | 20.6 |
+
+It removes the worst case, and six nodes are now quicker than they were. **Three are still up to a third slower for such callers,** and the rule did nothing for 32 of them. The cause was not found, and it needs a quiet machine.
 
 ## Designs that lost
 
 | Design | Finding |
 |---|---|
-| [Pack the leaders on few nodes](cost-of-size-packed.patch) | Before the beat, nine nodes with 3 shards cost 169 µs against 384 with 18. PACKED But it saves CPU only where there is plenty. A leader of three times the jobs has three times the packets, and on two-core machines the network alone took a core at the old rate. Its followers' JVMs are also cold when they take over |
-| One shard a node | ONE A dead node's whole load then falls on one other |
+| [Pack the leaders on few nodes](cost-of-size-packed.patch) | Before the beat, nine nodes with 3 shards cost 169 µs against 384 with 18. It was not measured with the beat. It saves CPU only where there is plenty. A leader of three times the jobs has three times the packets, and on two-core machines the network alone took a core at the old rate. Its followers' JVMs are also cold when they take over |
+| One shard a node | Not measured. It would halve the entries, but a dead node's whole load then falls on one other |
 | Enqueue through one node, which passes jobs on | On paper. Among 48 nodes at 450,000 jobs a second, a beat's 75 jobs go to 47 peers, so there is no batch to gain. |
 | Seat a narrow queue's dispatchers on its leaders | On paper. Released clients work the seats out for themselves, and evening out the other shards would move many at each failover. At most half the jobs would skip a hop |
 | Lock the nodes' waves together by their messages, without clocks | On paper. It leaves one node of three with two syncs, and the wall clock is simpler |

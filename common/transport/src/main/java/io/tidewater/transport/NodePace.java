@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's beat: a share of the time that its clients take to come back. Many independent ones
- * hardly notice it. Those that wait at other nodes meanwhile look the same, so its owner may cap it.
+ * hardly notice it. Those that wait at other nodes meanwhile look the same, so its owner may cap
+ * it.
  *
  * <p>Beats are powers of two on the wall clock. A cluster's nodes thus keep step, and what they
  * send each other arrives together. A clock that is wrong costs only that.
@@ -89,7 +90,10 @@ public final class NodePace implements Pace {
   private long beatAfter(long elapsedNanos) {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
     boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
-    long ofVisit = isCrowd ? Math.min(elapsedNanos * clients / reads / beatsPerVisit, longestNanos.getAsLong()) : 0;
+    long ofVisit =
+        isCrowd
+            ? Math.min(elapsedNanos * clients / reads / beatsPerVisit, longestNanos.getAsLong())
+            : 0;
     long nanos = Math.max(ofVisit, reads == 0 ? 0 : harmlessNanos.getAsLong());
     if (nanos >= BEAT_NANOS_MIN) {
       return Long.highestOneBit(Math.min(nanos, BEAT_NANOS_MAX));

@@ -37,7 +37,10 @@ public final class Loops implements AutoCloseable {
   private final NodeLoop dispatch;
 
   public Loops(int cores) {
-    Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0).cappedBy(senders::takeLongestBeatNanos);
+    Supplier<Pace> ofProducers =
+        () ->
+            new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0)
+                .cappedBy(senders::takeLongestBeatNanos);
     Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
     peers = open("log", 1, ofProducers);
     boolean roomy = cores >= CORES_FOR_CLIENTS_THREADS;
