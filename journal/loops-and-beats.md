@@ -13,7 +13,7 @@ The generator's CPU shows how slow the machine was in each run. *Quiet* is an id
 Each loop stays on one I/O thread. That thread has two epoll sets: all its sockets, and only the peers'. Between beats it waits on the second, so peers and the disk are heard at once and no client can wake it.
 Both sets are Netty's own, so TLS and Java's selector work unchanged. Nesting one set in the other would have needed Netty's private descriptor.
 
-The beat is `Crowd`'s idea moved to the sockets: wait only while most clients are elsewhere. It is a share of the time in which the average connection comes back, so callers that wait for their answers get little or none.
+The beat is `Crowd`'s idea moved to the sockets: wait only while most clients are elsewhere. It is a share of the time in which the average connection comes back, so a few callers that wait for their answers get little or none.
 An entry is sealed right after the read, or the two waits would add up. Beats fall on the wall clock, which lets a node's groups share a sync.
 
 ## What it gains by itself
@@ -64,6 +64,7 @@ All that is left of Netty's loop, with our own, is 2.3 µs. So a transport witho
 
 ## Wrong guesses
 
+- **That a caller who waits for each answer comes back soon.** It does not if it visits other nodes in between, and the beat then fed on itself. We had measured only open crowds. [cost-of-size.md](cost-of-size.md#callers-that-wait-for-each-answer) has the cure, and what such callers still lose on three nodes.
 - **One rule for producers and workers.** While slots are to spare a dispatcher refills the same few workers, which so come back at once. Their beat fell to 1 ms, and their side cost 33 to 38 µs. With the slack of deliveries as a floor it is 8 ms, and 21.
 - **A thread for producers only from eight cores.** One four-core node at 36,000 jobs/s (shared) then had its log's loop 85% busy and a median of 23 ms, where the old plan gave 10. With the thread they are 52% and 7.8 ms, for 64 µs against 55.
 - **Waking a thread for its first write.** It slept again before the round's last. Waking it once after the round took the workers' threads from 0.08 to 0.06 wake-ups a job, with no gain in CPU that we could measure.
