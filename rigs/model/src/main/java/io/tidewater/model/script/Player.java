@@ -66,7 +66,7 @@ public final class Player {
   public CompletableFuture<?> play() {
     CompletableFuture<?> done =
         script.steps().stream().anyMatch(step -> step.verb().equals("set-limit"))
-            ? defineLimit()
+            ? defineLimit(-1)
             : DONE;
     for (int number : IntStream.range(0, script.steps().size()).toArray()) {
       Step step = script.steps().get(number);
@@ -228,12 +228,12 @@ public final class Player {
         && !step.has("dry-run");
   }
 
-  /** A policy may name it only once it is sure to exist. */
-  private CompletableFuture<Answer> defineLimit() {
-    return send(-1, new Call.SetLimit(prefix + "limit", 1))
+  /** A policy may name it only once it is sure to exist. Retries' numbers stay below upsets'. */
+  private CompletableFuture<Answer> defineLimit(int number) {
+    return send(number, new Call.SetLimit(prefix + "limit", 1))
         .thenCompose(answer ->
             answer instanceof Answer.Unknown
-                ? defineLimit()
+                ? defineLimit(number - 1_000)
                 : CompletableFuture.completedFuture(answer));
   }
 
