@@ -135,6 +135,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How were they shared before, and why did the first adaptive try lose? | [slot-policy](slot-policy.md) |
 | Which types did the earlier policy starve? | [starved-types](starved-types.md) |
 | How does an urgent job pass a backlog? | [priority](priority.md) |
+| How do tenants take turns? | [tenants](tenants.md) |
 
 ## Scale
 

@@ -293,6 +293,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
 - [A job was charged though another of its poll was lost with it](unrecorded-lease-is-no-company.md)
 - [A shared concurrency was exceeded just after a split](evicted-type-frees-shared-slots.md)
+- [A concurrency that was set after a purge missed a job that still ran](late-limit-misses-purged-job.md)
 - [Counts by type could be just over a second old](counts-over-a-second-old.md)
 - [After an outage, a schedule's stale ticks ran though they had an expiry](stale-ticks-run.md)
 - [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)
