@@ -52,9 +52,10 @@ class LateStartTest {
       awaitIdleWorker();
       signal(worker, "STOP");
       enqueue("cancelled", "x");
-      enqueue("kept", "x");
       // A lease shows once it has lasted a second.
       Api.eventually(() -> assertThat(stateOf("cancelled")).isEqualTo("leased"));
+      // Any sooner it could overtake from another shard, and use up the worker's one poll.
+      enqueue("kept", "x");
       cancel("cancelled");
       signal(worker, "CONT");
       awaitFinished("kept");
