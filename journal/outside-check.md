@@ -452,6 +452,53 @@ At ff46fb70, seed 67161, 38% of the Java enqueues waited out a whole `cut-off`, 
 `DetourTest` builds that state, and in it not one enqueue was answered in 8 s. Only a broken connection ended a detour, and a silent one did not. The client asked witnesses about the node at the far end, but those were behind the same detour.
 A client that suspects a node behind a detour now tries the direct way at once, and the slowest enqueue takes under a second. The run's history does not show connections, so that this was its cause is likely and not proved.
 
+## A second recorder, on order keys and commits without the leader's disk
+
+A checker that shares no code with `chaos` recorded what Java, HTTP and SQS clients sent and got back. Its author, a model, wrote none of the product, and knew the promises from the manual.
+
+`kill -9` keeps the page cache, so it cannot lose an entry that a leader has committed and written but not synced. A preloaded library therefore blocked a node's writes, to all files or only to its log.
+Then that node was killed: alone, with all others, or with a peer that was also wiped. In 33 such stalls of under a second in the order load, 15,345 enqueues were confirmed, and none was lost.
+The other faults were kills, pauses, cut links, old disks, joins with splits, and removals. Most runs spilled 40 to 690 MB a node.
+
+| Commit | Load | Nodes at the start, copies | Seed | Saved | Faults | Alarms |
+|---|---|---|---|---|---|---|
+| 2f87ad59 | Order | 3, 3 | 7101 | 121,330 | 16 | |
+| 2f87ad59 | General | 3, 3 | 7102 | 62,023 | 14 | 2 |
+| 2f87ad59 | Order | 5, 3 | 7103 | 154,173 | 10 | |
+| 2f87ad59 | Order | 5, 5 | 7104 | 109,750 | 18 | |
+| 19a5727e | Order | 3, 3 | 7105 | 250,598 | 15 | |
+| 19a5727e | Order | 3, 3 | 7106 | 96,436 | 15 | |
+| 783699c7 | Order, over TLS | 3, 3 | 7107 | 114,892 | 12 | 1 |
+| 783699c7 | Order | 5, 3 | 7108 | 100,606 | 14 | |
+| 63ef964b | General | 5, 3 | 7109 | 40,240 | 11 | 3 |
+| 63ef964b | Order | 3, 3 | 7110 | 121,926 | 10 | |
+| 63ef964b | General | 3, 3 | 7111 | 50,432 | 13 | 7 |
+| 45ae18da | Order | 3, 3 | 7112 | 104,375 | 11 | |
+
+No job was lost, made twice by a resend, or leased after its confirmed end. The 413,644 ordered jobs that ran kept their order, their `key_concurrency` and a rising `sequence`. Every queue drained, and low priority got about a twentieth of the starts meanwhile.
+Records that were corrupted on purpose set off each of seven rules.
+
+We put all 13 alarms down to the recorder:
+
+- Ten were outcomes that were never confirmed. The same worker had run the job twice under one key and attempt, and the recorder gave the confirmation to the run that had lost its lease. The rule now allows just that.
+- Two were a `duplicate` of no known job. An overlapping `run_again` had made the job, and its payload was replaced unseen. The record did not name the client, so one client might have reordered its calls. With each ID kept to one client, none of 725 overlapping first calls was overtaken.
+- One was the recorder's own kill, taken for a crash.
+
+Not covered: the loss of data that was written but not synced, tokens, full disks, upgrades, and rates over about 1,700 jobs/s. After all nodes were killed on starved cores, some keys resumed up to 8 s later than others of their queue, and we did not find out why.
+
+### The changed checks
+
+The same reader went through the changed and removed lines of the checks from 0a8de011 to fa0b42d1.
+
+| Change | Verdict |
+|---|---|
+| The model's new options shifted every script, also in the simulator's seeds that once failed | Weaker. e66d270d gave them their scripts back, and seed 2184 at once showed [a real fault](bugs/evicted-type-frees-shared-slots.md) |
+| Only 30 of the simulator's seeds read clients on a beat, as real nodes do. None with tenants or an older format does | A gap, still open |
+| Model scripts no longer catch the planted `lookup-during-redrive` | Weaker, by its author's account. `HeldIdTest` catches it |
+| `chaos` lets another queue's lease spare a job an attempt | Looser, but just as the manual says, and with a case that must fail |
+| A TLS half-close gets no reply, where it got 503 | The product changed. The test now checks that the abandoned cancel was not made |
+| `tenants-deep.json` has 30 GB of quota, not 18 | It had never passed, and has not run since |
+
 ## Still open
 
 - A lease of an unnamed poller that expires beside a long job at its address may cost an attempt or none, and the check takes either.
