@@ -107,6 +107,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |
 | Why does a job cost the log's thread so much, and do JVM flags help? | [cache-misses](cache-misses.md) |
 | What do huge pages gain? | [huge-pages](huge-pages.md) |
+| Where does the Java client's CPU go? | [client-cpu](client-cpu.md) |
 | How short can a failover be? | [failover](failover.md) |
 
 ## Overload and odd shapes
@@ -149,6 +150,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
 | How was scale first measured? | [scale](scale.md) |
 | What happened at ten times the load? | [scale-out](scale-out.md) |
+| Why did a job cost more on more nodes? | [cost-of-size](cost-of-size.md) |
 | Where does an enqueue's time go on three machines? | [three-machines](three-machines.md) |
 | What happened in a brownout of a full hour? | [real-hour](real-hour.md) |
 
@@ -157,6 +159,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Question | Entry |
 |---|---|
 | One client for a gateway, or one for each event loop? | [gateway-clients](gateway-clients.md) |
+| How does one job a request reach 45,000 a second? | [single-jobs](single-jobs.md) |
+| Why BoringSSL, and what does a handshake cost? | [native-tls](native-tls.md) |
 | Why were the Node.js and Python workers slow? | [slow-pollers](slow-pollers.md) |
 | How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
 | How are the resends of HTTP clients recognised? | [http-resends](http-resends.md) |
