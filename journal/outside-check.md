@@ -493,7 +493,7 @@ The same reader went through the changed and removed lines of the checks from 0a
 | Change | Verdict |
 |---|---|
 | The model's new options shifted every script, also in the simulator's seeds that once failed | Weaker. e66d270d gave them their scripts back, and seed 2184 at once showed [a real fault](bugs/evicted-type-frees-shared-slots.md) |
-| Held-format seed 4000000000028 failed at 19a5727e, and passes since e66d270d only because it draws other scripts | Weaker. [Its fault](bugs/late-limit-misses-purged-job.md) is open, and no test shows it |
+| Held-format seed 4000000000028 failed at 19a5727e, and passes since e66d270d only because it draws other scripts | Weaker. [Its fault](bugs/late-limit-misses-purged-job.md) is open at format 4, and `FormatFourSlotTest` now shows it |
 | Only 30 of the simulator's seeds read clients on a beat, as real nodes do. None with tenants or an older format does | A gap, still open |
 | Model scripts no longer catch the planted `lookup-during-redrive` | Weaker, by its author's account. `HeldIdTest` catches it |
 | `chaos` lets another queue's lease spare a job an attempt | Looser, but just as the manual says, and with a case that must fail |
