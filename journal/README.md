@@ -99,6 +99,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How many threads should a job cross? | [threads-by-load](threads-by-load.md) |
 | Where does a busy node wait? | [pacing](pacing.md) |
 | Which thread owns a socket, and when is it read? | [loops-and-beats](loops-and-beats.md) |
+| What did each step of the fast path gain? | [fast-path-steps](fast-path-steps.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
 | Why is a node slow when it has just started? | [cold-start](cold-start.md) |
 | Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |

@@ -42,5 +42,10 @@ New seeds, with every job checked off. None was lost.
 | B | 091a8fd7 | 1 | **Failed** on enqueues | 49.7, 118 | 107 |
 | B | 18101d19 | 1 | Failed on enqueues | 63.9, 287 | 104 |
 | B | 091a8fd7 | 1.5 | Void: the host withheld 2,263 s of CPU, and not every enqueue was accepted | 29,340 | 100 |
+| C | 091a8fd7 | 1 | Passed | 14.7, 23.3 | 103 |
+| C | 18101d19 | 1 | Failed on enqueues | 93.6, 347 | 120 |
+| C | 091a8fd7 | 1 | Passed | 14.4, 24.4 | 103 |
+
+The failure on B was not traced. The old code failed there too, with little CPU withheld, so that machine's disk is a suspect. Each machine's memory was touched once before its runs, since the first run on an untouched one had often lost CPU to its host.
 
 An earlier run, of 4d49e256, was cut off at 300 s on a host that withheld 2,688 s.
