@@ -57,15 +57,20 @@ final class InFlight {
   }
 
   /** Takes over a job that a dispatcher says it holds. False if it must drop it. */
-  boolean adopt(Session session, Held held) {
+  boolean adopt(Session session, Held held, boolean storesEndingJobs) {
     long sequence = held.sequence();
-    if (contains(sequence) || !store.contains(sequence)) {
+    boolean isGone = !store.contains(sequence);
+    if (contains(sequence) || (isGone && storesEndingJobs)) {
       return heldBy(session, sequence) != null;
     }
     JobRef resident = store.resident(sequence);
     lanes.remove(resident);
     TypeName name = held.name();
-    add(sequence, new Dispatched(session, lanes.queue(name.queue()), name, resident));
+    var out = new Dispatched(session, lanes.queue(name.queue()), name, resident);
+    if (isGone) {
+      out.markGone();
+    }
+    add(sequence, out);
     return true;
   }
 
@@ -126,6 +131,9 @@ final class InFlight {
     out.clearMark();
     JobRef resident = store.resident(sequence);
     JobRef sent = out.job();
+    if (out.isGone()) {
+      return;
+    }
     if (resident != null) {
       lanes.add(resident);
       leftLeases.note(resident);

@@ -126,6 +126,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Admission admission;
   private final EnqueueLine enqueues;
   private final Settlement settlement;
+  private final FormatFourSlots formatFourSlots;
   private final Moves moves;
   private final Lookups lookups;
   private final Bounds bounds;
@@ -173,7 +174,7 @@ public final class ShardLeader implements Issuer.Host {
     fronts = new Fronts(store, policies);
     proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines, fronts);
     fences = new Fences(store, proposals, policies, clock, platform.network());
-    var formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
+    formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     transitions = new Transitions(proposals, policies, clock, counters, formatFourSlots);
     var notebook = new Notebook(proposals, policies);
     var removals = new Removals(proposals, notebook, this::relay, clock);
@@ -482,6 +483,10 @@ public final class ShardLeader implements Issuer.Host {
 
   public StoreReads reads() {
     return reads;
+  }
+
+  public FormatFourSlots formatFourSlots() {
+    return formatFourSlots;
   }
 
   public Settlement settlement() {

@@ -130,7 +130,7 @@ final class Transitions {
     dropLaterPayloadOf(job);
     if (exit.ending() == null) {
       proposals.finish(job);
-    } else if (policies.get().topology().map().hasFormat(5)) {
+    } else if (!formatFourSlots.areInUse()) {
       proposals.setState(job, exit.ending());
     } else {
       proposals.finish(job);

@@ -2,21 +2,21 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
 import io.tidewater.server.rehearsal.HostedNode;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running job is removed, and its type gets a concurrency only afterwards, at either format. */
 final class FormatFourSlotTest {
   private static final long HOUR = 3_600_000;
 
   @Test
-  @ExpectedToFail(value = "late-limit-misses-purged-job", withExceptions = AssertionError.class)
   void aJobThatIsPurgedInItsFirstSecondKeepsItsSlot() {
     SmallCluster cluster = runningAJobAt(4);
     cluster.purgeShardOf("running");
@@ -25,7 +25,6 @@ final class FormatFourSlotTest {
   }
 
   @Test
-  @ExpectedToFail(value = "late-limit-misses-purged-job", withExceptions = AssertionError.class)
   void soDoesOneThatIsCancelled() {
     SmallCluster cluster = runningAJobAt(4);
     cluster.cancel(SmallCluster.QUEUE, "running");
@@ -43,6 +42,37 @@ final class FormatFourSlotTest {
   }
 
   @Test
+  void soDoesOneWhoseLeaderDiesBeforeItsDispatcherAnswers() {
+    SmallCluster cluster = clusterAt(4);
+    LeaseToken lease = runAJobAwayFromItsLeader(cluster);
+    ClusterMap.Shard shard = shardOf(cluster, lease);
+    var leader = cluster.host(shard.replicas().getFirst());
+    cluster.host(lease.dispatcher()).pause();
+    leader.connect(_ -> {}).send(SmallCluster.purgeOf(shard.id(), shard.lastHash()));
+    cluster.world.runFor(50);
+    leader.crash();
+    cluster.host(lease.dispatcher()).resume();
+    leader.start();
+    cluster.awaitReady();
+    cluster.world.runFor(2_000);
+
+    assertThat(cluster.tellShard(Outcome.of(lease, Action.EXTEND))).isEqualTo(Outcome.Status.STALE);
+    assertThat(startsUnderALimitOfOne(cluster)).isEmpty();
+  }
+
+  @Test
+  void theSlotIsFreeOnceItsRunIsReported() {
+    SmallCluster cluster = clusterAt(4);
+    cluster.enqueue("running");
+    LeaseToken lease = cluster.lease(HOUR).getFirst();
+    cluster.purgeShardOf("running");
+    cluster.world.runFor(100);
+    cluster.tellShard(Outcome.of(lease, Action.COMPLETE));
+
+    assertThat(startsUnderALimitOfOne(cluster)).hasSize(1);
+  }
+
+  @Test
   void formatFiveNeedsNoRecord() {
     SmallCluster cluster = runningAJobAt(5);
     cluster.purgeShardOf("running");
@@ -51,13 +81,34 @@ final class FormatFourSlotTest {
   }
 
   private static SmallCluster runningAJobAt(int format) {
+    SmallCluster cluster = clusterAt(format);
+    cluster.enqueue("running");
+    assertThat(cluster.lease(HOUR)).hasSize(1);
+    return cluster;
+  }
+
+  private static LeaseToken runAJobAwayFromItsLeader(SmallCluster cluster) {
+    for (int i = 0; i < 20; i++) {
+      cluster.enqueue("running " + i);
+      LeaseToken lease = cluster.lease(HOUR).getFirst();
+      if (lease.dispatcher() != shardOf(cluster, lease).replicas().getFirst()) {
+        return lease;
+      }
+      cluster.tellDispatcher(Outcome.of(lease, Action.COMPLETE));
+    }
+    throw new AssertionError("every job was dispatched by its leader");
+  }
+
+  private static ClusterMap.Shard shardOf(SmallCluster cluster, LeaseToken lease) {
+    return Objects.requireNonNull(cluster.node(1).topology().shardOf(lease.key().hash()));
+  }
+
+  private static SmallCluster clusterAt(int format) {
     boolean holdsFormat = format == 4;
     var cluster =
         new SmallCluster(
             1, 3, machine -> HostedNode.in("", 400 << 20, true, true, holdsFormat, machine));
     assertThat(cluster.node(1).topology().map().hasFormat(5)).isEqualTo(!holdsFormat);
-    cluster.enqueue("running");
-    assertThat(cluster.lease(HOUR)).hasSize(1);
     return cluster;
   }
 

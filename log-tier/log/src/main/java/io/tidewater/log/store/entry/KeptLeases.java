@@ -15,8 +15,9 @@ import java.util.stream.IntStream;
 @SuppressWarnings("ArrayRecordComponent") // They are never changed or compared.
 public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] endsMillis) {
   /** A queue's list, with one more lease. */
-  public static List<KeptLeases> adding(List<KeptLeases> byType, JobRef job, Lease lease) {
-    var own = new KeptLeases(job.name().type(), new long[0], new long[0], new long[0]);
+  public static List<KeptLeases> adding(
+      List<KeptLeases> byType, String type, long hash, Lease lease) {
+    var own = new KeptLeases(type, new long[0], new long[0], new long[0]);
     List<KeptLeases> all = new ArrayList<>();
     for (KeptLeases leases : byType) {
       if (leases.type.equals(own.type)) {
@@ -25,7 +26,7 @@ public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] end
         all.add(leases);
       }
     }
-    all.add(own.with(lease.id(), job.hash(), lease.overAtMillis()));
+    all.add(own.with(lease.id(), hash, lease.overAtMillis()));
     return all;
   }
 
