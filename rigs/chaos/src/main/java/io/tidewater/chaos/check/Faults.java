@@ -73,11 +73,15 @@ final class Faults {
 
   /** The earliest that the lease can have begun. A pushed job may have been held up on its way. */
   long leasedAfter(Delivery delivery) {
-    if (delivery.via() != Via.WORKER) {
-      return delivery.start();
+    return leasedAfter(delivery.via(), delivery.start(), delivery.end());
+  }
+
+  long leasedAfter(Via via, long askedAt, long arrivedAt) {
+    if (via != Via.WORKER) {
+      return askedAt;
     }
-    long sent = delivery.end() - SECOND / 2;
-    return during(sent, delivery.end()).stream()
+    long sent = arrivedAt - SECOND / 2;
+    return during(sent, arrivedAt).stream()
         .mapToLong(fault -> fault.start() - SECOND / 2)
         .reduce(sent, Math::min);
   }

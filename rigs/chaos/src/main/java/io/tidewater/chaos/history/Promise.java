@@ -24,6 +24,7 @@ public enum Promise {
   LIMITS_HOLD,
   EXPIRY,
   RUN_AGAIN,
+  ORDER,
   ONE_JOB_A_TICK,
   LISTING,
   SQS_REDRIVE,

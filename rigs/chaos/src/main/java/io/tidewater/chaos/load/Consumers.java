@@ -245,14 +245,7 @@ final class Consumers {
   private void handle(LeasedJob leased) throws InterruptedException {
     long now = history.now();
     long delivery = deliveries.incrementAndGet();
-    Copy job =
-        Payloads.copy(
-            leased.id(),
-            leased.key().toString(),
-            leased.queue(),
-            leased.type(),
-            leased.headers().getOrDefault(Payloads.HEADER, ""),
-            leased.payload());
+    Copy job = Payloads.copy(leased);
     history.add(
         new Delivery(
             delivery,

@@ -1,4 +1,5 @@
 package io.tidewater.chaos.load;
+import io.tidewater.protocol.Priority;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,6 +43,9 @@ record HttpPort(Web web) implements Port.ById {
                 job.delayMillis(),
                 "headers",
                 Map.of(Payloads.HEADER, job.header())));
+    item.put("priority", job.rank().priority().name().toLowerCase(Locale.ROOT));
+    Optional.ofNullable(job.rank().tenant()).ifPresent(tenant -> item.put("tenant", tenant));
+    Optional.ofNullable(job.rank().orderKey()).ifPresent(key -> item.put("order_key", key));
     if (job.kind() == Kind.EXPIRING) {
       item.put("expires_in_ms", Kind.EXPIRY_MILLIS);
     } else if (job.kind() == Kind.EDITED) {
@@ -80,7 +84,9 @@ record HttpPort(Web web) implements Port.ById {
                 copy(job),
                 job.path("type").asString(),
                 job.path("attempt").asInt(),
-                job.path("lease_ms").asLong()))
+                job.path("lease_ms").asLong(),
+ new Rank(job.path("order_key").asString(null), job.path("tenant").asString(null), Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT))),
+ job.path("sequence").asLong(0)))
         .toList();
   }
 

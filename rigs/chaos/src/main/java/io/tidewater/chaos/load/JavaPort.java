@@ -1,4 +1,6 @@
 package io.tidewater.chaos.load;
+import java.util.Objects;
+import io.tidewater.protocol.OrderedId;
 
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Answer;
@@ -40,7 +42,9 @@ record JavaPort(Tidewater client) implements Port.ById {
         JobRequest.of(job.kind().type(), job.payload())
             .queue(job.queue())
             .header(Payloads.HEADER, job.header())
-            .delay(Duration.ofMillis(job.delayMillis()));
+            .priority(job.rank().priority()).delay(Duration.ofMillis(job.delayMillis()));
+    request = job.rank().tenant() == null ? request : request.tenant(job.rank().tenant());
+    request = job.rank().orderKey() == null ? request : request.orderKey(job.rank().orderKey());
     if (job.kind() == Kind.EXPIRING) {
       request = request.expiresIn(Duration.ofMillis(Kind.EXPIRY_MILLIS));
     } else if (job.kind() == Kind.EDITED) {
@@ -69,7 +73,7 @@ record JavaPort(Tidewater client) implements Port.ById {
                 copy(each.lease().key(), each.job()),
                 each.job().type(),
                 each.lease().attempt(),
-                each.leaseMillis()))
+                each.leaseMillis(), new Rank(OrderedId.keyOf(each.job().id()), each.job().tenant(), each.job().priority()), Objects.requireNonNullElse(each.job().sequence(), 0L)))
         .toList();
   }
 

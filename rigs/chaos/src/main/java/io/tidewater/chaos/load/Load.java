@@ -48,6 +48,7 @@ public final class Load implements AutoCloseable {
   private final Consumers consumers;
   private final Ticks ticks;
   private final Redrives redrives;
+  private final OrderedJobs ordered;
   private final Tasks chores;
   private final Tasks watchers;
 
@@ -74,7 +75,8 @@ public final class Load implements AutoCloseable {
     consumers = new Consumers(history, ports, operator::isRedriven, settings.holdSeconds());
     ticks = new Ticks(ports.java(1).client(), queues.ticks(), history);
     redrives = new Redrives(ports.sqs(), queuePrefix, history);
-    chores = new Tasks(history);
+    ordered = new OrderedJobs(settings.seed(), ports, queuePrefix, history);
+chores = new Tasks(history);
     watchers = new Tasks(history);
   }
 
@@ -82,6 +84,7 @@ public final class Load implements AutoCloseable {
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
     redrives.setPolicy();
+ordered.setPolicies();
     consumers.start(queues);
     ticks.start();
     Thread.sleep(1_000); // A policy applies within a second.
@@ -107,6 +110,7 @@ public final class Load implements AutoCloseable {
       chores.repeat(5_000, () -> operator.listParked(queue));
     }
     redrives.start();
+ordered.start();
     producers.start();
   }
 
@@ -152,6 +156,7 @@ public final class Load implements AutoCloseable {
     producers.stop();
     chores.stop();
     redrives.stop();
+ordered.stop();
     long unfinished = -1;
     try {
       for (Kind kind :

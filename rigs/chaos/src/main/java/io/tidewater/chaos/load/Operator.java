@@ -166,7 +166,7 @@ final class Operator {
     }
   }
 
-  private static PolicyEdit policyOf(Kind kind) {
+  static PolicyEdit policyOf(Kind kind) {
     Duration wait =
         kind == Kind.BACKED_OFF ? Duration.ofHours(1) : Duration.ofMillis(Kind.RETRY_MILLIS);
     return new PolicyEdit()

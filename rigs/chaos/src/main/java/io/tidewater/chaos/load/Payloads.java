@@ -1,4 +1,5 @@
 package io.tidewater.chaos.load;
+import io.tidewater.client.LeasedJob;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -31,6 +32,10 @@ final class Payloads {
     crc.update(String.join("\n", queue, type, header).getBytes(UTF_8));
     crc.update(payload);
     return (long) payload.length << 32 | crc.getValue();
+  }
+
+  static Copy copy(LeasedJob leased) {
+    return copy(leased.id(), leased.key().toString(), leased.queue(), leased.type(), leased.headers().getOrDefault(HEADER, ""), leased.payload());
   }
 
   static Copy copy(

@@ -187,10 +187,12 @@ final class Producers {
     long send = sends.incrementAndGet();
     byte[] payload = Payloads.make(send, bytes, port.via() == Via.SQS);
     String header = port.via() + "-" + send;
+    // A new payload must have the tenant and the priority of its job.
+    Rank rank = Rank.draw(kind == Kind.EDITED ? id.hashCode() : send, null);
     long start = history.now();
     Port.Reply reply;
     try {
-      reply = port.enqueue(new Port.Job(Twins.sent(id), queue, kind, header, payload, delayMillis));
+      reply = port.enqueue(new Port.Job(Twins.sent(id), queue, kind, header, payload, delayMillis, rank));
     } catch (IOException e) {
       reply = new Port.Reply(id, Answer.UNKNOWN, Send.NO_REPLY + e);
     }

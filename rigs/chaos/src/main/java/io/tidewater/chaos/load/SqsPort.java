@@ -1,4 +1,5 @@
 package io.tidewater.chaos.load;
+import java.util.Objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -31,7 +32,7 @@ record SqsPort(Web web) implements Port {
             job.queue(),
             Map.of(
                 "MessageBody", new String(job.payload(), UTF_8),
-                "MessageGroupId", job.kind().type(),
+                "MessageGroupId", Objects.requireNonNullElse(job.rank().orderKey(), job.kind().type()),
                 "MessageDeduplicationId", job.id().substring(job.queue().length() + 1),
                 "DelaySeconds", job.delayMillis() / 1_000,
                 "MessageAttributes",
@@ -131,7 +132,6 @@ record SqsPort(Web web) implements Port {
         token,
         job,
         type,
-        Integer.parseInt(system.path("ApproximateReceiveCount").asString()),
-        Kind.LEASE_MILLIS);
+        Integer.parseInt(system.path("ApproximateReceiveCount").asString()), Kind.LEASE_MILLIS, Rank.ofGroup(system.has("SequenceNumber") ? type : null), Long.parseLong(system.path("SequenceNumber").asString("0")));
   }
 }
