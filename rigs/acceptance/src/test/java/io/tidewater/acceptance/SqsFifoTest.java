@@ -117,10 +117,12 @@ class SqsFifoTest {
         create(queue, Map.of("ContentBasedDeduplication", "true", "RedrivePolicy", policy));
     List.of("a", "b", "c").forEach(body -> send(url, "g", body));
     List<String> received = new ArrayList<>();
+ Map<String, Long> sentAt = new HashMap<>();
     // The policy may take a moment to reach the gateway.
     while (!received.contains("c")) {
       Message message = receiveOne(url);
       received.add(message.body());
+ sentAt.put(message.body(), sentAtOf(message));
       sqs.changeMessageVisibility(
           r -> r.queueUrl(url).receiptHandle(message.receiptHandle()).visibilityTimeout(0));
     }
@@ -129,7 +131,8 @@ class SqsFifoTest {
       Message moved = receiveOne(target);
       assertThat(moved.body()).isEqualTo(body);
       assertThat(moved.attributesAsStrings()).containsEntry("MessageGroupId", "g");
-      delete(target, moved);
+      assertThat(sentAtOf(moved)).isGreaterThan(sentAt.get(body));
+delete(target, moved);
     }
   }
 
@@ -168,7 +171,11 @@ class SqsFifoTest {
         .hasMessageContaining("both be FIFO");
   }
 
-  private String create(String name, Map<String, String> more) {
+  private static long sentAtOf(Message message) {
+ return Long.parseLong(message.attributesAsStrings().getOrDefault("SentTimestamp", ""));
+}
+
+private String create(String name, Map<String, String> more) {
     Map<String, String> attributes = new HashMap<>(more);
     attributes.put("FifoQueue", "true");
     attributes.put("VisibilityTimeout", "600");

@@ -26,7 +26,7 @@ final class Messages {
   private static final String TRACE_HEADER = "sqs-system:AWSTraceHeader";
   private static final String FIRST_ID_HEADER = "sqs-system:MessageId";
 
-  /** When a moved message was first sent, a space, and the queue that it came from. */
+  /** When a moved message was first sent, unless it is FIFO and starts anew; a space; its source. */
   private static final String MOVED_HEADER = "sqs-system:Moved";
 
   /** The names of the headers that came from the HTTP request, and so are not attributes. */
@@ -107,7 +107,7 @@ final class Messages {
     Job job = delivery.job();
     Map<String, String> headers = new LinkedHashMap<>(job.headers());
     headers.putIfAbsent(FIRST_ID_HEADER, messageIdOf(job.id()));
-    headers.put(MOVED_HEADER, sentAtOf(job) + " " + job.queue());
+    headers.put(MOVED_HEADER, (Fifo.is(queue) ? "" : sentAtOf(job)) + " " + job.queue());
     Long version = delivery.lease().version();
     String id =
         queue
@@ -195,7 +195,7 @@ final class Messages {
 
   private static String sentAtOf(Job job) {
     String moved = job.headers().get(MOVED_HEADER);
-    return moved == null ? Long.toString(job.enqueuedAtMillis()) : moved.split(" ", 2)[0];
+    return moved == null || moved.startsWith(" ") ? Long.toString(job.enqueuedAtMillis()) : moved.split(" ", 2)[0];
   }
 
   private static @Nullable String checkedId(SqsInput message, String name) {
