@@ -512,3 +512,12 @@ The same reader went through the changed and removed lines of the checks from 0a
 - `limits-hold` failed once at a8bcca3, 2 s after a restarted node was back. Tokens named the old dispatcher until then and the new one 5 s later, and three of the four jobs
   were pushed to a Java worker. That looks like the false alarm foreseen above, but it is not proved.
 - With two of five nodes isolated from their peers, a job first ran after 5.9 s at a328a65 and 6.3 s at a8bcca3. One isolated node of three costs about a second.
+
+## Order keys in `chaos`
+
+Keyed jobs have three queues and events of their own, so no older rule had to learn that a job may be blocked. Every other job that Java or HTTP sends got a tenant and a priority.
+
+| Build | Seed and faults | Cases of `order` | Broken |
+|---|---|---|---|
+| Sound | 48211: `kill-all`, `isolate`, `resize`, `pause`, `kill` | 6,474 | 0. The machine was never calm, so the run failed for three older rules with no case |
+| With `one-turn-too-many` planted | 5120: `pause` | 1,669 | 79 |

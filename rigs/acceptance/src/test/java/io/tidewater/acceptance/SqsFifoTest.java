@@ -117,12 +117,12 @@ class SqsFifoTest {
         create(queue, Map.of("ContentBasedDeduplication", "true", "RedrivePolicy", policy));
     List.of("a", "b", "c").forEach(body -> send(url, "g", body));
     List<String> received = new ArrayList<>();
- Map<String, Long> sentAt = new HashMap<>();
+    Map<String, Long> sentAt = new HashMap<>();
     // The policy may take a moment to reach the gateway.
     while (!received.contains("c")) {
       Message message = receiveOne(url);
       received.add(message.body());
- sentAt.put(message.body(), sentAtOf(message));
+      sentAt.put(message.body(), sentAtOf(message));
       sqs.changeMessageVisibility(
           r -> r.queueUrl(url).receiptHandle(message.receiptHandle()).visibilityTimeout(0));
     }
@@ -132,7 +132,7 @@ class SqsFifoTest {
       assertThat(moved.body()).isEqualTo(body);
       assertThat(moved.attributesAsStrings()).containsEntry("MessageGroupId", "g");
       assertThat(sentAtOf(moved)).isGreaterThan(sentAt.get(body));
-delete(target, moved);
+      delete(target, moved);
     }
   }
 
@@ -172,10 +172,10 @@ delete(target, moved);
   }
 
   private static long sentAtOf(Message message) {
- return Long.parseLong(message.attributesAsStrings().getOrDefault("SentTimestamp", ""));
-}
+    return Long.parseLong(message.attributesAsStrings().getOrDefault("SentTimestamp", ""));
+  }
 
-private String create(String name, Map<String, String> more) {
+  private String create(String name, Map<String, String> more) {
     Map<String, String> attributes = new HashMap<>(more);
     attributes.put("FifoQueue", "true");
     attributes.put("VisibilityTimeout", "600");

@@ -26,7 +26,9 @@ final class Messages {
   private static final String TRACE_HEADER = "sqs-system:AWSTraceHeader";
   private static final String FIRST_ID_HEADER = "sqs-system:MessageId";
 
-  /** When a moved message was first sent, unless it is FIFO and starts anew; a space; its source. */
+  /**
+   * When a moved message was first sent, unless it is FIFO and starts anew; a space; its source.
+   */
   private static final String MOVED_HEADER = "sqs-system:Moved";
 
   /** The names of the headers that came from the HTTP request, and so are not attributes. */
@@ -195,7 +197,9 @@ final class Messages {
 
   private static String sentAtOf(Job job) {
     String moved = job.headers().get(MOVED_HEADER);
-    return moved == null || moved.startsWith(" ") ? Long.toString(job.enqueuedAtMillis()) : moved.split(" ", 2)[0];
+    return moved == null || moved.startsWith(" ")
+        ? Long.toString(job.enqueuedAtMillis())
+        : moved.split(" ", 2)[0];
   }
 
   private static @Nullable String checkedId(SqsInput message, String name) {

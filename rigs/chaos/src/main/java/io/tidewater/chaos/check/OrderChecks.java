@@ -1,20 +1,22 @@
 package io.tidewater.chaos.check;
-import static io.tidewater.chaos.history.Promise.NOTHING_LOST;
-import static io.tidewater.chaos.history.Promise.INTACT;
-import static io.tidewater.chaos.history.Promise.PROMPT;
-import static io.tidewater.chaos.history.Promise.ORDER;
+
 import static io.tidewater.chaos.check.Faults.SECOND;
-import static java.util.stream.Collectors.toMap;
-import static java.util.stream.Collectors.groupingBy;
+import static io.tidewater.chaos.history.Promise.INTACT;
+import static io.tidewater.chaos.history.Promise.NOTHING_LOST;
+import static io.tidewater.chaos.history.Promise.ORDER;
+import static io.tidewater.chaos.history.Promise.PROMPT;
 import static java.util.Comparator.comparingLong;
-import java.util.PriorityQueue;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidewater.chaos.history.Kind;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
 import io.tidewater.chaos.history.Event.KeyedCancel;
 import io.tidewater.chaos.history.Event.KeyedRun;
 import io.tidewater.chaos.history.Event.KeyedSend;
+import io.tidewater.chaos.history.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 
 /** Checks that the jobs of an order key start in turn, and that each gets its turn in time. */
 record OrderChecks(History history, Verdict verdict, Faults faults) {
@@ -30,7 +32,10 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
 
     /** Before then it surely kept its place. */
     long finishedAfter() {
-      return runs.stream().filter(KeyedRun::finishes).mapToLong(KeyedRun::reportedAt).reduce(cancelledAt, Math::min);
+      return runs.stream()
+          .filter(KeyedRun::finishes)
+          .mapToLong(KeyedRun::reportedAt)
+          .reduce(cancelledAt, Math::min);
     }
   }
 
@@ -40,11 +45,18 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
 
   void run() {
     Map<Long, List<KeyedRun>> runs =
-        history.all(KeyedRun.class).stream().sorted(comparingLong(KeyedRun::end)).collect(groupingBy(KeyedRun::send));
+        history.all(KeyedRun.class).stream()
+            .sorted(comparingLong(KeyedRun::end))
+            .collect(groupingBy(KeyedRun::send));
     Map<Long, Long> cancels =
-        history.all(KeyedCancel.class).stream().collect(toMap(KeyedCancel::send, KeyedCancel::time));
+        history.all(KeyedCancel.class).stream()
+            .collect(toMap(KeyedCancel::send, KeyedCancel::time));
     history.all(KeyedSend.class).stream()
-        .map(send -> new Keyed(send, runs.getOrDefault(send.send(), List.of()), cancels.getOrDefault(send.send(), Job.NEVER)))
+        .map(send ->
+            new Keyed(
+                send,
+                runs.getOrDefault(send.send(), List.of()),
+                cancels.getOrDefault(send.send(), Job.NEVER)))
         .collect(groupingBy(job -> List.of(job.send.queue(), job.send.key())))
         .values()
         .forEach(this::checkLine);
@@ -52,7 +64,11 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
 
   private void checkLine(List<Keyed> line) {
     line.forEach(this::checkJob);
-    List<Keyed> ran = line.stream().filter(job -> !job.runs.isEmpty()).sorted(comparingLong(Keyed::sequence)).toList();
+    List<Keyed> ran =
+        line.stream()
+            .filter(job -> !job.runs.isEmpty())
+            .sorted(comparingLong(Keyed::sequence))
+            .toList();
     int concurrency = line.getFirst().send.concurrency();
     checkSequences(ran);
     checkTurns(ran, concurrency);
@@ -65,8 +81,16 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
   }
 
   private void checkJob(Keyed job) {
-    verdict.expect(NOTHING_LOST, !job.send.accepted() || job.finishedAfter() != Job.NEVER, "a job with an order key never finished", () -> List.of(job));
-    verdict.expect(INTACT, job.runs.stream().allMatch(run -> run.intact() && run.sequence() == job.sequence()), "a job's key, sequence, tenant or priority changed", () -> List.of(job));
+    verdict.expect(
+        NOTHING_LOST,
+        !job.send.accepted() || job.finishedAfter() != Job.NEVER,
+        "a job with an order key never finished",
+        () -> List.of(job));
+    verdict.expect(
+        INTACT,
+        job.runs.stream().allMatch(run -> run.intact() && run.sequence() == job.sequence()),
+        "a job's key, sequence, tenant or priority changed",
+        () -> List.of(job));
   }
 
   /** The other rules go by the sequences, so those must be the order of saving. */
@@ -75,7 +99,11 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
     for (Keyed job : ran) {
       Keyed before = sentLast;
       if (before != null && job.send.accepted()) {
-        verdict.expect(ORDER, job.send.end() >= before.send.start() && job.sequence() > before.sequence(), "sequences do not rise in the order of saving", () -> List.of(before, job));
+        verdict.expect(
+            ORDER,
+            job.send.end() >= before.send.start() && job.sequence() > before.sequence(),
+            "sequences do not rise in the order of saving",
+            () -> List.of(before, job));
       }
       sentLast = before == null || job.send.start() > before.send.start() ? job : before;
     }
@@ -85,7 +113,11 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
     PriorityQueue<Keyed> lastToFinish = new PriorityQueue<>(comparingLong(Keyed::finishedAfter));
     for (Keyed job : ran) {
       if (lastToFinish.size() == concurrency) {
-        verdict.expect(ORDER, lastToFinish.element().finishedAfter() <= job.startedAt(), "a job started out of turn", () -> List.of(lastToFinish, job));
+        verdict.expect(
+            ORDER,
+            lastToFinish.element().finishedAfter() <= job.startedAt(),
+            "a job started out of turn",
+            () -> List.of(lastToFinish, job));
       }
       lastToFinish.add(job);
       if (lastToFinish.size() > concurrency) {
@@ -96,24 +128,38 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
 
   private void checkOverlaps(List<Keyed> ran, int concurrency) {
     List<KeyedRun> held = new ArrayList<>();
-    for (KeyedRun run : ran.stream().flatMap(job -> job.runs.stream()).sorted(comparingLong(KeyedRun::end)).toList()) {
+    for (KeyedRun run :
+        ran.stream()
+            .flatMap(job -> job.runs.stream())
+            .sorted(comparingLong(KeyedRun::end))
+            .toList()) {
       held.add(run);
       held.removeIf(each -> heldUntil(each) <= run.end());
-      verdict.expect(ORDER, held.size() <= concurrency, "too many jobs of one key ran at once", () -> held);
+      verdict.expect(
+          ORDER, held.size() <= concurrency, "too many jobs of one key ran at once", () -> held);
     }
   }
 
   private long heldUntil(KeyedRun run) {
-    return Math.min(run.reportedAt(), faults.leasedAfter(run.via(), run.start(), run.end()) + 1_000 * Kind.LEASE_MILLIS);
+    return Math.min(
+        run.reportedAt(),
+        faults.leasedAfter(run.via(), run.start(), run.end()) + 1_000 * Kind.LEASE_MILLIS);
   }
 
   /** A fault may have swallowed a lease that is on record, which must then run out. */
   private void checkPrompt(Keyed before, Keyed job) {
     long free = Math.max(before.runs.getLast().reportedAt(), job.send.end());
     long calm = faults.firstCalmSecond(free);
-    long due = faults.isCalm(before.runs.getLast().end(), free + SECOND) ? free + SECOND : calm + 1_000 * Kind.LEASE_MILLIS + 2 * SECOND;
+    long due =
+        faults.isCalm(before.runs.getLast().end(), free + SECOND)
+            ? free + SECOND
+            : calm + 1_000 * Kind.LEASE_MILLIS + 2 * SECOND;
     if (job.send.accepted() && before.cancelledAt == Job.NEVER && faults.isCalm(calm + 1, due)) {
-      verdict.expect(PROMPT, job.startedAt() <= due, "a job waited though its key was free", () -> List.of(before, job, faults.during(free, job.startedAt())));
+      verdict.expect(
+          PROMPT,
+          job.startedAt() <= due,
+          "a job waited though its key was free",
+          () -> List.of(before, job, faults.during(free, job.startedAt())));
     }
   }
 }

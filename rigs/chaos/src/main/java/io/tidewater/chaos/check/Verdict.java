@@ -52,7 +52,7 @@ public final class Verdict {
     new PolicyChecks(history, verdict).run();
     new ExpiryChecks(history, verdict).run();
     new RunAgainChecks(history, verdict).run();
-new OrderChecks(history, verdict).run();
+    new OrderChecks(history, verdict).run();
     new TickChecks(history, verdict).run();
     new BackupChecks(history, verdict).run();
     new ClusterChecks(history, verdict).run();

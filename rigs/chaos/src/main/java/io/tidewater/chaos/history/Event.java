@@ -151,15 +151,34 @@ public sealed interface Event {
       implements Event {}
 
   /** {@code mayBePaused} if it is of a type that is paused now and then. */
-  record KeyedSend(long send, String queue, String key, int concurrency, boolean mayBePaused, long start, long end, boolean accepted) implements Event {}
+  record KeyedSend(
+      long send,
+      String queue,
+      String key,
+      int concurrency,
+      boolean mayBePaused,
+      long start,
+      long end,
+      boolean accepted)
+      implements Event {}
 
   /**
-   * A job with an order key was asked for at {@code start}, and held from {@code end} until {@code reportedAt}.
+   * A job with an order key was asked for at {@code start}, and held from {@code end} until {@code
+   * reportedAt}.
    *
    * @param intact whether its key, tenant and priority were as sent
    * @param finishes whether the outcome was one that ends the job
    */
-  record KeyedRun(long send, long sequence, boolean intact, Via via, long start, long end, long reportedAt, boolean finishes) implements Event {}
+  record KeyedRun(
+      long send,
+      long sequence,
+      boolean intact,
+      Via via,
+      long start,
+      long end,
+      long reportedAt,
+      boolean finishes)
+      implements Event {}
 
   /** From then on, the job may have been cancelled. */
   record KeyedCancel(long send, long time) implements Event {}

@@ -1,5 +1,4 @@
 package io.tidewater.chaos.load;
-import io.tidewater.protocol.Priority;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
+import io.tidewater.protocol.Priority;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.Base64;
@@ -85,8 +85,11 @@ record HttpPort(Web web) implements Port.ById {
                 job.path("type").asString(),
                 job.path("attempt").asInt(),
                 job.path("lease_ms").asLong(),
- new Rank(job.path("order_key").asString(null), job.path("tenant").asString(null), Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT))),
- job.path("sequence").asLong(0)))
+                new Rank(
+                    job.path("order_key").asString(null),
+                    job.path("tenant").asString(null),
+                    Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT))),
+                job.path("sequence").asLong(0)))
         .toList();
   }
 

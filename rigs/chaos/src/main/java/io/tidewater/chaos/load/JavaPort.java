@@ -1,6 +1,4 @@
 package io.tidewater.chaos.load;
-import java.util.Objects;
-import io.tidewater.protocol.OrderedId;
 
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Answer;
@@ -17,12 +15,14 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Selection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -42,7 +42,8 @@ record JavaPort(Tidewater client) implements Port.ById {
         JobRequest.of(job.kind().type(), job.payload())
             .queue(job.queue())
             .header(Payloads.HEADER, job.header())
-            .priority(job.rank().priority()).delay(Duration.ofMillis(job.delayMillis()));
+            .priority(job.rank().priority())
+            .delay(Duration.ofMillis(job.delayMillis()));
     request = job.rank().tenant() == null ? request : request.tenant(job.rank().tenant());
     request = job.rank().orderKey() == null ? request : request.orderKey(job.rank().orderKey());
     if (job.kind() == Kind.EXPIRING) {
@@ -73,7 +74,10 @@ record JavaPort(Tidewater client) implements Port.ById {
                 copy(each.lease().key(), each.job()),
                 each.job().type(),
                 each.lease().attempt(),
-                each.leaseMillis(), new Rank(OrderedId.keyOf(each.job().id()), each.job().tenant(), each.job().priority()), Objects.requireNonNullElse(each.job().sequence(), 0L)))
+                each.leaseMillis(),
+                new Rank(
+                    OrderedId.keyOf(each.job().id()), each.job().tenant(), each.job().priority()),
+                Objects.requireNonNullElse(each.job().sequence(), 0L)))
         .toList();
   }
 

@@ -76,7 +76,7 @@ public final class Load implements AutoCloseable {
     ticks = new Ticks(ports.java(1).client(), queues.ticks(), history);
     redrives = new Redrives(ports.sqs(), queuePrefix, history);
     ordered = new OrderedJobs(settings.seed(), ports, queuePrefix, history);
-chores = new Tasks(history);
+    chores = new Tasks(history);
     watchers = new Tasks(history);
   }
 
@@ -84,7 +84,7 @@ chores = new Tasks(history);
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
     redrives.setPolicy();
-ordered.setPolicies();
+    ordered.setPolicies();
     consumers.start(queues);
     ticks.start();
     Thread.sleep(1_000); // A policy applies within a second.
@@ -110,7 +110,7 @@ ordered.setPolicies();
       chores.repeat(5_000, () -> operator.listParked(queue));
     }
     redrives.start();
-ordered.start();
+    ordered.start();
     producers.start();
   }
 
@@ -156,7 +156,7 @@ ordered.start();
     producers.stop();
     chores.stop();
     redrives.stop();
-ordered.stop();
+    ordered.stop();
     long unfinished = -1;
     try {
       for (Kind kind :

@@ -1,28 +1,29 @@
 package io.tidewater.chaos.load;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.SplittableRandom;
-import java.util.Set;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
+
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.KeyedCancel;
 import io.tidewater.chaos.history.Event.KeyedRun;
 import io.tidewater.chaos.history.Event.KeyedSend;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
-import io.tidewater.chaos.history.Event.Copy;
-import io.tidewater.chaos.history.Event.Action;
-import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.history.Kind;
-import io.tidewater.protocol.OrderedId;
-import io.tidewater.client.PolicyEdit;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.client.Admin;
 import io.tidewater.client.JobFailure;
 import io.tidewater.client.LeasedJob;
+import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Worker;
-import io.tidewater.client.Admin;
+import io.tidewater.protocol.OrderedId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Jobs with uneven order keys, in three queues: one at a time, several at a time, and through SQS.
@@ -37,7 +38,8 @@ final class OrderedJobs {
   private static final long PAUSED_MICROS = 32_000_000;
   private static final long PATIENCE_MICROS = 60_000_000;
 
-  private record Arrival(Copy job, boolean intact, long sequence, int attempt, Via via, long start, long end) {}
+  private record Arrival(
+      Copy job, boolean intact, long sequence, int attempt, Via via, long start, long end) {}
 
   private final Ports ports;
   private final Recorder history;
@@ -69,7 +71,12 @@ final class OrderedJobs {
     admin.changePolicy(strict, "*", Operator.policyOf(Kind.PLAIN));
     admin.changePolicy(capped, "*", Operator.policyOf(Kind.PLAIN).keyConcurrency(CAP));
     Web.Response response =
-        ports.sqs().call("CreateQueue", fifo, Map.of("QueueName", fifo, "Attributes", Map.of("FifoQueue", "true")));
+        ports
+            .sqs()
+            .call(
+                "CreateQueue",
+                fifo,
+                Map.of("QueueName", fifo, "Attributes", Map.of("FifoQueue", "true")));
     if (response.status() != 200) {
       throw new IOException("a FIFO queue was refused: " + response.body());
     }
@@ -77,7 +84,8 @@ final class OrderedJobs {
 
   void start() {
     for (String queue : List.of(strict, capped)) {
-      workers.add(ports.java(workers.size()).client().worker(queue).slots(64).onAny(this::handle).start());
+      workers.add(
+          ports.java(workers.size()).client().worker(queue).slots(64).onAny(this::handle).start());
       pollers.repeat(20, () -> poll(ports.http(), queue));
       pollers.repeat(20, () -> poll(ports.java(0), queue));
     }
@@ -96,7 +104,9 @@ final class OrderedJobs {
     senders.stop();
     pollers.repeat(1_000, () -> setPaused(false));
     int count = 0;
-    for (long progressAt = history.now(); !finished.containsAll(accepted) && history.now() - progressAt < PATIENCE_MICROS; Thread.sleep(200)) {
+    for (long progressAt = history.now();
+        !finished.containsAll(accepted) && history.now() - progressAt < PATIENCE_MICROS;
+        Thread.sleep(200)) {
       progressAt = finished.size() > count ? history.now() : progressAt;
       count = finished.size();
     }
@@ -107,7 +117,8 @@ final class OrderedJobs {
   private void setPaused(boolean paused) throws IOException {
     Admin admin = ports.java(0).client().admin();
     for (String queue : List.of(strict, capped)) {
-      JavaPort.call(() -> admin.changePolicy(queue, Kind.HELD.type(), new PolicyEdit().paused(paused)));
+      JavaPort.call(
+          () -> admin.changePolicy(queue, Kind.HELD.type(), new PolicyEdit().paused(paused)));
     }
   }
 
@@ -120,13 +131,30 @@ final class OrderedJobs {
     Kind kind = !isFifo && number % 3 == 0 && random.nextBoolean() ? Kind.HELD : Kind.PLAIN;
     Rank rank = isFifo ? Rank.ofGroup(key) : Rank.draw(send, key);
     ranks.put(send, rank);
-    var job = new Port.Job(queue + ":" + send, queue, kind, key, Payloads.make(send, PAYLOAD_BYTES, true), 0, rank);
+    var job =
+        new Port.Job(
+            queue + ":" + send,
+            queue,
+            kind,
+            key,
+            Payloads.make(send, PAYLOAD_BYTES, true),
+            0,
+            rank);
     long start = history.now();
     boolean isAccepted = false;
     try {
       isAccepted = (isFifo ? ports.sqs() : ports.byId(random)).enqueue(job).answer().isAccepted();
     } finally {
-      history.add(new KeyedSend(send, queue, key, queue.equals(capped) ? CAP : 1, kind == Kind.HELD, start, history.now(), isAccepted));
+      history.add(
+          new KeyedSend(
+              send,
+              queue,
+              key,
+              queue.equals(capped) ? CAP : 1,
+              kind == Kind.HELD,
+              start,
+              history.now(),
+              isAccepted));
     }
     if (isAccepted && random.nextInt(30) == 0) {
       history.add(new KeyedCancel(send, history.now()));
@@ -141,12 +169,21 @@ final class OrderedJobs {
     List<Port.Lease> leases = port.lease(queue);
     long end = history.now();
     for (Port.Lease lease : leases) {
-      var arrival = new Arrival(lease.job(), lease.rank().equals(ranks.get(lease.job().send())), lease.sequence(), lease.attempt(), port.via(), start, end);
+      var arrival =
+          new Arrival(
+              lease.job(),
+              lease.rank().equals(ranks.get(lease.job().send())),
+              lease.sequence(),
+              lease.attempt(),
+              port.via(),
+              start,
+              end);
       pollers.start(() -> report(port, queue, lease.token(), run(arrival)));
     }
   }
 
-  private void report(Port port, String queue, String token, Action action) throws InterruptedException {
+  private void report(Port port, String queue, String token, Action action)
+      throws InterruptedException {
     for (long start = history.now(); history.now() - start < PATIENCE_MICROS; Thread.sleep(50)) {
       try {
         if (port.report(queue, token, action, 0) != Status.UNKNOWN) {
@@ -161,8 +198,17 @@ final class OrderedJobs {
   private void handle(LeasedJob leased) throws InterruptedException {
     long now = history.now();
     Copy job = Payloads.copy(leased);
-    var rank = new Rank(leased.orderKey().orElse(null), leased.tenant().orElse(null), leased.priority());
-    switch (run(new Arrival(job, rank.equals(ranks.get(job.send())), leased.sequence().orElse(0), leased.attempt(), Via.WORKER, now, now))) {
+    var rank =
+        new Rank(leased.orderKey().orElse(null), leased.tenant().orElse(null), leased.priority());
+    switch (run(
+        new Arrival(
+            job,
+            rank.equals(ranks.get(job.send())),
+            leased.sequence().orElse(0),
+            leased.attempt(),
+            Via.WORKER,
+            now,
+            now))) {
       case FAIL -> throw JobFailure.retry("planned");
       case FAIL_PERMANENTLY -> throw JobFailure.permanent("planned");
       case RELEASE -> throw JobFailure.release();
@@ -183,7 +229,16 @@ final class OrderedJobs {
         };
     boolean finishes = action == Action.COMPLETE || action == Action.FAIL_PERMANENTLY;
     long send = arrival.job().send();
-    history.add(new KeyedRun(send, arrival.sequence(), arrival.intact(), arrival.via(), arrival.start(), arrival.end(), history.now(), finishes));
+    history.add(
+        new KeyedRun(
+            send,
+            arrival.sequence(),
+            arrival.intact(),
+            arrival.via(),
+            arrival.start(),
+            arrival.end(),
+            history.now(),
+            finishes));
     if (finishes) {
       finished.add(send);
     }

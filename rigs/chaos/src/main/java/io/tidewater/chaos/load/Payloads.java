@@ -1,10 +1,10 @@
 package io.tidewater.chaos.load;
-import io.tidewater.client.LeasedJob;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.client.LeasedJob;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
@@ -35,7 +35,13 @@ final class Payloads {
   }
 
   static Copy copy(LeasedJob leased) {
-    return copy(leased.id(), leased.key().toString(), leased.queue(), leased.type(), leased.headers().getOrDefault(HEADER, ""), leased.payload());
+    return copy(
+        leased.id(),
+        leased.key().toString(),
+        leased.queue(),
+        leased.type(),
+        leased.headers().getOrDefault(HEADER, ""),
+        leased.payload());
   }
 
   static Copy copy(

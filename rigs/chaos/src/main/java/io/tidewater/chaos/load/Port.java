@@ -17,11 +17,19 @@ interface Port {
   int LEASES_MAX = 20;
 
   /** An empty ID is generated. */
-  record Job(String id, String queue, Kind kind, String header, byte[] payload, long delayMillis, Rank rank) {}
+  record Job(
+      String id,
+      String queue,
+      Kind kind,
+      String header,
+      byte[] payload,
+      long delayMillis,
+      Rank rank) {}
 
   record Reply(String id, Answer answer, String message) {}
 
-  record Lease(String token, Copy job, String type, int attempt, long millis, Rank rank, long sequence) {
+  record Lease(
+      String token, Copy job, String type, int attempt, long millis, Rank rank, long sequence) {
     int dispatcher() {
       return LeaseToken.parse(token).dispatcher();
     }

@@ -192,7 +192,9 @@ final class Producers {
     long start = history.now();
     Port.Reply reply;
     try {
-      reply = port.enqueue(new Port.Job(Twins.sent(id), queue, kind, header, payload, delayMillis, rank));
+      reply =
+          port.enqueue(
+              new Port.Job(Twins.sent(id), queue, kind, header, payload, delayMillis, rank));
     } catch (IOException e) {
       reply = new Port.Reply(id, Answer.UNKNOWN, Send.NO_REPLY + e);
     }

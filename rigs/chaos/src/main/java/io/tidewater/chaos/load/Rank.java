@@ -1,7 +1,8 @@
 package io.tidewater.chaos.load;
+
+import io.tidewater.protocol.Priority;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.protocol.Priority;
 
 /** What decides a job's turn. */
 record Rank(@Nullable String orderKey, @Nullable String tenant, Priority priority) {
@@ -11,9 +12,13 @@ record Rank(@Nullable String orderKey, @Nullable String tenant, Priority priorit
   static Rank draw(long seed, @Nullable String orderKey) {
     SplittableRandom random = new SplittableRandom(seed);
     String tenant =
-        random.nextBoolean() ? "big" : random.nextBoolean() ? null : "t" + random.nextInt(SMALL_TENANTS);
+        random.nextBoolean()
+            ? "big"
+            : random.nextBoolean() ? null : "t" + random.nextInt(SMALL_TENANTS);
     Priority priority =
-        random.nextBoolean() ? Priority.NORMAL : random.nextBoolean() ? Priority.HIGH : Priority.LOW;
+        random.nextBoolean()
+            ? Priority.NORMAL
+            : random.nextBoolean() ? Priority.HIGH : Priority.LOW;
     return new Rank(orderKey, tenant, priority);
   }
 

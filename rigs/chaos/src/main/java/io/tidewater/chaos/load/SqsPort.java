@@ -1,5 +1,4 @@
 package io.tidewater.chaos.load;
-import java.util.Objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +14,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
 /** The SQS protocol, without an SDK, whose hidden retries would be missing from the history. */
@@ -32,7 +32,8 @@ record SqsPort(Web web) implements Port {
             job.queue(),
             Map.of(
                 "MessageBody", new String(job.payload(), UTF_8),
-                "MessageGroupId", Objects.requireNonNullElse(job.rank().orderKey(), job.kind().type()),
+                "MessageGroupId",
+                    Objects.requireNonNullElse(job.rank().orderKey(), job.kind().type()),
                 "MessageDeduplicationId", job.id().substring(job.queue().length() + 1),
                 "DelaySeconds", job.delayMillis() / 1_000,
                 "MessageAttributes",
@@ -132,6 +133,9 @@ record SqsPort(Web web) implements Port {
         token,
         job,
         type,
-        Integer.parseInt(system.path("ApproximateReceiveCount").asString()), Kind.LEASE_MILLIS, Rank.ofGroup(system.has("SequenceNumber") ? type : null), Long.parseLong(system.path("SequenceNumber").asString("0")));
+        Integer.parseInt(system.path("ApproximateReceiveCount").asString()),
+        Kind.LEASE_MILLIS,
+        Rank.ofGroup(system.has("SequenceNumber") ? type : null),
+        Long.parseLong(system.path("SequenceNumber").asString("0")));
   }
 }

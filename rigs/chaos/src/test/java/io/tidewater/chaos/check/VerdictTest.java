@@ -92,7 +92,13 @@ final class VerdictTest {
 
   static Stream<Case> cases() {
     return Stream.of(
-            jobs(), ids(), LeaseCases.all(), OrderCases.all(), FeatureCases.all(), TimeCases.all(), cluster())
+            jobs(),
+            ids(),
+            LeaseCases.all(),
+            OrderCases.all(),
+            FeatureCases.all(),
+            TimeCases.all(),
+            cluster())
         .flatMap(List::stream);
   }
 
