@@ -35,10 +35,11 @@ public record Call(
     return millis;
   }
 
+  /** Generated clients write one as their language prints it. */
   boolean flag(String name) {
     return switch (parameters.getOrDefault(name, "false")) {
-      case "true" -> true;
-      case "false" -> false;
+      case "true", "True", "1" -> true;
+      case "false", "False", "0" -> false;
       default -> throw HttpError.invalid(name + " must be true or false");
     };
   }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Shared limits and schedules as JSON, read and written. */
+/** Shared limits and schedules as JSON, read and written. What is written can be read back. */
 public final class DefinitionForms {
   private DefinitionForms() {}
 
@@ -18,6 +18,7 @@ public final class DefinitionForms {
       switch (field) {
         case "rate_per_s" -> rate = in.positiveNumber();
         case "concurrency" -> concurrency = (int) in.integer(1, Integer.MAX_VALUE);
+        case "name" -> in.skip();
         default -> throw in.unknownField();
       }
     }
@@ -35,6 +36,7 @@ public final class DefinitionForms {
         case "zone" -> zone = in.string();
         case "every_ms" -> everyMillis = in.integer(Schedule.EVERY_MILLIS_MIN, Long.MAX_VALUE);
         case "job" -> job = new JobReader(JobReader.DEFAULT_QUEUE, null, Map.of()).read(in);
+        case "name", "next_at_ms" -> in.skip();
         default -> throw in.unknownField();
       }
     }

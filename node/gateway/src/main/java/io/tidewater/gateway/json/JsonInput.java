@@ -52,6 +52,7 @@ public final class JsonInput {
           .build();
 
   private final JsonParser parser;
+  private boolean enteredEmptyArray;
 
   private JsonInput(JsonParser parser) {
     this.parser = parser;
@@ -114,11 +115,21 @@ public final class JsonInput {
     return name;
   }
 
+  /** PHP writes an empty object as {@code []}, which is accepted. */
   public void beginObject() {
-    expect(parser.hasToken(JsonToken.START_OBJECT), "an object");
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      String path = path();
+      enteredEmptyArray =
+          parser.hasToken(JsonToken.START_ARRAY) && parser.nextToken() == JsonToken.END_ARRAY;
+      require(enteredEmptyArray ? null : path + " must be an object");
+    }
   }
 
   public @Nullable String nextFieldEvenIfNull() {
+    if (enteredEmptyArray) {
+      enteredEmptyArray = false;
+      return null;
+    }
     String name = parser.nextName();
     if (name != null) {
       parser.nextToken();

@@ -71,7 +71,7 @@ class JobReaderTest {
           {'type':'t','type':'u'}                           | type
           {'type':'t'} {}                                   | more after the end
           {'type':                                          | malformed JSON
-          []                                                | must be an object
+          [1]                                               | must be an object
           """)
   void aMalformedRecordNamesItsField(String json, String message) {
     assertThatThrownBy(() -> read(json))
