@@ -1,13 +1,34 @@
 # Sample Prometheus rules. They assume that every node is scraped under job="tidewater".
+# docs/runbooks.md says what to do about each alert.
 groups:
   - name: tidewater
     rules:
+      - alert: TidewaterClusterDown
+        expr: absent(up{job="tidewater"} == 1) or max(tidewater_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is up and ready"
+          runbook: docs/runbooks.md#tidewaterclusterdown
+
+      # Nodes of 0.2.0 do not say how many there should be, so the last day's most stands in.
+      - alert: TidewaterNodeMissing
+        expr: >
+          (max(tidewater_cluster_nodes) or max_over_time(count(up{job="tidewater"})[1d:1m]))
+          - count(up{job="tidewater"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} of the cluster's nodes are not among Prometheus's targets"
+          runbook: docs/runbooks.md#tidewaternodemissing
+
       - alert: TidewaterNodeDown
         expr: up{job="tidewater"} == 0 or tidewater_ready == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or has not caught up"
+          runbook: docs/runbooks.md#tidewaternodedown
 
       - alert: TidewaterShardWithoutLeader
         expr: tidewater_replicas_leaderless > 0
@@ -15,6 +36,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader; `tidewater status` says why"
+          runbook: docs/runbooks.md#tidewatershardwithoutleader
 
       - alert: TidewaterCertificateExpiring
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
@@ -22,6 +44,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The TLS certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
+          runbook: docs/runbooks.md#tidewatercertificateexpiring
 
       - alert: TidewaterQueueBehind
         expr: max by (queue) (tidewater_oldest_job_age_seconds) > 300
@@ -29,6 +52,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Jobs in {{ $labels.queue }} have waited {{ $value | humanizeDuration }}"
+          runbook: docs/runbooks.md#tidewaterqueuebehind
 
       - alert: TidewaterNoWorkers
         expr: max by (queue) (tidewater_types_waiting{cause="no_workers"}) > 0
@@ -36,12 +60,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No worker handles {{ $value }} types in {{ $labels.queue }}"
+          runbook: docs/runbooks.md#tidewaternoworkers
 
       - alert: TidewaterRefusingEnqueues
         expr: max(max_over_time(tidewater_refusing[2m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Enqueues are refused for quota; `tidewater status` says what holds the disk"
+          runbook: docs/runbooks.md#tidewaterrefusingenqueues
 
       - alert: TidewaterClockWrong
         expr: tidewater_clock_error_seconds != 0
@@ -49,6 +75,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"
+          runbook: docs/runbooks.md#tidewaterclockwrong
 
       - alert: TidewaterDiskFilling
         expr: >
@@ -58,6 +85,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is near its disk quota, or will reach it within an hour"
+          runbook: docs/runbooks.md#tidewaterdiskfilling
 
       - alert: TidewaterDeadLettersGrowing
         expr: sum by (queue) (tidewater_jobs_dead) - sum by (queue) (tidewater_jobs_dead offset 15m) > 0
@@ -65,6 +93,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.queue }} gained {{ $value }} dead letters in 15 minutes"
+          runbook: docs/runbooks.md#tidewaterdeadlettersgrowing
 
       - alert: TidewaterAttemptsFailing
         expr: >
@@ -74,3 +103,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than one attempt in six fails in {{ $labels.queue }}"
+          runbook: docs/runbooks.md#tidewaterattemptsfailing

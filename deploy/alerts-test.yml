@@ -1,0 +1,231 @@
+# promtool test rules deploy/alerts-test.yml
+# Each check lists every alert that fires at that time.
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'tidewater_cluster_nodes{instance="a"}', values: 1x30}
+      - {series: 'tidewater_ready{instance="a"}', values: 1x30}
+      - {series: 'tidewater_replicas_leaderless{instance="a"}', values: 0+0x30}
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="a"}', values: 9000000x30}
+      - {series: 'tidewater_oldest_job_age_seconds{queue="q"}', values: 2x30}
+      - {series: 'tidewater_types_waiting{queue="q",cause="paused"}', values: 1x30}
+      - {series: 'tidewater_refusing{instance="a"}', values: 0+0x30}
+      - {series: 'tidewater_clock_error_seconds{instance="a"}', values: 0+0x30}
+      - {series: 'tidewater_disk_room_bytes{instance="a"}', values: 900-1x30}
+      - {series: 'tidewater_disk_quota_bytes{instance="a"}', values: 1000x30}
+      - {series: 'tidewater_jobs_dead{queue="q"}', values: 7x30}
+      - {series: 'tidewater_attempts_failed_total{queue="q"}', values: 0+10x30}
+      - {series: 'tidewater_jobs_completed_total{queue="q"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: &firing count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+
+  - name: one node is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1 0x10}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1x11}
+      - {series: 'tidewater_ready{instance="b"}', values: 1x11}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeDown",severity="warning"}', value: 1}
+
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1 0x10}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeDown",severity="warning"}', value: 2}
+          - {labels: '{alertname="TidewaterClusterDown",severity="critical"}', value: 1}
+
+  - name: every node is up, and none is ready
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x10}
+      - {series: 'tidewater_ready{instance="a"}', values: 1 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeDown",severity="warning"}', value: 1}
+          - {labels: '{alertname="TidewaterClusterDown",severity="critical"}', value: 1}
+
+  - name: every node leaves discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="TidewaterClusterDown",severity="critical"}', value: 1}
+
+  - name: one node leaves discovery for two days
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x3000}
+      - {series: 'tidewater_cluster_nodes{instance="a"}', values: 2x3000}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeMissing",severity="critical"}', value: 1}
+      - expr: *firing
+        eval_time: 2880m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeMissing",severity="critical"}', value: 1}
+
+  - name: a node of 0.2.0 leaves discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x40}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeMissing",severity="critical"}', value: 1}
+
+  - name: a node is removed
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'tidewater_cluster_nodes{instance="a"}', values: 2 1x29}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: []
+
+  - name: a pod returns at another address
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'tidewater_cluster_nodes{instance="a"}', values: 2x30}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1 1 stale}
+      - {series: 'up{job="tidewater",instance="c"}', values: _x4 1x26}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+
+  - name: a shard has no leader
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x5}
+      - {series: 'tidewater_replicas_leaderless{instance="a"}', values: 0 2x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidewaterShardWithoutLeader",severity="critical"}', value: 1}
+
+  - name: a certificate has ten days left
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x12}
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="a"}', values: 864000x12}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TidewaterCertificateExpiring",severity="warning"}', value: 1}
+
+  - name: a queue has no workers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x20}
+      - {series: 'tidewater_types_waiting{queue="q",cause="no_workers"}', values: 1x20}
+      - {series: 'tidewater_oldest_job_age_seconds{queue="q"}', values: 0+60x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNoWorkers",severity="warning"}', value: 1}
+          - {labels: '{alertname="TidewaterQueueBehind",severity="warning"}', value: 1}
+
+  - name: one scrape shows a refusal
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x10}
+      - {series: 'tidewater_refusing{instance="a"}', values: 0 1 0x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidewaterRefusingEnqueues",severity="critical"}', value: 1}
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+
+  - name: a clock is behind
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x10}
+      - {series: 'tidewater_clock_error_seconds{instance="a"}', values: -3+0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TidewaterClockWrong",severity="warning"}', value: 1}
+
+  - name: a disk will be full within the hour
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x20}
+      - {series: 'tidewater_disk_room_bytes{instance="a"}', values: 900-20x20}
+      - {series: 'tidewater_disk_quota_bytes{instance="a"}', values: 1000x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidewaterDiskFilling",severity="critical"}', value: 1}
+
+  - name: a disk stays nearly full
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x20}
+      - {series: 'tidewater_disk_room_bytes{instance="a"}', values: 50x20}
+      - {series: 'tidewater_disk_quota_bytes{instance="a"}', values: 1000x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidewaterDiskFilling",severity="critical"}', value: 1}
+
+  - name: every attempt fails, and jobs die
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'tidewater_attempts_failed_total{queue="q"}', values: 0+60x30}
+      - {series: 'tidewater_jobs_completed_total{queue="q"}', values: 0+0x30}
+      - {series: 'tidewater_jobs_dead{queue="q"}', values: 0+1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TidewaterAttemptsFailing",severity="warning"}', value: 1}
+          - {labels: '{alertname="TidewaterDeadLettersGrowing",severity="warning"}', value: 1}
