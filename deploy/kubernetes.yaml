@@ -13,6 +13,18 @@ spec:
     - {name: native, port: 7400}
     - {name: https, port: 7401}
 ---
+# For clients. It leads only to pods that are ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tidewater-api
+  namespace: tidewater
+spec:
+  selector: {app: tidewater}
+  ports:
+    - {name: native, port: 7400}
+    - {name: https, port: 7401}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -55,12 +67,20 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: tidewater}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          # DoNotSchedule is stricter, but places no pod on a machine that has no zone.
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: tidewater}
       containers:
         - name: tidewater
           image: tidewater:0.3.0
           args:
             - server
             - --id=$(NODE_ID)
+            - --zone=$(ZONE)
             - --data=/var/lib/tidewater/data
             - --listen=0.0.0.0:7400
             - --advertise=tidewater-$(NODE_ID).tidewater.tidewater.svc:7400
@@ -71,6 +91,10 @@ spec:
             - name: NODE_ID
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            # Kubernetes copies this label from the pod's machine. Before 1.35 it is empty.
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             # For commands that are run in the pod.
             - {name: TIDEWATER_SERVERS, value: "localhost:7400"}
             - {name: TIDEWATER_TLS_CA, value: /etc/tidewater/ca.pem}

@@ -12,7 +12,13 @@ public final class Limits {
   public static final int NAME_BYTES_MAX = 128;
   public static final int PAYLOAD_BYTES_MAX = 1 << 20;
   public static final int HEADERS_MAX = 16;
+
+  /** What headers may take beside any payload. They may also take what a payload leaves. */
   public static final int HEADER_BYTES_MAX = 8 << 10;
+
+  /** The name of that feature, which needs cluster format 5. */
+  public static final String LARGE_HEADERS = "a job with over 8 KiB of headers";
+
   public static final int ERROR_CHARS_MAX = 2_000;
   public static final long DELAY_MILLIS_MAX = 10 * 366 * 86_400_000L;
   public static final long LEASE_MILLIS_MAX = 12 * 3_600_000L;
@@ -142,7 +148,9 @@ public final class Limits {
     if (problem != null) {
       return problem;
     }
-    return job.headers().isEmpty() ? null : checkHeaders(job.headers());
+    return job.headers().isEmpty()
+        ? null
+        : checkHeaders(job.headers(), Math.max(job.payload().length, job.plainBytes()));
   }
 
   public static @Nullable String check(Outcome outcome) {
@@ -157,13 +165,34 @@ public final class Limits {
         : checkRange("retry_in_ms", outcome.millis(), 0, DELAY_MILLIS_MAX);
   }
 
-  public static @Nullable String checkHeaders(Map<String, String> headers) {
-    int bytes = 0;
+  /** Whether these headers may go with any payload, in any cluster format. */
+  public static boolean fitAnyJob(Map<String, String> headers) {
+    return checkHeaders(headers, PAYLOAD_BYTES_MAX) == null;
+  }
+
+  public static boolean areLarge(Map<String, String> headers) {
+    return bytesOf(headers) > HEADER_BYTES_MAX;
+  }
+
+  static long bytesOf(Map<String, String> headers) {
+    if (headers.isEmpty()) {
+      return 0;
+    }
+    long bytes = 0;
     for (Map.Entry<String, String> header : headers.entrySet()) {
       bytes += ByteBufUtil.utf8Bytes(header.getKey()) + ByteBufUtil.utf8Bytes(header.getValue());
     }
-    return headers.size() > HEADERS_MAX || bytes > HEADER_BYTES_MAX
-        ? "headers must be at most " + HEADERS_MAX + " and " + HEADER_BYTES_MAX + " bytes in all"
+    return bytes;
+  }
+
+  private static @Nullable String checkHeaders(Map<String, String> headers, int payloadBytes) {
+    if (headers.size() > HEADERS_MAX) {
+      return "headers must be at most " + HEADERS_MAX + ", got " + headers.size();
+    }
+    long bytes = bytesOf(headers) + payloadBytes;
+    int bytesMax = PAYLOAD_BYTES_MAX + HEADER_BYTES_MAX;
+    return bytes > bytesMax
+        ? "headers and payload together must be at most " + bytesMax + " bytes, got " + bytes
         : checkUnicode("headers", headers);
   }
 

@@ -103,6 +103,11 @@ public record NewJob(
         other);
   }
 
+  /** Of its payload and its headers. */
+  public long contentBytes() {
+    return payload.length + Limits.bytesOf(headers);
+  }
+
   public NewJob withOptionsOf(NewJob other) {
     return withOptions(other.expiresInMillis, other.runsAgain).with(other.standing);
   }

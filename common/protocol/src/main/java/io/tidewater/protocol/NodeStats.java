@@ -141,6 +141,10 @@ public record NodeStats(
           null);
     }
 
+    public LogType withName(TypeName other) {
+      return new LogType(other, unfinished, delayed, dead, bytes, oldestDueAtMillis, enqueued, completed, failed, removed, leased, blockedJobs, agedOutLetters);
+    }
+
     public long recordedLeases() {
       return leased == null ? 0 : leased;
     }

@@ -45,6 +45,9 @@ public record Schedule(String cron, String zone, long everyMillis, NewJob job) {
     if (job.plainBytes() != 0 || job.payload().length > PAYLOAD_BYTES_MAX) {
       return "a schedule's payload must be at most " + PAYLOAD_BYTES_MAX + " bytes, uncompressed";
     }
+    if (Limits.areLarge(job.headers())) {
+      return "a schedule's headers must be at most " + Limits.HEADER_BYTES_MAX + " bytes";
+    }
     String problem =
         cron.isEmpty()
             ? Limits.checkRange("every_ms", everyMillis, EVERY_MILLIS_MIN, Limits.DELAY_MILLIS_MAX)

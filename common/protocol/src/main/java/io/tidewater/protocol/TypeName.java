@@ -44,6 +44,11 @@ public record TypeName(String queue, String type, @Extension(742) @Nullable Prio
     return at(Priority.NORMAL);
   }
 
+  /** The type {@code *} of the same queue. */
+  public TypeName wholeQueue() {
+    return new TypeName(queue, ANY);
+  }
+
   public Stream<TypeName> lanes() {
     return Priority.ALL.stream().map(this::at);
   }

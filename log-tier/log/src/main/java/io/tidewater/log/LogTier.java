@@ -322,7 +322,7 @@ public final class LogTier implements Component {
         // The first job's queue stands for the batch, which is right on average.
         long count = 0;
         for (NewJob job : enqueue.jobs()) {
-          count += 1 + job.payload().length / BYTES_WORTH_A_JOB;
+          count += 1 + job.contentBytes() / BYTES_WORTH_A_JOB;
         }
         activity.tookIn(enqueue.jobs().getFirst().queue(), count);
       }

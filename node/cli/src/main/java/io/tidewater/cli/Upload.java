@@ -34,7 +34,7 @@ final class Upload implements AutoCloseable {
   }
 
   void add(long line, NewJob job) throws InterruptedException {
-    int bytes = JOB_OVERHEAD_BYTES + job.payload().length;
+    int bytes = JOB_OVERHEAD_BYTES + Math.toIntExact(job.contentBytes());
     window.acquire(bytes);
     CompletableFuture<Receipt> pending = client.submit(job);
     report(

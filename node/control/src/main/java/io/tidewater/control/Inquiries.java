@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -46,6 +47,11 @@ final class Inquiries {
     Consumer<Figures> reply =
         figures ->
             client.send(figures.toReply(request.requestId(), cache.topology(), nodesIn(all)));
+    Scope narrow = new Scope(all.wholeCluster(), true, request.queue(), false);
+    if (request.queue().equals(TypeList.BY_QUEUE)) {
+      ask(narrow, request, client, reply);
+      return;
+    }
     // Questions about different queues share a gathering, unless it has had to leave types out.
     ask(
         all,
@@ -55,11 +61,7 @@ final class Inquiries {
           if (request.queue().isEmpty() || figures.listsEveryType()) {
             reply.accept(figures.within(request.queue()));
           } else {
-            ask(
-                new Scope(all.wholeCluster(), true, request.queue(), false),
-                request,
-                client,
-                reply);
+            ask(narrow, request, client, reply);
           }
         });
   }

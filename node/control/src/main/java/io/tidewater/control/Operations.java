@@ -15,6 +15,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UseMarks;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
@@ -134,6 +135,13 @@ final class Operations {
     if (request.change().expected() != null && !before.equals(request.change().expected())) {
       return new Refusal.Rejected(
           request.requestId(), PolicyChange.CONFLICT, "the policy has changed since it was read");
+    }
+    if (UseMarks.isOnlyAddedBy(request.change(), request.name())
+        && !UseMarks.haveRoomIn(draft.base())) {
+      return new Refusal.Rejected(
+          request.requestId(),
+          "too_many_policies",
+          "at most " + UseMarks.COUNT_MAX + " queues may be marked as used");
     }
     Policy after = request.change().applyTo(before);
     Refusal.Rejected objection =

@@ -7,6 +7,7 @@ import io.tidewater.protocol.NodeView;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UseMarks;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ControlRequest.ChangePolicy;
@@ -52,6 +53,24 @@ class RequestsTest {
 
     cluster.ask(4, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE));
     assertThat(cluster.node(4).map().policies()).isEmpty();
+  }
+
+  @Test
+  void marksOfUseLeaveRoomForOtherPolicies() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    PolicyChange mark = UseMarks.addingTo(Policy.EMPTY);
+    for (int i = 0; i < UseMarks.COUNT_MAX; i++) {
+      TypeName name = new TypeName("q".repeat(76) + i, "*");
+      cluster.send(1, id -> new ChangePolicy(id, name, mark));
+      if (i % 100 == 99) {
+        cluster.world.runFor(200);
+      }
+    }
+    assertThat(cluster.map().policies()).hasSize(UseMarks.COUNT_MAX);
+    assertThat(cluster.ask(1, id -> new ChangePolicy(id, new TypeName("more", "*"), mark)))
+        .isInstanceOf(Refusal.Rejected.class);
+    assertThat(cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy(5_000L, null)))))
+        .isInstanceOf(ControlReply.PolicyFound.class);
   }
 
   @Test

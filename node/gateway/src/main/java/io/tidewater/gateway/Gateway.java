@@ -44,7 +44,7 @@ public final class Gateway implements AutoCloseable {
         new Metrics(
             settings.localStats(), settings.certificateExpiry(), server.traffic(), heavyWork);
     List<Endpoint> endpoints = new ArrayList<>(Endpoint.all(heavyWork));
-    endpoints.add(new Endpoint("GET", "/metrics", call -> metrics.scrape(call.cluster().token())));
+    endpoints.add(new Endpoint("GET", "/metrics", call -> metrics.scrape(call.cluster())));
     InetSocketAddress resolved =
         new InetSocketAddress(settings.address().getHostString(), settings.address().getPort());
     boolean loopback = !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();

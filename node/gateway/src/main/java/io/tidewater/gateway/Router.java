@@ -15,6 +15,8 @@ import io.tidewater.gateway.http.PercentCoding;
 import io.tidewater.gateway.http.Request;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.http.Route;
+import io.tidewater.gateway.sqs.KnownQueues;
+import io.tidewater.gateway.sqs.QueryProtocol;
 import io.tidewater.gateway.sqs.SqsRoute;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -30,12 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** Decides from a request's head who sent it and what answers it. */
 final class Router implements Route.Picker {
   private static final String BEARER = "Bearer ";
+  private static final Set<String> PROBES = Set.of("/healthz", "/readyz", "/metrics");
 
   private final Clusters clusters;
   private final OriginGuard guard;
   private final List<Endpoint> endpoints;
   private final Map<String, Response> pages;
   private final BooleanSupplier ready;
+  private final KnownQueues knownQueues = new KnownQueues();
 
   private record PlainRoute(Route.Kind kind, Function<Request, CompletableFuture<Response>> handler)
       implements Route {
@@ -67,7 +72,7 @@ final class Router implements Route.Picker {
   @Override
   public Route pick(HttpRequest head) {
     guard.check(head);
-    Route sqs = SqsRoute.of(head, clusters);
+    Route sqs = SqsRoute.of(head, clusters, knownQueues);
     if (sqs != null) {
       return sqs;
     }
@@ -82,6 +87,9 @@ final class Router implements Route.Picker {
         allowed.add(endpoint.method());
       }
     }
+    if (QueryProtocol.isUsedBy(method, path, head.uri())) {
+      return fixed(QueryProtocol.REFUSAL);
+    }
     Response page = pageAt(path);
     if (page != null && method.equals("GET")) {
       return fixed(page);
@@ -89,10 +97,6 @@ final class Router implements Route.Picker {
     if (page == null && allowed.isEmpty()) {
       throw HttpError.notFound(
           "no such path; /openapi.yaml lists them, and names in them must be percent-encoded");
-    }
-    if (path.equals("/") && method.equals("POST")) {
-      throw HttpError.invalid(
-          "an SQS request needs the header X-Amz-Target; the older Query protocol is not supported");
     }
     String methods = page != null ? "GET" : String.join(", ", allowed);
     return fixed(
@@ -104,6 +108,11 @@ final class Router implements Route.Picker {
   @Override
   public boolean needsTokens() {
     return !clusters.tokens().isOpen();
+  }
+
+  @Override
+  public boolean isProbe(HttpRequest head) {
+    return PROBES.contains(head.uri());
   }
 
   private Route routeTo(Endpoint endpoint, List<String> names, HttpRequest head) {

@@ -45,7 +45,9 @@ class MissingShardsTest {
       }
       api.enqueue("zebra", "t", 1);
       Api.Reply list = api.with("x-amz-target", "AmazonSQS.ListQueues").post("/", "{}");
-      assertThat(list.text()).containsAnyOf("/zebra", "too many types");
+      assertThat(list.ok().get("QueueUrls"))
+          .map(url -> url.asString().replaceFirst(".*/", ""))
+          .containsExactly(longName, "zebra");
       Api attributes = api.with("x-amz-target", "AmazonSQS.GetQueueAttributes");
       String ask = "{'QueueUrl':'/0/" + longName + "','AttributeNames':['All']}";
       assertThat(attributes.post("/", ask).text())

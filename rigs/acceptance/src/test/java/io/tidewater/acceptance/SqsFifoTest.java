@@ -150,7 +150,9 @@ class SqsFifoTest {
 
   @Test
   void whatSqsRefusesIsRefused() {
-    String url = sqs.getQueueUrl(r -> r.queueName(queue)).queueUrl();
+    assertThatThrownBy(() -> sqs.getQueueUrl(r -> r.queueName(queue)))
+        .isInstanceOf(QueueDoesNotExistException.class);
+    String url = "/000000000000/" + queue;
     assertThatThrownBy(() -> send(url, "g", "m")).isInstanceOf(QueueDoesNotExistException.class);
     create(queue, Map.of());
     assertThatThrownBy(() -> send(url, "g", "m")).hasMessageContaining("MessageDeduplicationId");

@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
+import java.io.StringReader;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xml.sax.InputSource;
 import software.amazon.awssdk.core.SdkBytes;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
@@ -39,7 +46,7 @@ class SqsJavaSdkTest {
     sqs =
         SqsClients.of(
             cluster.nodes().getLast().http(), "dummy", "dummy", UrlConnectionHttpClient.builder());
-    url = sqs.getQueueUrl(r -> r.queueName(queue)).queueUrl();
+    url = cluster.nodes().getLast().http() + "/000000000000/" + queue;
   }
 
   @AfterEach
@@ -335,6 +342,91 @@ class SqsJavaSdkTest {
     Message message = receive(url);
     assertThat(message.body()).isEqualTo("/wA=");
     assertThat(message.messageAttributes()).containsKey("tidewater.encoding");
+  }
+
+  @Test
+  void aQueueIsFoundFromItsCreationUntilItsDeletion() {
+    sqs.receiveMessage(r -> r.queueUrl(url));
+    assertThatThrownBy(this::find).isInstanceOf(QueueDoesNotExistException.class);
+    sqs.createQueue(r -> r.queueName(queue));
+    assertThat(find()).isEqualTo(url);
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("m"));
+    sqs.deleteQueue(r -> r.queueUrl(url));
+    assertThatThrownBy(this::find).isInstanceOf(QueueDoesNotExistException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void aQueueThatWasOnlyUsedIsFoundWhenItIsDrained(boolean sentBySqs, boolean deletedBefore)
+      throws InterruptedException {
+    if (deletedBefore) {
+      sqs.deleteQueue(r -> r.queueUrl(url));
+    }
+    assertThatThrownBy(this::find).isInstanceOf(QueueDoesNotExistException.class);
+    if (sentBySqs) {
+      sqs.sendMessage(r -> r.queueUrl(url).messageBody("m"));
+      assertThat(api.report(api.lease(queue, 1).getFirst(), "complete", "")).isEqualTo("ok");
+    } else {
+      api.enqueue(queue, "t", 1);
+      sqs.deleteMessage(r -> r.queueUrl(url).receiptHandle(receive(url).receiptHandle()));
+    }
+    assertThat(find()).isEqualTo(url);
+    Api.eventually(() ->
+        assertThat(sqs.listQueues(r -> r.queueNamePrefix(queue)).queueUrls()).containsExactly(url));
+  }
+
+  @Test
+  void aQueueWithAJobFromAnotherInterfaceIsFound() {
+    api.enqueue(queue, "t", 1);
+    assertThat(find()).isEqualTo(url);
+    sqs.purgeQueue(r -> r.queueUrl(url));
+    assertThat(find()).isEqualTo(url);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9_000, (1 << 20) - 100})
+  void attributesMayTakeWhatTheBodyLeavesAndMoveWithIt(int bytes) throws InterruptedException {
+    String redrive =
+        "{\"deadLetterTargetArn\":\"arn:aws:sqs:r:0:" + queue + "-dead\",\"maxReceiveCount\":1}";
+    sqs.createQueue(
+        r -> r.queueName(queue).attributesWithStrings(Map.of("RedrivePolicy", redrive)));
+    var trace = MessageAttributeValue.builder().dataType("String").stringValue(Api.noise(bytes));
+    var attributes = Map.of("trace", trace.build());
+    assertThatThrownBy(() ->
+            sqs.sendMessage(r ->
+                r.queueUrl(url).messageBody("m".repeat(1 << 20)).messageAttributes(attributes)))
+        .hasMessageContaining("headers and payload");
+    String id =
+        sqs.sendMessage(r -> r.queueUrl(url).messageBody("m").messageAttributes(attributes))
+            .messageId();
+    Message first = receive(url);
+    assertThat(first.messageAttributes()).isEqualTo(attributes);
+
+    sqs.changeMessageVisibility(
+        r -> r.queueUrl(url).receiptHandle(first.receiptHandle()).visibilityTimeout(0));
+    Api.eventually(() -> {
+      sqs.receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(1).visibilityTimeout(0));
+      api.get("/v1/jobs/" + id).error(404);
+    });
+    assertThat(receive(url + "-dead").messageAttributes()).isEqualTo(attributes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST, /", "POST, /000000000000/mail", "GET, /?Version=2012-11-05&Action=ListQueues"})
+  void theQueryProtocolIsRefusedInItsOwnXml(String method, String path) throws Exception {
+    Api.Reply reply = api.send(method, path, method.equals("POST") ? "Action=ListQueues" : "");
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(
+            XPathFactory.newInstance()
+                .newXPath()
+                .evaluate(
+                    "/ErrorResponse/Error[Type='Sender' and Code]/Message",
+                    DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new InputSource(new StringReader(reply.text())))))
+        .contains("Query protocol");
+  }
+
+  private String find() {
+    return sqs.getQueueUrl(r -> r.queueName(queue)).queueUrl();
   }
 
   private Map<String, String> attributes() {

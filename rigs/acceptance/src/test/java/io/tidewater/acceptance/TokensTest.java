@@ -249,7 +249,7 @@ class TokensTest {
         SqsClient worker = sqs("worker", WORKER);
         SqsClient mistyped = sqs("producer", WORKER);
         SqsClient unknown = sqs("nobody", PRODUCER)) {
-      String url = producer.getQueueUrl(r -> r.queueName("sqs")).queueUrl();
+      String url = "/000000000000/sqs";
       assertRefused(mistyped, url, "SignatureDoesNotMatch");
       assertRefused(unknown, url, "InvalidClientTokenId");
       assertRefused(worker, url, "AccessDenied");
@@ -260,6 +260,8 @@ class TokensTest {
                   .messages())
           .singleElement()
           .matches(message -> message.body().equals("signed é"));
+      as(cluster.access().token()).remove("/v1/purge", "{'queue':'sqs'}").ok();
+      assertThat(producer.getQueueUrl(r -> r.queueName("sqs")).queueUrl()).endsWith(url);
     }
     assertThat(anonymous.with("x-amz-target", "AmazonSQS.ListQueues").post("/", "{}").status())
         .isEqualTo(403);

@@ -90,7 +90,7 @@ public sealed interface ControlRequest extends Request {
   /**
    * Answered by {@link ControlReply.Stats}. It does not need the control group.
    *
-   * @param queue the one whose types are wanted; empty for all
+   * @param queue the one whose types are wanted; empty for all; {@code *} for each queue's sum
    */
   @Tag(54)
   record GetStats(long requestId, boolean wholeCluster, boolean withTypes, String queue)

@@ -156,6 +156,9 @@ final class Admission {
     Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
     String problem = Limits.check(job);
+    if (problem == null && Limits.areLarge(job.headers())) {
+      problem = policies.get().topology().lacksFormat(Limits.LARGE_HEADERS);
+    }
     if (problem == null && job.standing() != null) {
       problem = policies.get().topology().lacksFormat(Standing.FEATURE);
     }

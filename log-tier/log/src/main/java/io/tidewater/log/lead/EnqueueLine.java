@@ -128,7 +128,7 @@ final class EnqueueLine {
       batch.add(next);
       ids.addAll(next.arrival.ids());
       for (NewJob job : next.arrival.request().jobs()) {
-        bytes += job.payload().length;
+        bytes += job.contentBytes();
       }
     }
     lookups++;

@@ -147,6 +147,9 @@ final class Restores {
                 Objects.requireNonNullElse(job.expiresInMillis(), 0L),
                 false,
                 job.standing()));
+    if (problem == null && Limits.areLarge(job.headers())) {
+      problem = policies.get().topology().lacksFormat(Limits.LARGE_HEADERS);
+    }
     if (problem == null && job.standing() != null) {
       problem = policies.get().topology().lacksFormat(Standing.FEATURE);
     }

@@ -26,7 +26,11 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
 
   void read(String queue, Consumer<TypeList> done) {
     List<LogType> rows = inMemory();
-    rows.removeIf(row -> !queue.isEmpty() && !row.name().queue().equals(queue));
+    if (queue.equals(TypeList.BY_QUEUE)) {
+      rows.replaceAll(row -> row.withName(row.name().wholeQueue()));
+    } else if (!queue.isEmpty()) {
+      rows.removeIf(row -> !row.name().queue().equals(queue));
+    }
     new LaneReads(store)
         .tallyUncached(
             queue,

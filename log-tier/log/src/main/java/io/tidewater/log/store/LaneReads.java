@@ -153,6 +153,9 @@ public final class LaneReads {
     }
 
     Tallies read() throws IOException {
+      if (queue.equals(TypeList.BY_QUEUE)) {
+        return sumByQueue();
+      }
       rows.visitKeysWhile(queue, this::wantIfItFits);
       if (unlistedFrom != null) {
         listed.flatMap(TypeName::lanes).forEach(wantedNames::add);
@@ -168,6 +171,19 @@ public final class LaneReads {
         lookUp();
       }
       return new Tallies(found, unlistedFrom);
+    }
+
+    private Tallies sumByQueue() throws IOException {
+      IntHashSet known = numbersOf(cached);
+      rows.forEach(lane -> {
+        if (!known.contains(lane.number())) {
+          TypeName name = lane.name().wholeQueue();
+          listBytes += found.containsKey(name) ? 0 : LogType.bytesOf(name);
+          boolean fits = listBytes <= LogType.LIST_BYTES_MAX || found.containsKey(name);
+          found.merge(fits ? name : TypeName.OTHERS, lane.below(cut), Tally::plus);
+        }
+      });
+      return new Tallies(found, found.containsKey(TypeName.OTHERS) ? new byte[0] : null);
     }
 
     private boolean wantIfItFits(byte[] key, int number) {

@@ -15,6 +15,7 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.access.Token;
 import java.time.Duration;
@@ -141,6 +142,13 @@ public record Cluster(
   /** Likewise, with the types of one queue. */
   public CompletableFuture<ClusterStats> wholeStatsOf(String queue) {
     return wholeStats(() -> admin().statsOf(queue), System.nanoTime() + STATS_WAIT.toNanos());
+  }
+
+  /** Likewise, with as few rows for each queue as the cluster's format allows. */
+  public CompletableFuture<ClusterStats> wholeStatsByQueue() {
+    return admin()
+        .cachedTopology()
+        .thenCompose(now -> wholeStatsOf(now.map().hasFormat(5) ? TypeList.BY_QUEUE : ""));
   }
 
   private CompletableFuture<ClusterStats> wholeStats(

@@ -29,6 +29,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int OVERLAP_MAX = 128;
 
+  /** How long a connection past the limit has to show that it is a probe. */
+  private static final long PROBE_MILLIS = 2_000;
+
   final Watchdog watchdog;
 
   private final HttpServer server;
@@ -79,12 +82,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (surplus) {
-      end(
-          new HttpError(
-              503,
-              "too_many_connections",
-              "this node has its limit of " + server.limits.connections() + " HTTP connections"));
-      advance();
+      Runnable refuse =
+          () -> {
+            if (!ending) {
+              end(tooManyConnections());
+              advance();
+            }
+          };
+      Future<?> timer = context.executor().schedule(refuse, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
     }
   }
 
@@ -166,11 +172,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (stranger) {
           watchStranger(reading);
         }
+        if (surplus) {
+          reading.makeLast();
+        }
       }
       Exchange exchange = requireNonNull(reading);
       Throwable fault = held.element().decoderResult().cause();
       if (fault != null) {
         end(malformed(fault));
+      } else if (surplus && !isProbe(exchange)) {
+        end(tooManyConnections());
       } else if (exchange.declaresTooMuch()) {
         end(tooLarge());
       } else if (!mayTake(exchange)) {
@@ -187,6 +198,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
       }
     }
+  }
+
+  private boolean isProbe(Exchange exchange) {
+    return exchange.declaredBytes == 0 && routes.isProbe(exchange.request.head());
   }
 
   private Request requestOf(HttpRequest head) {
@@ -382,6 +397,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       var _ = channel.close();
     }
+  }
+
+  private HttpError tooManyConnections() {
+    return new HttpError(
+        503,
+        "too_many_connections",
+        "this node has its limit of " + server.limits.connections() + " HTTP connections");
   }
 
   private static HttpError tooLarge() {

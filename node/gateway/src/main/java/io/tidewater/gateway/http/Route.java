@@ -46,5 +46,10 @@ public interface Route {
     default boolean needsTokens() {
       return false;
     }
+
+    /** Whether it is answered past the limit on connections, lest a full node pass for dead. */
+    default boolean isProbe(HttpRequest head) {
+      return false;
+    }
   }
 }

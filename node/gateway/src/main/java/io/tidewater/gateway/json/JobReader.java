@@ -46,7 +46,7 @@ public final class JobReader {
         own -> {
           boolean lacksIt = Collections.disjoint(own.keySet(), trace.keySet());
           Map<String, String> all = lacksIt ? over(own, trace) : own;
-          return all.size() == own.size() || Limits.checkHeaders(all) == null ? all : own;
+          return all.size() == own.size() || Limits.fitAnyJob(all) ? all : own;
         },
         0,
         new Standing(null, Priority.NORMAL),

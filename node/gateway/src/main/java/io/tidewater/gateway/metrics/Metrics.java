@@ -3,12 +3,14 @@ package io.tidewater.gateway.metrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.HttpTraffic;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.access.Token;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,10 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Answers a scrape with this node's share, so that sums over nodes describe the cluster. */
 public final class Metrics {
@@ -41,22 +43,30 @@ public final class Metrics {
     this.heavyWork = heavyWork;
   }
 
-  /** The token is null if none is needed. */
-  public CompletableFuture<Response> scrape(@Nullable Token token) {
+  public CompletableFuture<Response> scrape(Cluster cluster) {
+    Token token = cluster.token();
     if (token != null && !token.allowsAnything(Token.EVERY_QUEUE)) {
       throw new HttpError(
           403, "forbidden", "metrics name every queue, so the token needs a right on *");
     }
+    Future<Topology> topology = cluster.admin().cachedTopology();
     return localStats
         .get()
         .thenApplyAsync(
-            stats -> Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, textOf(stats)),
+            stats -> Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, textOf(stats, topology)),
             heavyWork);
   }
 
-  private synchronized byte[] textOf(ClusterStats stats) {
+  private synchronized byte[] textOf(ClusterStats stats, Future<Topology> topology) {
     Families families = new Families();
     stats.nodes().forEach(node -> addNode(families, node));
+    // A scrape does not wait for a cluster.
+    if (topology.state() == Future.State.SUCCESS) {
+      families.gauge(
+          "tidewater_cluster_nodes",
+          "The cluster's nodes, up or down",
+          topology.resultNow().map().members().size());
+    }
     List<TypeSummary> types = TypeSummary.of(stats);
     queues.addTo(families, types);
     new BacklogGauges(stats.timeMillis()).addTo(families, types, queues::labelOf);

@@ -62,7 +62,7 @@ final class Messages {
       Map<String, String> traced = new LinkedHashMap<>(headers);
       traced.putAll(traceHeaders);
       traced.put(IMPLIED_HEADER, String.join(" ", traceHeaders.keySet()));
-      headers = Limits.checkHeaders(traced) == null ? traced : headers;
+      headers = Limits.fitAnyJob(traced) ? traced : headers;
     }
     String deduplicationId = checkedId(message, "MessageDeduplicationId");
     String group = checkedId(message, "MessageGroupId");
@@ -120,7 +120,8 @@ final class Messages {
             + (version == null ? "" : "." + version);
     NewJob copy =
         new NewJob(id, queue, job.type(), 0, 0, headers, job.payload()).with(job.standing());
-    return Limits.check(copy) == null
+    // A copy must not need a newer cluster format than its original.
+    return Limits.check(copy) == null && Limits.areLarge(headers) == Limits.areLarge(job.headers())
         ? copy
         : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload())
             .with(job.standing());

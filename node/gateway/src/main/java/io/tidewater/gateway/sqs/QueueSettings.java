@@ -11,6 +11,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UseMarks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and the rest as labels.
  */
 record QueueSettings(Policy policy) {
+  static final QueueSettings NONE = new QueueSettings(Policy.EMPTY);
   static final long VISIBILITY_SECONDS_MAX = 43_200;
   static final long WAIT_SECONDS_MAX = 20;
 
@@ -111,6 +113,11 @@ record QueueSettings(Policy policy) {
     return label(DELAY) != null;
   }
 
+  /** Whether they show that the queue exists. */
+  boolean provesQueue() {
+    return !policy.equals(Policy.EMPTY) && !isDeleted();
+  }
+
   long delaySeconds() {
     return checked(DELAY, requireNonNullElse(label(DELAY), "0"), 0, Messages.DELAY_SECONDS_MAX);
   }
@@ -175,13 +182,18 @@ record QueueSettings(Policy policy) {
         .with(null, Map.of(PREFIX + DELETED, Long.toString(nowMillis)));
   }
 
+  /** A deletion removes the mark of use, so one beside it is later. */
   boolean isDeleted() {
-    return label(DELETED) != null;
+    return label(DELETED) != null && !UseMarks.isOn(policy);
   }
 
   boolean isJustDeleted(long nowMillis) {
+    return isDeletedSince(nowMillis - DELETED_FOR_MILLIS);
+  }
+
+  boolean isDeletedSince(long millis) {
     String at = label(DELETED);
-    return at != null && nowMillis - checked(DELETED, at, 0, Long.MAX_VALUE) < DELETED_FOR_MILLIS;
+    return at != null && isDeleted() && checked(DELETED, at, 0, Long.MAX_VALUE) >= millis;
   }
 
   QueueSettings withoutDeletion() {

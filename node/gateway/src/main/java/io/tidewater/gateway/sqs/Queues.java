@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The actions on whole queues. Every queue exists already; creating one only sets attributes. */
+/** The actions on whole queues. A standard queue can be used without being created. */
 final class Queues {
   private static final int LIST_MAX = 1_000;
   private static final String VISIBLE = "ApproximateNumberOfMessages";
@@ -24,7 +24,16 @@ final class Queues {
   private Queues() {}
 
   static CompletableFuture<Response> url(SqsCall call) {
-    return completedFuture(urlReply(call, QueueNames.check(call.input().required("QueueName"))));
+    String queue = QueueNames.check(call.input().required("QueueName"));
+    return call.known()
+        .has(call, queue)
+        .thenApply(exists -> {
+          if (!exists) {
+            throw SqsError.queueDoesNotExist(
+                "the queue " + queue + " has been deleted, or was never created or used");
+          }
+          return urlReply(call, queue);
+        });
   }
 
   static CompletableFuture<Response> create(SqsCall call) {
@@ -79,13 +88,13 @@ final class Queues {
     String after = requireNonNullElse(input.optional("NextToken"), "");
     int max = (int) input.number("MaxResults", 1, LIST_MAX, LIST_MAX);
     return call.cluster()
-        .wholeStats(true)
+        .wholeStatsByQueue()
         .thenCombine(
             call.cluster().admin().topology(),
             (stats, topology) -> {
               if (stats.logTypes().stream()
                   .anyMatch(type -> type.name().equals(TypeName.OTHERS) && type.unfinished() > 0)) {
-                throw SqsError.of(403, "OverLimit", "too many types have jobs to list every queue");
+                throw SqsError.of(403, "OverLimit", "too many queues or types have jobs to list them");
               }
               List<String> names =
                   Stream.concat(

@@ -40,11 +40,17 @@ final class Receiving {
             : 0;
     long askedSeconds = input.number("WaitTimeSeconds", 0, QueueSettings.WAIT_SECONDS_MAX, -1);
     SqsCall call =
-        new SqsCall(whole.request(), whole.cluster(), input.wantedNames(), whole.clock());
+        new SqsCall(whole.request(), whole.cluster(), input.wantedNames(), whole.clock(), whole.known());
     return call.settings(queue)
         .thenCompose(settings -> {
           long waitMillis = 1000 * (askedSeconds < 0 ? settings.waitSeconds() : askedSeconds);
-          return poll(call, new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true));
+          return poll(call, new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true))
+              .thenApply(leased -> {
+                if (!leased.isEmpty()) {
+                  call.known().noteUse(call, queue, settings);
+                }
+                return leased;
+              });
         })
         .thenApply(leased -> keepWhatFits(call, leased))
         .thenApply(jobs ->
@@ -137,7 +143,7 @@ final class Receiving {
 
   /** A message, its compressed copy, and their headers. */
   private static int bytesOf(Delivery job) {
-    return 2 * (job.job().payload().length + Limits.HEADER_BYTES_MAX);
+    return job.job().weightBytes() + job.job().payload().length + 2 * Limits.HEADER_BYTES_MAX;
   }
 
   private static CompletableFuture<?> move(Cluster cluster, List<Delivery> jobs, String target) {

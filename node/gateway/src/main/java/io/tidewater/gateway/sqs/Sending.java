@@ -31,6 +31,7 @@ final class Sending {
     return call.settings(queue)
         .thenCompose(cached -> ofCreated(call, queue, cached))
         .thenCompose(settings -> {
+          call.known().noteUse(call, queue, settings);
           return SqsCall.forEach(
               entries,
               entry -> {

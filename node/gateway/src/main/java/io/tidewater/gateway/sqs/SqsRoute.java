@@ -30,17 +30,19 @@ public final class SqsRoute implements Route {
 
   private final String action;
   private final Clusters clusters;
+  private final KnownQueues known;
 
-  private SqsRoute(String action, Clusters clusters) {
+  private SqsRoute(String action, Clusters clusters, KnownQueues known) {
     this.action = action;
     this.clusters = clusters;
+    this.known = known;
   }
 
   /** Null if the request is not for SQS. */
-  public static @Nullable SqsRoute of(HttpRequest head, Clusters clusters) {
+  public static @Nullable SqsRoute of(HttpRequest head, Clusters clusters, KnownQueues known) {
     String target = head.headers().get("x-amz-target");
     return target != null && target.startsWith(TARGET_PREFIX)
-        ? new SqsRoute(target.substring(TARGET_PREFIX.length()), clusters)
+        ? new SqsRoute(target.substring(TARGET_PREFIX.length()), clusters, known)
         : null;
   }
 
@@ -82,7 +84,8 @@ public final class SqsRoute implements Route {
             request,
             clusters.of(token, request),
             request.json(SqsInput::read),
-            clusters::nowMillis);
+            clusters::nowMillis,
+            known);
     if (OPERATORS_CHANGES.contains(action)) {
       request.audit(token, "the SQS action " + action);
     }

@@ -537,6 +537,7 @@ class HttpServerTest {
       assertThat(connect().send(post("/echo", "")).reply().status()).isEqualTo(200);
     }
     assertThat(connect().reply().body()).contains("too_many_connections");
+    assertThat(connect().send(post("/echo", "")).reply().body()).contains("too_many_connections");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidewater.server.security;
 
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UseMarks;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlRequest;
@@ -54,6 +55,7 @@ final class Rules {
           token.allowsAnything(get.name().queue())
               ? null
               : token + " has no right on queue " + get.name().queue();
+      case ControlRequest.ChangePolicy change when marksOwnUse(token, change) -> null;
       case ControlRequest.ChangePolicy change ->
           need(
               token,
@@ -61,6 +63,12 @@ final class Rules {
               isBeyondAQueue(change) ? Token.EVERY_QUEUE : change.name().queue());
       default -> need(token, Right.ADMIN, Token.EVERY_QUEUE);
     };
+  }
+
+  private static boolean marksOwnUse(Token token, ControlRequest.ChangePolicy request) {
+    String queue = request.name().queue();
+    return (token.allows(Right.PRODUCE, queue) || token.allows(Right.WORK, queue))
+        && UseMarks.isOnlyAddedBy(request.change(), request.name());
   }
 
   private static @Nullable String needToSee(Token token, String queue) {

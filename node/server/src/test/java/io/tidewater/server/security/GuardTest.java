@@ -18,6 +18,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UseMarks;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlReply;
@@ -199,6 +200,28 @@ class GuardTest {
     client.guard.receive(request.withBusy(List.of(client.lease("mail"))));
 
     assertThat(client.passed).containsExactly(request);
+  }
+
+  @Test
+  void aProducerMayMarkItsQueueAsUsedAndChangeNothingElse() {
+    TypeName mail = new TypeName("mail", "*");
+    PolicyChange mark = UseMarks.addingTo(Policy.EMPTY);
+    var allowed = new ControlRequest.ChangePolicy(1, mail, mark);
+    var pausing = PolicyChange.replacing(Policy.EMPTY, mark.set().withPaused(true));
+    var resuming = PolicyChange.replacing(Policy.EMPTY.withPaused(true), mark.set());
+    Client producer = new Client("mail", Right.PRODUCE);
+    Stream.of(
+            allowed,
+            new ControlRequest.ChangePolicy(2, new TypeName("pay", "*"), mark),
+            new ControlRequest.ChangePolicy(3, new TypeName("mail", "t"), mark),
+            new ControlRequest.ChangePolicy(4, mail, pausing),
+            new ControlRequest.ChangePolicy(5, mail, resuming))
+        .forEach(producer.guard::receive);
+    assertThat(producer.passed).containsExactly(allowed);
+
+    Client reader = new Client("mail", Right.READ);
+    reader.guard.receive(allowed);
+    assertThat(reader.passed).isEmpty();
   }
 
   @Test

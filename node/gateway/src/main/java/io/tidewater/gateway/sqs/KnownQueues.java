@@ -1,0 +1,102 @@
+package io.tidewater.gateway.sqs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidewater.client.AsyncAdmin;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UseMarks;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Which queues exist, as SQS callers see it. One that was never created is {@linkplain UseMarks
+ * marked} when it is used, so that it does not vanish once it is drained. Thread-safe.
+ */
+public final class KnownQueues {
+  private static final int MARKINGS_MAX = 1_024;
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
+
+  private final Map<String, CompletableFuture<Boolean>> markings = new ConcurrentHashMap<>();
+
+  CompletableFuture<Boolean> has(SqsCall call, String queue) {
+    return isOnRecord(call, queue)
+        .thenCompose(known ->
+            known || Fifo.is(queue) ? completedFuture(known) : findByItsJobs(call, queue));
+  }
+
+  /** Nothing waits for the mark, so sends and receives do not need the control group. */
+  void noteUse(SqsCall call, String queue, QueueSettings cached) {
+    if (cached.provesQueue() || markings.size() >= MARKINGS_MAX) {
+      return;
+    }
+    CompletableFuture<Boolean> marking = new CompletableFuture<>();
+    if (markings.putIfAbsent(queue, marking) != null) {
+      return;
+    }
+    var _ =
+        mark(call.cluster().client().admin().async(), queue, call.nowMillis())
+            .exceptionally(_ -> false)
+            .thenAccept(done -> {
+              Executor beforeNextTry = done ? Runnable::run : AFTER_A_PAUSE;
+              beforeNextTry.execute(() -> markings.remove(queue));
+              marking.complete(done);
+            });
+  }
+
+  private CompletableFuture<Boolean> findByItsJobs(SqsCall call, String queue) {
+    return call.cluster()
+        .wholeStatsOf(queue)
+        .thenCompose(stats -> {
+          if (stats.logTypes().stream().noneMatch(type -> type.unfinished() > 0)) {
+            // It may have been marked and drained meanwhile.
+            return isOnRecord(call, queue);
+          }
+          noteUse(call, queue, QueueSettings.NONE);
+          return completedFuture(true);
+        });
+  }
+
+  private CompletableFuture<Boolean> isOnRecord(SqsCall call, String queue) {
+    return markings
+        .getOrDefault(queue, completedFuture(true))
+        .thenCompose(_ -> StoredSettings.of(call, queue))
+        .thenCombine(
+            call.cluster().admin().cachedTopology(),
+            (settings, topology) -> {
+              if (Fifo.is(queue)) {
+                return settings.isCreated();
+              }
+              // With no room for marks, any queue may have been used.
+              return settings.provesQueue()
+                  || (!settings.isDeleted() && !UseMarks.haveRoomIn(topology.map()));
+            });
+  }
+
+  /** False if there is no room. */
+  private static CompletableFuture<Boolean> mark(AsyncAdmin admin, String queue, long usedAtMillis) {
+    return admin
+        .cachedTopology()
+        .thenCompose(topology ->
+            UseMarks.haveRoomIn(topology.map())
+                ? markUnlessDeletedSince(admin, queue, usedAtMillis)
+                : completedFuture(false));
+  }
+
+  private static CompletableFuture<Boolean> markUnlessDeletedSince(
+      AsyncAdmin admin, String queue, long usedAtMillis) {
+    return admin
+        .policy(queue, TypeName.ANY)
+        .thenCompose(state -> {
+          QueueSettings settings = new QueueSettings(state.own());
+          return settings.provesQueue() || settings.isDeletedSince(usedAtMillis)
+              ? completedFuture(true)
+              : admin
+                  .changePolicy(queue, TypeName.ANY, UseMarks.addingTo(state.own()))
+                  .thenApply(_ -> true);
+        });
+  }
+}
