@@ -30,7 +30,9 @@ final class ExamplesTest {
             Class.forName("io.tidewater.shaded.io.netty.channel.epoll.Epoll")
                 .getMethod("isAvailable")
                 .invoke(null))
-        .isEqualTo(OS.LINUX.isCurrentOs() && List.of("amd64", "aarch64").contains(System.getProperty("os.arch")));
+        .isEqualTo(
+            OS.LINUX.isCurrentOs()
+                && List.of("amd64", "aarch64").contains(System.getProperty("os.arch")));
   }
 
   @Test

@@ -142,7 +142,20 @@ public record NodeStats(
     }
 
     public LogType withName(TypeName other) {
-      return new LogType(other, unfinished, delayed, dead, bytes, oldestDueAtMillis, enqueued, completed, failed, removed, leased, blockedJobs, agedOutLetters);
+      return new LogType(
+          other,
+          unfinished,
+          delayed,
+          dead,
+          bytes,
+          oldestDueAtMillis,
+          enqueued,
+          completed,
+          failed,
+          removed,
+          leased,
+          blockedJobs,
+          agedOutLetters);
     }
 
     public long recordedLeases() {

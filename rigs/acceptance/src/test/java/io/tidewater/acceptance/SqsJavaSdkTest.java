@@ -421,7 +421,9 @@ class SqsJavaSdkTest {
                 .newXPath()
                 .evaluate(
                     "/ErrorResponse/Error[Type='Sender' and Code]/Message",
-                    DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new InputSource(new StringReader(reply.text())))))
+                    DocumentBuilderFactory.newInstance()
+                        .newDocumentBuilder()
+                        .parse(new InputSource(new StringReader(reply.text())))))
         .contains("Query protocol");
   }
 

@@ -24,8 +24,8 @@ public final class KnownQueues {
 
   CompletableFuture<Boolean> has(SqsCall call, String queue) {
     return isOnRecord(call, queue)
-        .thenCompose(known ->
-            known || Fifo.is(queue) ? completedFuture(known) : findByItsJobs(call, queue));
+        .thenCompose(
+            known -> known || Fifo.is(queue) ? completedFuture(known) : findByItsJobs(call, queue));
   }
 
   /** Nothing waits for the mark, so sends and receives do not need the control group. */
@@ -77,7 +77,8 @@ public final class KnownQueues {
   }
 
   /** False if there is no room. */
-  private static CompletableFuture<Boolean> mark(AsyncAdmin admin, String queue, long usedAtMillis) {
+  private static CompletableFuture<Boolean> mark(
+      AsyncAdmin admin, String queue, long usedAtMillis) {
     return admin
         .cachedTopology()
         .thenCompose(topology ->

@@ -94,7 +94,8 @@ final class Queues {
             (stats, topology) -> {
               if (stats.logTypes().stream()
                   .anyMatch(type -> type.name().equals(TypeName.OTHERS) && type.unfinished() > 0)) {
-                throw SqsError.of(403, "OverLimit", "too many queues or types have jobs to list them");
+                throw SqsError.of(
+                    403, "OverLimit", "too many queues or types have jobs to list them");
               }
               List<String> names =
                   Stream.concat(

@@ -40,7 +40,8 @@ final class Receiving {
             : 0;
     long askedSeconds = input.number("WaitTimeSeconds", 0, QueueSettings.WAIT_SECONDS_MAX, -1);
     SqsCall call =
-        new SqsCall(whole.request(), whole.cluster(), input.wantedNames(), whole.clock(), whole.known());
+        new SqsCall(
+            whole.request(), whole.cluster(), input.wantedNames(), whole.clock(), whole.known());
     return call.settings(queue)
         .thenCompose(settings -> {
           long waitMillis = 1000 * (askedSeconds < 0 ? settings.waitSeconds() : askedSeconds);

@@ -17,7 +17,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request and its parameters. */
-record SqsCall(Request request, Cluster cluster, SqsInput input, LongSupplier clock, KnownQueues known) {
+record SqsCall(
+    Request request, Cluster cluster, SqsInput input, LongSupplier clock, KnownQueues known) {
   /** An action that has a single and a batch form. It gives a result for each entry, in order. */
   interface EntryAction {
     CompletableFuture<List<Result>> apply(SqsCall call, List<SqsInput> entries);
