@@ -37,7 +37,7 @@ public final class Connection implements Line {
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable Channel channel;
   private boolean isPeer;
-  private int paceMark;
+  private final Visitor visitor = new Visitor();
   private volatile boolean writeScheduled;
   private volatile boolean open;
   private volatile boolean ended;
@@ -239,7 +239,7 @@ public final class Connection implements Line {
 
   void deliver(List<Message> messages, int bytes) {
     if (!isPeer) {
-      paceMark = home.thread().pace().heard(paceMark);
+      home.thread().pace().heard(visitor, messages.get(messages.size() - 1));
     }
     Objects.requireNonNull(receiver).received(this, messages, bytes);
   }

@@ -1,13 +1,13 @@
 package io.tidewater.transport;
 
+import io.tidewater.protocol.message.Message;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.function.LongSupplier;
 
 /**
- * A node's beat: a share of the time that its clients take to come back. Many independent ones
- * hardly notice it. Those that wait at other nodes meanwhile look the same, so its owner may cap
- * it.
+ * A node's beat: a share of the time that its clients take to come back, to it or to another node.
+ * So those that wait for each answer get little or none, and the others hardly notice it.
  *
  * <p>Beats are powers of two on the wall clock. A cluster's nodes thus keep step, and what they
  * send each other arrives together. A clock that is wrong costs only that.
@@ -28,13 +28,14 @@ public final class NodePace implements Pace {
   private final int beatsPerVisit;
   private final LongSupplier harmlessNanos;
   private final LongSupplier wallNanos;
-  private LongSupplier longestNanos = () -> Long.MAX_VALUE;
+  
   private volatile long beatNanos;
   private long periodStartNanos = System.nanoTime();
   private long wallAheadNanos;
   private int period = 1;
   private int clients;
   private int reads;
+  private double roundTrips;
 
   /**
    * At least {@code beatsPerVisit} beats pass between two reads from the average client, unless the
@@ -53,11 +54,7 @@ public final class NodePace implements Pace {
     this.wallNanos = wallNanos;
   }
 
-  /** Before its first use. It is asked once a period, while there is a crowd. */
-  public NodePace cappedBy(LongSupplier nanos) {
-    longestNanos = nanos;
-    return this;
-  }
+  
 
   @Override
   public long beatNanos() {
@@ -65,10 +62,11 @@ public final class NodePace implements Pace {
   }
 
   @Override
-  public int heard(int mark) {
+  public void heard(Visitor client, Message latest) {
+    int periods = client.visitIn(period);
     reads++;
-    clients += mark == period ? 0 : 1;
-    return period;
+    clients += periods == 0 ? 0 : 1;
+    roundTrips += Math.max(1, client.roundTripsUpTo(latest) / Math.max(1, periods));
   }
 
   @Override
@@ -80,6 +78,7 @@ public final class NodePace implements Pace {
       period++;
       clients = 0;
       reads = 0;
+      roundTrips = 0;
     }
     long beat = beatNanos;
     // The clocks are read a moment apart, which must not make one beat fall twice.
@@ -91,9 +90,7 @@ public final class NodePace implements Pace {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
     boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
     long ofVisit =
-        isCrowd
-            ? Math.min(elapsedNanos * clients / reads / beatsPerVisit, longestNanos.getAsLong())
-            : 0;
+        isCrowd ? (long) (elapsedNanos * clients / roundTrips / beatsPerVisit) : 0;
     long nanos = Math.max(ofVisit, reads == 0 ? 0 : harmlessNanos.getAsLong());
     if (nanos >= BEAT_NANOS_MIN) {
       return Long.highestOneBit(Math.min(nanos, BEAT_NANOS_MAX));

@@ -1,5 +1,6 @@
 package io.tidewater.transport;
 
+import io.tidewater.protocol.message.Message;
 /**
  * How often an I/O thread reads its clients. Waking a thread costs more than handling a message, so
  * a busy one reads them only on a beat. Under a light load nothing waits.
@@ -8,10 +9,8 @@ public interface Pace {
   /** The present time between beats, or 0 while there are none. For any thread. */
   long beatNanos();
 
-  /** Counts a read of messages from a client. {@code mark} is what its last read returned. */
-  default int heard(int mark) {
-    return mark;
-  }
+  /** Counts a read of messages from a client. */
+  default void heard(Visitor client, Message latest) {}
 
   /** Follows each look at the sockets, and returns when the next is due. */
   long nextBeat(long startNanos, int events, long nowNanos);

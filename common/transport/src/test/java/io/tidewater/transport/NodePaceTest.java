@@ -1,5 +1,11 @@
 package io.tidewater.transport;
 
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.Routing;
+import io.tidewater.protocol.NewJob;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -44,6 +50,31 @@ final class NodePaceTest {
     assertThat(pace.beatNanos()).isZero();
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "callers who wait 2 ms for each answer, 15, 2, 0, 524288",
+    "callers whom a long beat has slowed, 15, 8, 0, 2097152",
+    "as many jobs from senders that do not wait, 15, 8, 4, 8388608",
+    "those senders on three nodes, 3, 8, 4, 4194304",
+    "callers who mostly do something else, 15, 100, 0, 8388608"
+  })
+  void waitsAtOtherNodesCountAsVisits(
+      String who, int nodes, int millisApart, int othersOutMax, long beat) {
+    var pace = new NodePace(3, () -> 0, () -> now);
+    var random = new SplittableRandom(1);
+    var jobs = List.of(new NewJob("id", "queue", "type", 0, 0, Map.of(), new byte[0]));
+    List<Visitor> visitors = Stream.generate(Visitor::new).limit(1_000).toList();
+    for (long serial = nodes; serial <= 100L * nodes; serial += nodes) {
+      for (Visitor visitor : visitors) {
+        long floor = serial - random.nextInt(othersOutMax + 1);
+        pace.heard(visitor, new ShardRequest.Enqueue(1, 1, 7, floor, new long[] {serial}, jobs));
+        now += 1_000_000L * nodes * millisApart / visitors.size();
+        pace.nextBeat(now, 1, now);
+      }
+    }
+    assertThat(pace.beatNanos()).isEqualTo(beat);
+  }
+
   @Test
   void beatsFallOnTheWallClock() {
     long aheadNanos = 123_456_789;
@@ -58,10 +89,9 @@ final class NodePaceTest {
 
   private void play(Pace pace, int clients, int perSecond) {
     var random = new SplittableRandom(1);
-    int[] marks = new int[clients];
+    List<Visitor> visitors = Stream.generate(Visitor::new).limit(clients).toList();
     for (int i = 0; i < perSecond; i++) {
-      int client = random.nextInt(clients);
-      marks[client] = pace.heard(marks[client]);
+      pace.heard(visitors.get(random.nextInt(clients)), new Routing.PassOn());
       now += SECOND / perSecond;
       pace.nextBeat(now, 1, now);
     }

@@ -236,8 +236,8 @@ final class TransportTest {
     }
 
     @Override
-    public int heard(int mark) {
-      return heard.incrementAndGet();
+    public void heard(Visitor client, Message latest) {
+      heard.incrementAndGet();
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.relay.DrainMeter;
 import io.tidewater.server.node.Node;
-import io.tidewater.server.runtime.BlockedSenders;
+
 import io.tidewater.server.runtime.DrainGovernor;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
@@ -131,9 +131,7 @@ public final class Clients {
     open.forEach(link -> link.closeUnlessAmong(tokens));
   }
 
-  BlockedSenders.Sender newSender() {
-    return loops.senders().new Sender();
-  }
+  
 
   void moveToProducerThreads(Line connection) {
     if (connection instanceof Connection socket) {

@@ -29,7 +29,7 @@ public final class Loops implements AutoCloseable {
 
   private final List<Transport> transports = new ArrayList<>();
   private final WorkerSlack slack = new WorkerSlack();
-  private final BlockedSenders senders = new BlockedSenders();
+  
   private final Transport peers;
   private final Transport producers;
   private final Transport front;
@@ -39,8 +39,7 @@ public final class Loops implements AutoCloseable {
   public Loops(int cores) {
     Supplier<Pace> ofProducers =
         () ->
-            new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0)
-                .cappedBy(senders::takeLongestBeatNanos);
+            new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
     Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
     peers = open("log", 1, ofProducers);
     boolean roomy = cores >= CORES_FOR_CLIENTS_THREADS;
@@ -64,9 +63,7 @@ public final class Loops implements AutoCloseable {
     return dispatch;
   }
 
-  public BlockedSenders senders() {
-    return senders;
-  }
+  
 
   public WorkerSlack slack() {
     return slack;
