@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
 public final class NodePace implements Pace {
   private static final long PERIOD_NANOS = 1 << 27;
   private static final long BEAT_NANOS_MIN = 1 << 19;
-  private static final long BEAT_NANOS_MAX = 1 << 23;
+  private static final long BEAT_NANOS_MAX = 1 << 22;
+  private static final long HARMLESS_NANOS_MAX = 1 << 23;
 
   /** With fewer clients, or fewer reads, a beat would gather next to nothing. */
   private static final int CLIENTS_MIN = 12;
@@ -91,9 +92,10 @@ public final class NodePace implements Pace {
     boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
     long ofVisit =
         isCrowd ? (long) (elapsedNanos * clients / roundTrips / beatsPerVisit) : 0;
-    long nanos = Math.max(ofVisit, reads == 0 ? 0 : harmlessNanos.getAsLong());
+    long harmless = reads == 0 ? 0 : Math.min(harmlessNanos.getAsLong(), HARMLESS_NANOS_MAX);
+    long nanos = Math.max(Math.min(ofVisit, BEAT_NANOS_MAX), harmless);
     if (nanos >= BEAT_NANOS_MIN) {
-      return Long.highestOneBit(Math.min(nanos, BEAT_NANOS_MAX));
+      return Long.highestOneBit(nanos);
     }
     return readsPerSecond >= BUSY_READS_PER_SECOND ? BEAT_NANOS_MIN : 0;
   }

@@ -25,7 +25,7 @@ final class NodePaceTest {
     "a few who each wait for an answer, 8, 6000, 0",
     "many who each wait for an answer, 64, 40000, 524288",
     "a crowd that is nearly idle, 300, 200, 0",
-    "a thin crowd, 300, 1600, 8388608",
+    "a thin crowd, 300, 1600, 4194304",
     "a busy crowd, 300, 15000, 2097152"
   })
   void theBeatFollowsHowSoonClientsComeBack(String who, int clients, int perSecond, long beat) {
@@ -54,9 +54,9 @@ final class NodePaceTest {
   @CsvSource({
     "callers who wait 2 ms for each answer, 15, 2, 0, 524288",
     "callers whom a long beat has slowed, 15, 8, 0, 2097152",
-    "as many jobs from senders that do not wait, 15, 8, 4, 8388608",
+    "as many jobs from senders that do not wait, 15, 8, 4, 4194304",
     "those senders on three nodes, 3, 8, 4, 4194304",
-    "callers who mostly do something else, 15, 100, 0, 8388608"
+    "callers who mostly do something else, 15, 100, 0, 4194304"
   })
   void waitsAtOtherNodesCountAsVisits(
       String who, int nodes, int millisApart, int othersOutMax, long beat) {
