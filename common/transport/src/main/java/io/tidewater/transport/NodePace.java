@@ -29,7 +29,7 @@ public final class NodePace implements Pace {
   private final int beatsPerVisit;
   private final LongSupplier harmlessNanos;
   private final LongSupplier wallNanos;
-  
+
   private volatile long beatNanos;
   private long periodStartNanos = System.nanoTime();
   private long wallAheadNanos;
@@ -54,8 +54,6 @@ public final class NodePace implements Pace {
     this.harmlessNanos = harmlessNanos;
     this.wallNanos = wallNanos;
   }
-
-  
 
   @Override
   public long beatNanos() {
@@ -90,8 +88,7 @@ public final class NodePace implements Pace {
   private long beatAfter(long elapsedNanos) {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
     boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
-    long ofVisit =
-        isCrowd ? (long) (elapsedNanos * clients / roundTrips / beatsPerVisit) : 0;
+    long ofVisit = isCrowd ? (long) (elapsedNanos * clients / roundTrips / beatsPerVisit) : 0;
     long harmless = reads == 0 ? 0 : Math.min(harmlessNanos.getAsLong(), HARMLESS_NANOS_MAX);
     long nanos = Math.max(Math.min(ofVisit, BEAT_NANOS_MAX), harmless);
     if (nanos >= BEAT_NANOS_MIN) {

@@ -1,6 +1,7 @@
 package io.tidewater.transport;
 
 import io.tidewater.protocol.message.Message;
+
 /**
  * How often an I/O thread reads its clients. Waking a thread costs more than handling a message, so
  * a busy one reads them only on a beat. Under a light load nothing waits.

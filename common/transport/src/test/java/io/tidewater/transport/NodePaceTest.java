@@ -1,14 +1,14 @@
 package io.tidewater.transport;
 
-import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.message.Routing;
-import io.tidewater.protocol.NewJob;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.Routing;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

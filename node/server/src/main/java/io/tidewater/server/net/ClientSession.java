@@ -5,7 +5,6 @@ import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Tag;
 import io.tidewater.server.node.DispatchSide;
-
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Line;
@@ -34,7 +33,6 @@ final class ClientSession implements Receiver, Pipe.End {
   private final Function<Desk, ClientLink> links;
   private final ClientProxy.Dialer members;
   private final ClientLink logLink;
-  
 
   /** Made at the first worker's request. */
   private @Nullable ClientLink dispatchLink;
@@ -56,7 +54,6 @@ final class ClientSession implements Receiver, Pipe.End {
     this.gate = gate;
     this.links = links;
     logLink = links.apply(clients.logDesk);
-    
   }
 
   @Override
@@ -107,7 +104,6 @@ final class ClientSession implements Receiver, Pipe.End {
     for (Message message : messages) {
       forDispatch += DispatchSide.takesFromClient(message) ? 1 : 0;
       enqueueBytes += ClientLink.chargeOf(message);
-      
     }
     if (forDispatch > 0 && dispatchLink == null) {
       dispatchLink = links.apply(clients.dispatchDesk);

@@ -4,7 +4,6 @@ import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.relay.DrainMeter;
 import io.tidewater.server.node.Node;
-
 import io.tidewater.server.runtime.DrainGovernor;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
@@ -130,8 +129,6 @@ public final class Clients {
   public void tokensChanged(Tokens tokens) {
     open.forEach(link -> link.closeUnlessAmong(tokens));
   }
-
-  
 
   void moveToProducerThreads(Line connection) {
     if (connection instanceof Connection socket) {

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  */
 public final class Loops implements AutoCloseable {
   private static final int CORES_FOR_CLIENTS_THREADS = 4;
-  private static final int BEATS_PER_PRODUCERS_VISIT = 3;
+  private static final int BEATS_PER_PRODUCERS_VISIT = 6;
 
   /** A slot stands idle until its worker is read. */
   private static final int BEATS_PER_WORKERS_VISIT = 16;
@@ -29,7 +29,7 @@ public final class Loops implements AutoCloseable {
 
   private final List<Transport> transports = new ArrayList<>();
   private final WorkerSlack slack = new WorkerSlack();
-  
+
   private final Transport peers;
   private final Transport producers;
   private final Transport front;
@@ -37,9 +37,7 @@ public final class Loops implements AutoCloseable {
   private final NodeLoop dispatch;
 
   public Loops(int cores) {
-    Supplier<Pace> ofProducers =
-        () ->
-            new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
+    Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
     Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
     peers = open("log", 1, ofProducers);
     boolean roomy = cores >= CORES_FOR_CLIENTS_THREADS;
@@ -62,8 +60,6 @@ public final class Loops implements AutoCloseable {
   public NodeLoop dispatch() {
     return dispatch;
   }
-
-  
 
   public WorkerSlack slack() {
     return slack;
