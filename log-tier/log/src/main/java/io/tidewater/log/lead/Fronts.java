@@ -2,14 +2,18 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.lines.Line;
 import io.tidewater.log.store.lines.LineTable;
+import io.tidewater.log.store.lines.Place;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,11 @@ final class Fronts {
   private final LinkedHashMap<Front, Integer> cached = new LinkedHashMap<>(16, 0.75f, true);
 
   private final SequencedSet<Line> unsettled = new LinkedHashSet<>();
+
+  /** Each follows the head that has left a strict line, of which memory has nothing. */
+  private final ArrayDeque<Place> vacated = new ArrayDeque<>();
+
+  private long turnsShared;
   private long cachedItems;
   private long coldBelow;
   private boolean hasOverflowed;
@@ -41,6 +50,7 @@ final class Fronts {
   /** For when the shard begins to serve, with no job on its way. */
   void open() {
     coldBelow = store.durable().coldBelow();
+    turnsShared |= store.notes().turnsShared();
     if (store.hot().keyedCount() > 0) {
       store
           .hot()
@@ -59,6 +69,11 @@ final class Fronts {
       var _ = cached.get(front);
     }
     return front;
+  }
+
+  @Nullable Front existing(Line line) {
+    forgetSpilled();
+    return byLine.get(line);
   }
 
   /** Jobs from this number on are in their fronts. */
@@ -85,7 +100,7 @@ final class Fronts {
       return List.of();
     }
     List<LineTable> tables =
-        store.lines().filters().tablesWith(front.line(), front.readBelow(), coldBelow);
+        store.lines().filters().view().tablesWith(front.line(), front.readBelow(), coldBelow);
     if (tables.isEmpty() && !front.isBeingRead()) {
       front.skipTo(coldBelow);
     }
@@ -105,13 +120,34 @@ final class Fronts {
     return policies.get().keyConcurrency(line);
   }
 
+  /** The concurrency, for one who is about to give turns by it. */
+  int useConcurrencyOf(Line line) {
+    int turns = concurrencyOf(line);
+    turnsShared |= turns > 1 ? bitOf(line) : 0;
+    return turns;
+  }
+
+  /** See {@link Note.TurnsShared}. It must be logged no later than those turns. */
+  long turnsShared() {
+    return turnsShared;
+  }
+
+  /** Whether only the line's first job can have a turn, whatever has happened before. */
+  boolean isStrict(Line line) {
+    return (turnsShared & bitOf(line)) == 0 && concurrencyOf(line) == 1;
+  }
+
+  private static long bitOf(Line line) {
+    return 1L << (line.queue() % Long.SIZE);
+  }
+
   /**
    * Whether a job that is about to join the line has its turn at once. Where only the disk can
    * tell, it has not, and no enqueue waits for that read.
    */
   boolean letsThrough(Line line) {
     Front front = of(line);
-    if (front.jobs().size() >= concurrencyOf(line)) {
+    if (front.jobs().size() >= useConcurrencyOf(line)) {
       return false;
     }
     if (!isWhole(front) || front.jobs().stream().anyMatch(JobRef::isBlocked)) {
@@ -128,7 +164,11 @@ final class Fronts {
       left(job);
       return;
     }
-    Front front = of(Line.of(job));
+    Line line = Line.of(job);
+    if (needsNoFront(job, line)) {
+      return;
+    }
+    Front front = of(line);
     if (job.sequence() >= coldBelow || job.sequence() < front.readBelow()) {
       JobRef before = front.put(job);
       // Since the concurrency was lowered, an earlier job may be waiting for this run to end.
@@ -141,8 +181,19 @@ final class Fronts {
     release(front);
   }
 
+  private boolean needsNoFront(JobRef job, Line line) {
+    return job.sequence() < coldBelow() && isStrict(line) && !byLine.containsKey(line);
+  }
+
   void left(JobRef job) {
-    Front front = of(Line.of(job));
+    Line line = Line.of(job);
+    if (needsNoFront(job, line)) {
+      if (!job.isBlocked() && hasRoomToNote()) {
+        vacated.add(new Place(line, job.sequence() + 1));
+      }
+      return;
+    }
+    Front front = of(line);
     front.remove(job);
     if (!job.isBlocked() && !(front.jobs().isEmpty() && isWhole(front))) {
       unsettle(front.line());
@@ -150,13 +201,21 @@ final class Fronts {
     release(front);
   }
 
-  /** Past a bound it only notes that every line must be looked at, as a purge may end millions. */
-  private void unsettle(Line line) {
-    if (unsettled.size() < itemsMax() + store.hot().keyedCount()) {
+  void unsettle(Line line) {
+    if (hasRoomToNote()) {
       unsettled.add(line);
-    } else {
-      hasOverflowed = true;
     }
+  }
+
+  /** Past a bound it only notes that every line must be looked at, as a purge may end millions. */
+  private boolean hasRoomToNote() {
+    boolean has = unsettled.size() + vacated.size() < itemsMax() + store.hot().keyedCount();
+    hasOverflowed |= !has;
+    return has;
+  }
+
+  Queue<Place> vacated() {
+    return vacated;
   }
 
   /** For a walk, which paces itself. */

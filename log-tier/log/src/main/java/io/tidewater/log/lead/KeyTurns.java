@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Lets the jobs of an order key through in turn. Those that run keep their turns, the first of the
  * others get what the key's concurrency leaves, and the rest are blocked.
  *
- * <p>Being blocked only keeps a job from dispatchers. What makes order safe is that a keyed job
- * starts only once its lease is on record, and {@link #check} comes before that. So a turn need not
- * be given in the entry that frees it, and a new leader makes up for those that were not.
+ * <p>A keyed job starts only once its lease is on record, and {@link #check} comes before that. So
+ * a lowered concurrency can take turns back at leisure. Nor need a turn be given in the entry that
+ * frees it, and a new leader makes up for those that were not.
  */
 final class KeyTurns {
   private static final int LINES_PER_FLUSH = 1_024;
@@ -31,6 +31,7 @@ final class KeyTurns {
   private final Fronts fronts;
   private final FrontReads reads;
   private final LineWalk walk;
+  private final Successors successors;
   private Map<Long, Integer> concurrencies = Map.of();
 
   KeyTurns(
@@ -47,18 +48,20 @@ final class KeyTurns {
     this.fronts = fronts;
     reads = new FrontReads(store, proposals, fronts);
     walk = new LineWalk(store, proposals, fronts);
+    successors = new Successors(store, transitions, hashRange, fronts);
   }
 
   /** Whether a waiting job may be leased. After {@code WAIT}, {@code retry} runs in time. */
   Verdict check(JobRef job, Runnable retry) {
-    if (!settle(job, retry)) {
+    Line line = Line.of(job);
+    if (!fronts.isStrict(line) && !settle(job, retry)) {
       return Verdict.WAIT;
     }
-    Front front = fronts.of(Line.of(job));
+    Front front = fronts.existing(line);
     JobRef now = proposals.current(job);
     boolean passes = now != null && !now.isBlocked();
     // The next job is then at hand when this one ends, and gets its turn in the same entry.
-    if (passes && !fronts.isWhole(front) && !knowsNext(front)) {
+    if (passes && front != null && !fronts.isWhole(front) && !knowsNext(front)) {
       reads.readOn(front, () -> {});
     }
     return passes ? Verdict.PASS : Verdict.REFUSE;
@@ -106,6 +109,7 @@ final class KeyTurns {
       review(line);
     }
     reads.flush();
+    successors.flush();
     walk.step();
   }
 
@@ -121,7 +125,7 @@ final class KeyTurns {
 
   /** Gives and takes the line's turns. False if more of it must be read first. */
   private boolean settle(Front front) {
-    int turns = fronts.concurrencyOf(front.line());
+    int turns = fronts.useConcurrencyOf(front.line());
     boolean isWhole = fronts.isWhole(front);
     List<JobRef> idle = new ArrayList<>();
     int running = 0;

@@ -568,6 +568,9 @@ public final class Proposals {
 
   private void seal() {
     if (open != null) {
+      if ((fronts.turnsShared() & ~notes.turnsShared()) != 0) {
+        note(new Note.TurnsShared(fronts.turnsShared()));
+      }
       open.entry =
           builder.finish(
               new Changes(

@@ -13,6 +13,7 @@ public sealed interface Note
         Note.Cancelled,
         Note.CancelsDropped,
         Note.SqsSend,
+        Note.TurnsShared,
         Note.Numbered {
   /**
    * How far the tries under one name of a bulk call have got.
@@ -63,4 +64,11 @@ public sealed interface Note
    */
   @Tag(700)
   record Numbered(long belowSequence) implements Note {}
+
+  /**
+   * The queues in which a key may ever have had several turns at once. Each has one of 64 bits, and
+   * one that shares a set bit only has its turns checked without need.
+   */
+  @Tag(880)
+  record TurnsShared(long queueBits) implements Note {}
 }

@@ -10,13 +10,42 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's filters, which tell from memory that a table lacks a line. */
 public final class LineFilters {
+  /** The tables and their filters at one moment. Any thread may use it. */
+  public static final class View {
+    private final List<LineTable> tables;
+    private final @Nullable IdFilter[] filters;
+
+    private View(List<LineTable> tables, Map<LineTable, IdFilter> byTable) {
+      this.tables = tables;
+      filters = tables.stream().map(byTable::get).toArray(IdFilter[]::new);
+    }
+
+    /** The tables that may have jobs of the line within a range of numbers, in order. */
+    public List<LineTable> tablesWith(Line line, long from, long to) {
+      List<LineTable> found = new ArrayList<>();
+      long fingerprint = line.fingerprint();
+      for (int at = 0; at < filters.length; at++) {
+        LineTable table = tables.get(at);
+        IdFilter filter = filters[at];
+        if (table.row().last() >= from
+            && table.row().first() < to
+            && (filter == null || filter.mayContain(fingerprint))) {
+          found.add(table);
+        }
+      }
+      return found;
+    }
+  }
+
   private final FilterBudget budget;
   private final ReadGate gate;
   private final Map<LineTable, IdFilter> byTable = new HashMap<>();
   private List<LineTable> all = List.of();
+  private View view = new View(all, byTable);
   private long lines;
   private boolean loading;
   private boolean wanted;
@@ -26,19 +55,8 @@ public final class LineFilters {
     this.gate = gate;
   }
 
-  /** The tables that may have jobs of the line within a range of numbers, in order. */
-  public List<LineTable> tablesWith(Line line, long from, long to) {
-    List<LineTable> found = new ArrayList<>();
-    long fingerprint = line.fingerprint();
-    for (LineTable table : all) {
-      if (table.row().last() >= from && table.row().first() < to) {
-        IdFilter filter = byTable.get(table);
-        if (filter == null || filter.mayContain(fingerprint)) {
-          found.add(table);
-        }
-      }
-    }
-    return found;
+  public View view() {
+    return view;
   }
 
   public void want(boolean leading) {
@@ -57,6 +75,7 @@ public final class LineFilters {
     budget.count(linesNow - lines);
     lines = linesNow;
     byTable.keySet().retainAll(new HashSet<>(tables));
+    view = new View(all, byTable);
     if (!loading) {
       tables.stream()
           .filter(this::needsFilter)

@@ -23,6 +23,7 @@ public final class Notes {
   private long droppedBelowRound;
   private long passedMillis;
   private long numberedBelow;
+  private long turnsShared;
 
   /** A note that was stored as such shows that the cluster has format 5. */
   private boolean storesNotes;
@@ -63,6 +64,7 @@ public final class Notes {
       }
       case Note.SqsSend _ -> {}
       case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
+      case Note.TurnsShared(long queueBits) -> turnsShared |= queueBits;
       case Allowance next ->
           allowances.compute(next.queue(), (_, _) -> next.isNone() ? null : next);
     }
@@ -104,6 +106,10 @@ public final class Notes {
     return numberedBelow;
   }
 
+  public long turnsShared() {
+    return turnsShared;
+  }
+
   public Allowance allowanceOf(String queue) {
     Allowance allowance = allowances.get(queue);
     return allowance != null ? allowance : Allowance.none(queue);
@@ -122,6 +128,9 @@ public final class Notes {
     }
     if (passedMillis > 0) {
       notes.add(new Note.TimePassed(passedMillis));
+    }
+    if (turnsShared != 0) {
+      notes.add(new Note.TurnsShared(turnsShared));
     }
     if (numberedBelow > 0) {
       notes.add(new Note.Numbered(numberedBelow));
