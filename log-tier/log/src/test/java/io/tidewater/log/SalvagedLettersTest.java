@@ -165,6 +165,7 @@ class SalvagedLettersTest {
                     row.kept(),
                     null,
                     null,
+                    null,
                     null))));
     index.write(rows);
     cluster.host(3).start();

@@ -117,8 +117,8 @@ final class Lanes {
   /** Makes every cold job be found again, wherever the cursors stand. */
   void rescanCold() {
     overflowing = false;
-    store.forEachColdType(
-        (name, tally) -> lane(name).rewind(tally.plain() > 0, tally.timed() + tally.leased() > 0));
+    store.forEachColdType((name, tally) ->
+        lane(name).rewind(tally.mayHavePlain(), tally.timed() + tally.leased() > 0));
     if (!store.listsAllColdTypes()) {
       forEach(Lane::markPartial);
       coldAlarms.watchFrom(clock.wallMillis());

@@ -4,6 +4,7 @@ import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.TenantReads;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Position;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
@@ -156,6 +157,12 @@ final class Relay implements ShardLeader.Listener {
       peeks.coldJobLeft();
     }
     lanes.remove(resident);
+  }
+
+  @Override
+  public boolean willComeTo(JobRef job) {
+    Lane lane = lanes.existingLane(job.name());
+    return lane != null && lane.coldPlainFrom().compareTo(Position.of(null, job.sequence())) <= 0;
   }
 
   @Override

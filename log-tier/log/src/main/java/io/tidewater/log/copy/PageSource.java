@@ -107,7 +107,9 @@ public final class PageSource {
           jobs.add(job);
           bytes +=
               (sequence >= request.haveBelow() ? job.length() : 0)
-                  + (job.status() == null ? 64 : job.encodedBytes());
+                  + (job.status() == null && sequence >= request.haveBelow()
+                      ? 64
+                      : job.encodedBytes());
         }
       }
       return jobs;
@@ -130,6 +132,9 @@ public final class PageSource {
         }
         if (job.status() != null) {
           statuses.add(job);
+        } else if (job.sequence() < request.haveBelow()) {
+          // It has had its turn, and the asker may still have it as blocked.
+          statuses.add(job.with(job.statusOrInitial()));
         }
       }
       byte[] present = Bitmaps.toBytes(sequences.bitmap(request.from(), to));

@@ -234,7 +234,7 @@ public final class LaneReads {
 
   private void addIfDue(Rows.@Nullable Lane lane, long nowMillis, List<TypeName> due)
       throws IOException {
-    if (lane != null && (lane.tally().plain() > 0 || hasTimedDue(lane, nowMillis))) {
+    if (lane != null && (lane.tally().mayHavePlain() || hasTimedDue(lane, nowMillis))) {
       due.add(lane.name());
     }
   }

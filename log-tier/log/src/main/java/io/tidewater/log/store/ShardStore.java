@@ -384,12 +384,27 @@ public final class ShardStore {
       if (file == null) {
         return;
       }
+      if (turnsPlain(file, changed)) {
+        cold.unblock(file, changed.sequence(), logIndex);
+        if (listener != null) {
+          listener.evicted(changed.with(null));
+        }
+        return;
+      }
       cold.setStatus(file, changed.sequence(), status, logIndex);
       before = cold.putUnflushed(changed);
     }
     if (listener != null) {
       listener.changed(before, changed);
     }
+  }
+
+  /** Both forms mean the same, so each replica may choose for itself. */
+  private boolean turnsPlain(SpillFile file, JobRef job) {
+    return !job.isLeased()
+        && file.isPlainButBlocked(job.sequence())
+        && job.with(null).statusOrInitial().equals(job.status())
+        && (listener == null || listener.willComeTo(job));
   }
 
   private void finish(long sequence) {

@@ -17,6 +17,11 @@ public interface StoreListener {
   /** {@code before} is null unless the job was resident. */
   void removed(long sequence, @Nullable JobRef before);
 
+  /** Whether its reads of the lane's plain cold jobs have yet to pass this one's place. */
+  default boolean willComeTo(JobRef job) {
+    return true;
+  }
+
   /** The job is no longer resident: the index has it. */
   void evicted(JobRef job);
 

@@ -175,7 +175,7 @@ public final class StoreReads {
   private void scanLane(Rows.@Nullable Lane lane, Scan scan, BiConsumer<Stretch, Stretch> done) {
     long now = store.storage().platform().clock().wallMillis();
     boolean readPlain =
-        lane != null && lane.tally().plain() > 0 && !scan.plainFrom().equals(Position.END);
+        lane != null && lane.tally().mayHavePlain() && !scan.plainFrom().equals(Position.END);
     boolean hasTimed = lane != null && lane.tally().timed() + lane.tally().leased() > 0;
     boolean timedDue = hasTimed && scan.timedFrom().atMillis() <= now;
     Stretch noPlain = new Stretch(List.of(), Position.END);
@@ -242,6 +242,7 @@ public final class StoreReads {
         file != null
             && (row.status() == null
                 ? !file.withStatus().contains(file.bit(sequence))
+                    && !file.blocked().contains(file.bit(sequence))
                 : !store.cold().unflushed().containsKey(sequence));
     return belongs ? store.cold().current(row, name) : null;
   }

@@ -20,8 +20,10 @@ import io.tidewater.platform.Index;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
@@ -54,6 +56,7 @@ final class CheckpointWriter {
 
   private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
   private final List<Place> spilledPlaces = new ArrayList<>();
+  private final Set<Line> linesWithBlocked = new HashSet<>();
   private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
 
@@ -166,6 +169,9 @@ final class CheckpointWriter {
     List<Rows.Stored> survivors = new ArrayList<>();
     for (CheckpointPlan.Touched touched : files) {
       SpillFile file = touched.copy();
+      if (!file.asPlain().isEmpty()) {
+        recountAsPlain(index.slots().turnedPlain(file));
+      }
       if (file.live().isEmpty() || plan.rewrite().contains(touched.file())) {
         survivors.addAll(index.slots().locate(file.sequencesOf(file.live())));
         changes.add(index.deleteFile(file.id()));
@@ -177,6 +183,21 @@ final class CheckpointWriter {
       }
     }
     return survivors;
+  }
+
+  private void recountAsPlain(long[] jobs) throws IOException {
+    LongHashSet above = strays.among(jobs);
+    index
+        .slots()
+        .visitBrief(
+            jobs,
+            (row, at) -> {
+              long sequence = row.sequenceAt(at);
+              uncount(sequence, row.laneAt(at), row.lengthAt(at), null, above.contains(sequence));
+              lanes.count(row.laneAt(at), row.lengthAt(at), null, 1);
+              lanes.countBySide(
+                  sequence, above.contains(sequence), row.laneAt(at), row.lengthAt(at), null, 1);
+            });
   }
 
   /** The files are copies, in order. */
@@ -299,6 +320,10 @@ final class CheckpointWriter {
     }
     if (isJustBlocked(ref)) {
       file.addJustBlocked(ref.sequence(), job.statusIndex());
+      // A lane's reads would have to pass over all of a long line. Tenants' turns never come back.
+      if (ref.tenantIfAny() == null && linesWithBlocked.add(Line.of(ref))) {
+        file.asPlain().add(file.bit(ref.sequence()));
+      }
     } else if (ref.status() != null) {
       file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
     }
@@ -307,7 +332,7 @@ final class CheckpointWriter {
         ref.hash(),
         lanes.numberOf(ref.name()),
         ref.enqueuedAtMillis(),
-        ref.status() == null,
+        ref.status() == null || file.isPlain(ref.sequence()),
         ref.tenantIfAny());
   }
 

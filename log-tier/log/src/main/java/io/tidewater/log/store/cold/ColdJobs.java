@@ -211,12 +211,21 @@ public final class ColdJobs {
     markDirty(file);
   }
 
-  /** The file's jobs whose status was set after a log index, and possibly others that have one. */
+  /** For a job that is {@linkplain SpillFile#isPlainButBlocked plain but blocked}. */
+  public void unblock(SpillFile file, long sequence, long logIndex) {
+    file.unblock(sequence, logIndex);
+    history.add(sequence, logIndex);
+    markDirty(file);
+  }
+
+  /** The file's jobs whose status was set after a log index, and possibly others. */
   public RoaringBitmap changedSince(long logIndex, SpillFile file) {
     if (file.statusIndex() <= logIndex) {
       return new RoaringBitmap();
     }
-    RoaringBitmap jobs = RoaringBitmap.and(file.withStatus(), file.live());
+    RoaringBitmap jobs = RoaringBitmap.andNot(file.asPlain(), file.blocked());
+    jobs.or(file.withStatus());
+    jobs.and(file.live());
     if (file.historyIndex() <= logIndex) {
       history.keepChangedSince(logIndex, jobs, file.first());
     }

@@ -43,7 +43,7 @@ public record JobRef(
     return new JobKey(hash, sequence);
   }
 
-  public JobRef with(Status changed) {
+  public JobRef with(@Nullable Status changed) {
     return new JobRef(
         sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0, tenantIfAny, keyed);
   }

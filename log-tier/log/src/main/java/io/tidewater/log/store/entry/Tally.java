@@ -69,6 +69,11 @@ public record Tally(
     return blockedJobs == null ? 0 : blockedJobs;
   }
 
+  /** A blocked job can turn plain before the tally hears of it. */
+  public boolean mayHavePlain() {
+    return plain + blocked() > 0;
+  }
+
   private @Nullable Long standInBytesPlus(long more) {
     long sum = bytes - jobBytes() + more;
     return sum == 0 ? null : sum;

@@ -116,12 +116,16 @@ public final class Rows {
       @Extension(31) @Nullable Kept kept,
       @Extension(450) byte @Nullable [] salvaged,
       @Extension(705) byte @Nullable [] inLine,
-      @Extension(706) byte @Nullable [] blocked) {}
+      @Extension(706) byte @Nullable [] blocked,
+      @Extension(881) byte @Nullable [] asPlain) {}
 
   /** The segments of the log, ascending, in which a spill's jobs lie in place of a file. */
   public record Kept(long[] segments, int segmentBytes) {}
 
-  /** Where a job lies in its file. {@code plain}: it had no status when the file was written. */
+  /**
+   * Where a job lies in its file. {@code plain}: it had no status when the file was written, or is
+   * filed {@linkplain SpillFile#asPlain as if so}.
+   */
   public record Slot(
       long sequence,
       long hash,

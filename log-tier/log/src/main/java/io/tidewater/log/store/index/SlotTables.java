@@ -180,6 +180,15 @@ public final class SlotTables {
         : null;
   }
 
+  /** The jobs that the index counts as blocked, and that are plain in this later copy. */
+  public long[] turnedPlain(SpillFile copy) {
+    SlotTable table = Objects.requireNonNull(tableOf(tables, copy.first()));
+    RoaringBitmap jobs = RoaringBitmap.andNot(table.blocked(), copy.blocked());
+    jobs.and(copy.live());
+    jobs.andNot(copy.withStatus());
+    return copy.sequencesOf(jobs);
+  }
+
   public boolean mayHaveStatusRow(long sequence) {
     SlotTable table = tableOf(tables, sequence);
     return table != null && table.withStatus().contains((int) (sequence - table.first()));

@@ -38,6 +38,12 @@ public final class SpillFile {
   /** One that is not also {@link #withStatus} is {@linkplain Status#justBlocked just blocked}. */
   private final RoaringBitmap blocked;
 
+  /**
+   * Those that were just blocked when spilled, and lie among their lanes' plain jobs all the same.
+   * Their turns need no status. It is only added to, before any copy shares it.
+   */
+  private final RoaringBitmap asPlain;
+
   /** It is not stored, so it starts as every job that waits or runs with a status. */
   private final RoaringBitmap maybeLeased;
 
@@ -87,6 +93,7 @@ public final class SpillFile {
     expiring = orEmpty(row.expiring());
     inLine = orEmpty(row.inLine());
     blocked = orEmpty(row.blocked());
+    asPlain = orEmpty(row.asPlain());
     maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered, blocked));
     maybeLeased.or(ending());
     sweptAtMillis = nowMillis;
@@ -116,6 +123,7 @@ public final class SpillFile {
     expiring = original.expiring.clone();
     inLine = original.inLine.clone();
     blocked = original.blocked.clone();
+    asPlain = original.asPlain;
     maybeLeased = original.maybeLeased.clone();
     counted = original.counted;
   }
@@ -178,6 +186,10 @@ public final class SpillFile {
     return blocked;
   }
 
+  public RoaringBitmap asPlain() {
+    return asPlain;
+  }
+
   public RoaringBitmap maybeLeased() {
     return maybeLeased;
   }
@@ -232,7 +244,8 @@ public final class SpillFile {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
         new Rows.File(
-            id, first, last, bytes, bytes, 0, none, none, none, none, null, kept, null, null, null),
+            id, first, last, bytes, bytes, 0, none, none, none, none, null, kept, null, null, null,
+            null),
         nowMillis);
   }
 
@@ -257,7 +270,8 @@ public final class SpillFile {
         kept,
         dead.isEmpty() || !marksSalvaged ? null : Bitmaps.toBytes(salvaged),
         unlessEmpty(inLine),
-        unlessEmpty(blocked));
+        unlessEmpty(blocked),
+        unlessEmpty(RoaringBitmap.and(asPlain, live)));
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
@@ -319,9 +333,21 @@ public final class SpillFile {
     statusIndex = Math.max(statusIndex, index);
   }
 
-  /** Whether its record says all about it. */
+  /** Whether its slot belongs among the plain ones. */
   public boolean isPlain(long sequence) {
-    return !withStatus.contains(bit(sequence)) && !blocked.contains(bit(sequence));
+    int bit = bit(sequence);
+    return !withStatus.contains(bit) && (!blocked.contains(bit) || asPlain.contains(bit));
+  }
+
+  /** Whether its bit is all that keeps it from being a plain job. */
+  public boolean isPlainButBlocked(long sequence) {
+    return blocked.contains(bit(sequence)) && isPlain(sequence);
+  }
+
+  /** For such a job. */
+  public void unblock(long sequence, long index) {
+    blocked.remove(bit(sequence));
+    statusIndex = Math.max(statusIndex, index);
   }
 
   public void finish(long sequence) {
@@ -376,6 +402,7 @@ public final class SpillFile {
     expiring.or(RoaringBitmap.addOffset(old.expiring, shift));
     inLine.or(RoaringBitmap.addOffset(old.inLine, shift));
     blocked.or(RoaringBitmap.addOffset(old.blocked, shift));
+    asPlain.or(RoaringBitmap.addOffset(old.asPlain, shift));
     maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));
     statusIndex = Math.max(statusIndex, old.statusIndex);
   }
