@@ -39,8 +39,8 @@ public record Policy(
 
   /** A label can hold any text, so one that is no period counts as absent. */
   public long retentionSeconds() {
-    String text = labels == null ? "" : labels.getOrDefault(RETENTION_LABEL, "");
-    long seconds = text.matches("\\d{1,12}") ? Long.parseLong(text) : 0;
+    String text = labels == null ? null : labels.get(RETENTION_LABEL);
+    long seconds = text != null && text.matches("\\d{1,12}") ? Long.parseLong(text) : 0;
     return seconds > 0 ? seconds : RETENTION_SECONDS_DEFAULT;
   }
 

@@ -346,6 +346,7 @@ public final class SpillFile {
 
   /** For such a job. */
   public void unblock(long sequence, long index) {
+    blocked.removeRunCompression();
     blocked.remove(bit(sequence));
     statusIndex = Math.max(statusIndex, index);
   }
@@ -355,6 +356,7 @@ public final class SpillFile {
     if (counted == null) {
       // Runs suit a file that waits. With scattered holes they are larger than bits, and slower.
       live.removeRunCompression();
+      inLine.removeRunCompression();
       counted = live.clone();
     }
     check(live.checkedRemove(bit), "a job finishes once", this);
@@ -380,6 +382,7 @@ public final class SpillFile {
     set(salvaged, bit, status.isSalvaged());
     set(remembered, bit, status.isNoJob());
     set(expiring, bit, status.hasOwnDeadline());
+    blocked.removeRunCompression();
     set(blocked, bit, status.isBlocked());
     if (!status.keepsPlace()) {
       inLine.remove(bit);
