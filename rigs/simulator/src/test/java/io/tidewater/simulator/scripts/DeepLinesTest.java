@@ -10,6 +10,8 @@ import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Call.Action;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.simulator.load.NativeCalls;
 import io.tidewater.world.World;
 import java.util.ArrayDeque;
@@ -88,8 +90,51 @@ class DeepLinesTest {
             lines.values().stream().flatMap(line -> line.stream().limit(3)).toList());
 
     setConcurrency(1);
-    sendAll(three.stream().map(job -> new Call.Report(job, Action.RELEASE, null, "")).toList());
+    release(three);
     assertThat(pollAll()).map(Offer::name).containsExactlyInAnyOrderElementsOf(heads());
+  }
+
+  /**
+   * The new leader has only ever seen a concurrency of one, and its walk is slow to take turns
+   * back.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aNewLeaderKnowsThatTurnsWereOnceShared(long seed) {
+    start(seed);
+    setConcurrency(3);
+    List<Offer> three = pollAll();
+    setConcurrency(1);
+    await(nodes.split());
+    await(nodes.cutPower());
+    List<Name> heads = heads();
+    release(three.stream().filter(job -> !heads.contains(job.name())).toList());
+    assertThat(pollAll()).isEmpty();
+  }
+
+  /** With no worker, such a turn changes only a bit, which copies and counts must follow too. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void turnsOfColdJobsLastThroughSplitsMovesAndRestarts(long seed) {
+    start(seed);
+    for (Supplier<CompletableFuture<?>> fault :
+        List.<Supplier<CompletableFuture<?>>>of(nodes::split, nodes::move, nodes::killOne)) {
+      enqueue(JOBS / 2);
+      for (CompletableFuture<?> over = fault.get(); !over.isDone(); world.runFor(10)) {
+        List<Name> some = heads().stream().filter(_ -> world.random().nextInt(100) == 0).toList();
+        sendAll(some.stream().map(head -> new Call.Cancel(head, null)).toList());
+        some.forEach(this::forget);
+      }
+    }
+    world.runFor(5_000);
+    assertThat(blockedCount())
+        .isEqualTo(lines.values().stream().mapToLong(line -> line.size() - 1).sum());
+    await(nodes.cutPower());
+    while (!lines.isEmpty()) {
+      List<Offer> offers = poll(100, 3_000L);
+      offers.forEach(this::assertIsNext);
+      finish(offers);
+    }
   }
 
   /** With slow reads, the cancellations commit before their lines have been read. */
@@ -148,6 +193,17 @@ class DeepLinesTest {
       }
     }
     sendAll(reports);
+  }
+
+  private long blockedCount() {
+    var reply =
+        await(nodes.call(core -> core.control(id -> new ControlRequest.GetStats(id, true, true))));
+    return ((ControlReply.Stats) reply)
+        .stats().logTypes().stream().mapToLong(type -> type.blocked()).sum();
+  }
+
+  private void release(List<Offer> jobs) {
+    sendAll(jobs.stream().map(job -> new Call.Report(job, Action.RELEASE, null, "")).toList());
   }
 
   private void forget(Name job) {
