@@ -55,6 +55,9 @@ final class Lane {
   /** The dispatcher has been told that jobs wait here. */
   private boolean announced;
 
+  /** Jobs that have come back to their places since its last review. */
+  private int returned;
+
   /** As of its last review. */
   private boolean due;
 
@@ -97,8 +100,8 @@ final class Lane {
     }
     if (job.status() == null) {
       residentPlain.add(job.sequence());
-    } else {
-      residentLike(job).add(job);
+    } else if (residentLike(job).add(job) && job.isBackInPlace()) {
+      returned++;
     }
     if (!announced || job.status() != null || residentPlain.first() == job.sequence()) {
       changed();
@@ -191,8 +194,8 @@ final class Lane {
 
   private long firstResidentTimedAtMillis() {
     return Math.min(
-        residentDelayed.isEmpty() ? Long.MAX_VALUE : residentDelayed.first().atMillis(),
-        residentRetries.isEmpty() ? Long.MAX_VALUE : residentRetries.first().atMillis());
+        residentDelayed.isEmpty() ? Long.MAX_VALUE : residentDelayed.first().dueAtMillis(),
+        residentRetries.isEmpty() ? Long.MAX_VALUE : residentRetries.first().dueAtMillis());
   }
 
   /** The job waits, and only the index describes it. */
@@ -387,7 +390,19 @@ final class Lane {
 
   Waiting asWaiting(long nowMillis) {
     long oldest = oldestDueAtMillis(nowMillis);
-    return new Waiting(name, oldest == 0 ? nowMillis : oldest, hasTenants() ? true : null);
+    return new Waiting(
+        name,
+        oldest == 0 ? nowMillis : oldest,
+        hasTenants() ? true : null,
+        returned > 0 ? returned : null);
+  }
+
+  boolean hasReturned() {
+    return returned > 0;
+  }
+
+  void forgetReturned() {
+    returned = 0;
   }
 
   /** Whether only a read can tell how old it is, or find a lease that has ended. */

@@ -211,7 +211,8 @@ final class Lanes {
     if (lane.setDue(due)) {
       lane.queue().setDue(lane, due);
     }
-    if (due != lane.isAnnounced() && target != null && lane.queue().feeds(target)) {
+    boolean isNews = due != lane.isAnnounced() || (due && lane.hasReturned());
+    if (isNews && target != null && lane.queue().feeds(target)) {
       lane.setAnnounced(due);
       if (due) {
         target.announce(lane.asWaiting(nowMillis));
@@ -221,6 +222,7 @@ final class Lanes {
     } else if (!due) {
       lane.setAnnounced(false);
     }
+    lane.forgetReturned();
     if (due || dueAt == Long.MAX_VALUE) {
       alarms.cancel(lane);
     } else {

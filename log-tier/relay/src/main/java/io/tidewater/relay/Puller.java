@@ -361,13 +361,13 @@ final class Puller {
 
   private static @Nullable Source oldestDue(List<Source> sources, long nowMillis) {
     Source oldest = null;
-    long oldestAt = Long.MAX_VALUE;
+    JobRef first = null;
     for (Source source : sources) {
       if (source.head != null
           && source.head.isDue(nowMillis)
-          && source.head.atMillis() < oldestAt) {
+          && (first == null || JobRef.BY_DUE_TIME.compare(source.head, first) < 0)) {
         oldest = source;
-        oldestAt = source.head.atMillis();
+        first = source.head;
       }
     }
     return oldest;
@@ -378,7 +378,13 @@ final class Puller {
       Past past = state.past();
       Long expiresFrom = Status.expiryClockOf(state.payload());
       return new Relayed(
-          ref.key(), past.attempts(), past.losses(), ref.atMillis(), job, expiresFrom);
+          ref.key(),
+          past.attempts(),
+          past.losses(),
+          ref.dueAtMillis(),
+          job,
+          expiresFrom,
+          past.placeMillis() == null ? null : true);
     }
     return new Relayed(ref.key(), 0, 0, ref.atMillis(), job);
   }

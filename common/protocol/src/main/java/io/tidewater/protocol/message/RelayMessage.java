@@ -215,7 +215,8 @@ public sealed interface RelayMessage extends Message {
   /**
    * {@code attempts} have been charged, and {@code sharedLosses} more leases were lost along with
    * others of their worker. {@code dueAtMillis} is when it last fell due. Its expiry counts from
-   * then, or from {@code expiresFromMillis} if that is given.
+   * then, or from {@code expiresFromMillis} if that is given. One that {@code hasReturned} was
+   * given up or lost, and has waited in line already.
    */
   record Relayed(
       JobKey key,
@@ -223,7 +224,8 @@ public sealed interface RelayMessage extends Message {
       int sharedLosses,
       long dueAtMillis,
       Job job,
-      @Extension(93) @Nullable Long expiresFromMillis) {
+      @Extension(93) @Nullable Long expiresFromMillis,
+      @Extension(value = 831, advisory = true) @Nullable Boolean hasReturned) {
     /** Most workers die of something other than a job, so one loss proves nothing. */
     public static final int LOSSES_OF_A_SUSPECT = 2;
 
@@ -231,7 +233,7 @@ public sealed interface RelayMessage extends Message {
     public static final int SHARED_LOSSES_MAX = 8;
 
     public Relayed(JobKey key, int attempts, int sharedLosses, long dueAtMillis, Job job) {
-      this(key, attempts, sharedLosses, dueAtMillis, job, null);
+      this(key, attempts, sharedLosses, dueAtMillis, job, null, null);
     }
 
     public boolean isSuspect() {
@@ -247,13 +249,19 @@ public sealed interface RelayMessage extends Message {
    */
   record ForeignLeases(TypeName name, int holder, int count, long sinceMillis) {}
 
-  /** {@code hasTenants}: its jobs are taken in turns, and not by age. */
+  /**
+   * A lane has jobs due.
+   *
+   * @param hasTenants its jobs are taken in turns, and not by age
+   * @param returned how many have just come back, to places ahead of those that were sent
+   */
   record Waiting(
       TypeName name,
       long oldestDueAtMillis,
-      @Extension(value = 747, advisory = true) @Nullable Boolean hasTenants) {
+      @Extension(value = 747, advisory = true) @Nullable Boolean hasTenants,
+      @Extension(value = 832, advisory = true) @Nullable Integer returned) {
     public Waiting(TypeName name, long oldestDueAtMillis) {
-      this(name, oldestDueAtMillis, null);
+      this(name, oldestDueAtMillis, null, null);
     }
   }
 

@@ -206,7 +206,7 @@ public final class Intake {
       case Lease lease -> leases.recordOrRelease(lease, now);
       case BufferedJob job -> {
         prefetcher.giveBack(job);
-        job.lane().backlog().wantBack(job.session());
+        job.lane().backlog().wantBack(job.session(), 1);
         prefetcher.consider(job.type(), now);
       }
     }
@@ -333,6 +333,11 @@ public final class Intake {
   }
 
   private void noteWaiting(Session session, Waiting waiting, Victims victims, long now) {
+    JobType known = catalog.find(waiting.name());
+    // Where tenants take turns the buffer is short, and a pull need not bring those jobs.
+    if (known != null && waiting.returned() != null && waiting.hasTenants() == null) {
+      known.lane(waiting.name().priority()).backlog().wantBack(session, waiting.returned());
+    }
     // The answer to an open pull will say whether any are left.
     if (session.recalled() || session.openPulls().containsKey(waiting.name())) {
       return;

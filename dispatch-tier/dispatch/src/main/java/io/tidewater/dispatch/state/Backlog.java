@@ -44,7 +44,9 @@ public final class Backlog {
   /** The session whose jobs a look for retries has shown to be oldest, which is pulled next. */
   private int laggard = -1;
 
-  /** By session, how many jobs went back for their new payloads, and are to be pulled at once. */
+  /**
+   * By session, how many jobs have places ahead of the buffered ones, and are to be pulled at once.
+   */
   private @Nullable Int2IntHashMap wantedBack;
 
   /** Jobs asked for, plus pulled ones still buffered. */
@@ -115,10 +117,10 @@ public final class Backlog {
     return aheadJobs <= windowJobs / 2;
   }
 
-  /** Were it to wait until the buffer runs low, the next edit could always come before its turn. */
-  public void wantBack(Session session) {
+  /** For jobs that were given up or lost, or went back for their new payloads. */
+  public void wantBack(Session session, int jobs) {
     wantedBack = wantedBack == null ? new Int2IntHashMap(0) : wantedBack;
-    wantedBack.put(session.index(), wantedBack.get(session.index()) + 1);
+    wantedBack.put(session.index(), wantedBack.get(session.index()) + jobs);
   }
 
   /** A session that can be pulled and has a job that is wanted back; else -1. */
@@ -252,7 +254,7 @@ public final class Backlog {
     nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
     if (got == 0 && pulled.nextBytes() > 0 && !isRunningLow()) {
       // What was wanted back has grown.
-      wantBack(session);
+      wantBack(session, 1);
     }
     // A shard whose jobs are older than the last one's goes again, so that ages stay level.
     if (got == 0 || (!hasTenants && pulled.oldestDueAtMillis() < oldestDueAtMillis)) {

@@ -14,7 +14,7 @@ public final class BufferedJob extends HeldJob {
   private final long arrivedAt;
 
   /** When its wait began, which for a pulled job was in the log. */
-  private final long dueAt;
+  private long dueAt;
 
   /** See {@link Rounds}. */
   private long round;
@@ -69,6 +69,15 @@ public final class BufferedJob extends HeldJob {
 
   long dueAt() {
     return dueAt;
+  }
+
+  /** A type is judged by the wait of its first job, which must not hide that of the next. */
+  void standBefore(BufferedJob next) {
+    dueAt = Math.min(dueAt, next.dueAt);
+  }
+
+  boolean hasReturned() {
+    return relayed.hasReturned() != null;
   }
 
   @Nullable BufferedJob older() {

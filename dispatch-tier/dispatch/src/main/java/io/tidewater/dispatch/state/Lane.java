@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One priority of a type: its backlog, and its buffered jobs. Those stand in order of arrival,
- * except that tenants take turns.
+ * except that tenants take turns, and that jobs which were given up or lost go first.
  */
 public final class Lane {
   public static final int BYTES = 256;
@@ -22,6 +22,9 @@ public final class Lane {
   private int buffered;
   private @Nullable BufferedJob oldest;
   private @Nullable BufferedJob newest;
+
+  /** The last of those that were put first because they have returned. */
+  private @Nullable BufferedJob lastReturned;
 
   /** Null until two tenants have jobs here at once. */
   private @Nullable Rounds rounds;
@@ -95,12 +98,20 @@ public final class Lane {
       rounds = new Rounds(oldest);
     }
     boolean failing = type.breaker().isOpen();
-    BufferedJob before = rounds == null || failing ? placeByTime(job, failing) : rounds.add(job);
+    boolean goesFirst = job.hasReturned() && !failing;
+    BufferedJob before =
+        goesFirst
+            ? lastReturned
+            : rounds == null || failing ? placeByTime(job, failing) : rounds.add(job);
     BufferedJob after = before == null ? oldest : before.newer();
     job.linkBetween(before, after);
     oldest = before == null ? job : oldest;
     newest = after == null ? job : newest;
-    if (rounds != null && failing) {
+    if (goesFirst) {
+      lastReturned = job;
+      job.standBefore(Objects.requireNonNullElse(after, job));
+    }
+    if (rounds != null && (failing || goesFirst)) {
       rounds.addLinked(job);
     }
   }
@@ -125,6 +136,7 @@ public final class Lane {
     }
     oldest = job.older() == null ? job.newer() : oldest;
     newest = job.newer() == null ? job.older() : newest;
+    lastReturned = job == lastReturned ? job.older() : lastReturned;
     job.unlink();
     buffered--;
     rounds = buffered == 0 ? null : rounds;

@@ -40,11 +40,20 @@ final class Deadlines implements Proposals.Watcher {
     this.policies = policies;
   }
 
+  /** When time alone next changes the job. */
+  long of(JobRef job) {
+    return job.hasOwnDeadline()
+            && job.state() instanceof Waiting waiting
+            && waiting.awaitsItsPlace()
+        ? Math.min(waiting.dueAtMillis(), endOf(job))
+        : endOf(job);
+  }
+
   /**
    * When the job expires unless it starts, or the lease that outlives it is over. Else {@link
    * #NEVER}.
    */
-  long of(JobRef job) {
+  long endOf(JobRef job) {
     long policyMillis = policies.get().expiresInMillis(job.name());
     if (policyMillis == 0 && !job.hasOwnDeadline()) {
       return NEVER;

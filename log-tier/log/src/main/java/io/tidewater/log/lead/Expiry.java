@@ -15,9 +15,9 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Tells jobs that their time is up: those that have not started in time, and those whose leases
- * have run out unwatched. One that a dispatcher holds may be starting, or be renewed, so it waits
- * until the dispatcher has given it back.
+ * Tells jobs that their time is up: those that have not started in time, those whose leases have
+ * run out unwatched, and lost ones that are due to go back to their places. One that a dispatcher
+ * holds may be starting, or be renewed, so it waits until the dispatcher has given it back.
  */
 public final class Expiry {
 
@@ -65,7 +65,7 @@ public final class Expiry {
   }
 
   public boolean isOverdue(JobRef job) {
-    long deadline = deadlines.of(job);
+    long deadline = deadlines.endOf(job);
     return deadline != Deadlines.NEVER && deadline <= clock.wallMillis();
   }
 

@@ -67,6 +67,10 @@ public record Decision(boolean accepted, Change change, Count count, @Nullable L
     return to(new Become(state));
   }
 
+  Decision making(Change other) {
+    return new Decision(accepted, other, count, leaseEnd);
+  }
+
   Decision counting(Count counted) {
     return new Decision(accepted, change, counted, leaseEnd);
   }

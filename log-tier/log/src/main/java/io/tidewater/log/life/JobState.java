@@ -28,11 +28,17 @@ public sealed interface JobState {
    * second, and most end sooner.
    *
    * @param hold null if it has only its payload's delay, or a backoff that ends when it is due
+   * @param isBackInPlace it has fallen due, and stands in its lane at {@link Past#placeMillis}
    */
-  record Waiting(long dueAtMillis, @Nullable Hold hold, Past past, Payload payload)
+  record Waiting(
+      long dueAtMillis, @Nullable Hold hold, Past past, Payload payload, boolean isBackInPlace)
       implements Unfinished {
     /** The part of a wait that is a snooze or a backoff, which no later payload shortens. */
     public record Hold(long untilMillis, boolean isSnooze) {}
+
+    public Waiting(long dueAtMillis, @Nullable Hold hold, Past past, Payload payload) {
+      this(dueAtMillis, hold, past, payload, false);
+    }
 
     /** How a job begins. */
     public static Waiting of(Job job) {
@@ -46,7 +52,19 @@ public sealed interface JobState {
 
     @Override
     public Waiting with(Payload changed) {
-      return new Waiting(dueAtMillis, hold, past, changed);
+      return new Waiting(dueAtMillis, hold, past, changed, isBackInPlace);
+    }
+
+    /** A lane offers a job from the time at which it stands there, so none goes back early. */
+    public boolean awaitsItsPlace() {
+      return past.placeMillis() != null && !isBackInPlace;
+    }
+
+    /** Back in its place, if it has one and is due. */
+    Waiting placedAt(long nowMillis) {
+      return awaitsItsPlace() && dueAtMillis <= nowMillis
+          ? new Waiting(dueAtMillis, hold, past, payload, true)
+          : this;
     }
 
     /** What its expiry counts from. */
@@ -126,6 +144,10 @@ public sealed interface JobState {
       Past past,
       Payload payload)
       implements Whole {
+    public Dead {
+      past = past.withPlace(null);
+    }
+
     /** For a death that is no failure of the job's. It keeps its attempts. */
     public static Dead of(Whole job, Cause cause, String error, long nowMillis) {
       Long dueAt = cause == Cause.SALVAGED ? dueAtMillisOf(job) : null;

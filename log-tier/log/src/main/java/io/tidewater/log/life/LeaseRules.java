@@ -88,10 +88,10 @@ final class LeaseRules {
                   : fail(job, fail))
               .endingLease(id, fail.permanently() ? Action.FAIL_PERMANENTLY : Action.FAIL);
       case Release release ->
-          (outdated ? rerun(job, release.snoozeMillis()) : release(job, release))
+          (outdated ? rerunInPlace(job, run, release.snoozeMillis()) : release(job, release))
               .endingLease(id, Action.RELEASE);
       case Lose lose ->
-          afterLeaseOf(job, outdated ? rerun(job, 0) : lose(job, lose))
+          afterLeaseOf(job, outdated ? rerunInPlace(job, run, 0) : lose(job, lose))
               .endingLease(id, Action.EXPIRE);
       case Complete _, Move _ ->
           rerun(job, 0).counting(Count.COMPLETED).endingLease(id, Action.COMPLETE);
@@ -143,9 +143,13 @@ final class LeaseRules {
     return new Lease(extend.run().lease().leaseId(), endsAt, length);
   }
 
-  /** With the run's attempt charged. */
+  /** With the run's attempt charged, and the place from which it started. */
   private static Past pastDuring(Unfinished job, Run run) {
-    return job instanceof Leased ? job.past() : job.past().charged(run.lease().attempt());
+    Past past = job.past();
+    return job instanceof Waiting waiting
+        ? past.charged(run.lease().attempt())
+            .withPlace(Objects.requireNonNullElse(past.placeMillis(), waiting.dueAtMillis()))
+        : past;
   }
 
   /** A lease may never reach a worker, so by itself it does not put off the job's expiry. */
@@ -164,7 +168,11 @@ final class LeaseRules {
     if (release.snoozeMillis() > 0) {
       var snooze = new Hold(after(release.snoozeMillis()), /* isSnooze= */ true);
       return become(
-          new Waiting(snooze.untilMillis(), snooze, refunded(past), payload.withClockReset()));
+          new Waiting(
+              snooze.untilMillis(),
+              snooze,
+              refunded(past).withPlace(null),
+              payload.withClockReset()));
     }
     return switch (job) {
       case Leased _ -> spare(past, payload);
@@ -182,7 +190,10 @@ final class LeaseRules {
   /** A job whose worker lived to report its failure is no longer suspected of crashing workers. */
   private Decision fail(Unfinished job, Fail fail) {
     long leaseId = fail.run().lease().leaseId();
-    var past = new Past(pastDuring(job, fail.run()).attempts(), 0, fail.error(), leaseId);
+    Past during = pastDuring(job, fail.run());
+    boolean isHandedBack = isVisibilityTimeout(leaseId) && Objects.equals(fail.waitMillis(), 0L);
+    Long place = isHandedBack ? during.placeMillis() : null;
+    var past = new Past(during.attempts(), 0, fail.error(), leaseId, place);
     return fail.permanently() ? bury(job, past) : charge(job, past, leaseId, fail.waitMillis());
   }
 
@@ -204,7 +215,7 @@ final class LeaseRules {
     Past past = job.past();
     Decision decision;
     if (job.rerunAtMillis() != null) {
-      decision = rerun(job, 0);
+      decision = become(PayloadRules.rerunFrom(job, nowMillis, past.placeMillis()));
     } else if (past.losses() < Relayed.LOSSES_OF_A_SUSPECT && !isVisibilityTimeout(leaseId)) {
       int losses = policy.isLast(past.attempts()) ? Relayed.LOSSES_OF_A_SUSPECT : past.losses() + 1;
       decision = spare(past.withLosses(losses), job.payload());
@@ -259,7 +270,9 @@ final class LeaseRules {
       return bury(job, past);
     }
     long wait = waitMillis != null ? waitMillis : isMessage ? 0 : backoffMillis(past, leaseId);
-    return become(new Waiting(after(wait), null, past, job.payload().withClockReset()))
+    // Messages that return for ever must not keep all the others waiting.
+    Past kept = policy.isLast(past.attempts()) ? past.withPlace(null) : past;
+    return become(new Waiting(after(wait), null, kept, job.payload().withClockReset()))
         .counting(Count.FAILED);
   }
 
@@ -286,7 +299,13 @@ final class LeaseRules {
     return become(
         waitMillis > 0
             ? PayloadRules.rerunHeldUntil(job, after(waitMillis))
-            : PayloadRules.rerunFrom(job, nowMillis));
+            : PayloadRules.rerunFrom(job, nowMillis, null));
+  }
+
+  private Decision rerunInPlace(Unfinished job, Run run, long waitMillis) {
+    return waitMillis > 0
+        ? rerun(job, waitMillis)
+        : become(PayloadRules.rerunFrom(job, nowMillis, pastDuring(job, run).placeMillis()));
   }
 
   /** The clock rounds down, so a wait gains a millisecond in order never to end early. */

@@ -62,15 +62,19 @@ public final class Lifecycle {
   /** The same arguments always give the same decision. */
   public static Decision decide(JobState job, JobEvent event, JobPolicy policy, long nowMillis) {
     var life = new Lifecycle(policy, nowMillis);
-    return switch (job) {
-      case Waiting waiting -> life.whenWaiting(waiting, event);
-      case Blocked blocked -> life.whenBlocked(blocked, event);
-      case Leased leased -> life.whenLeased(leased, event);
-      case Dead dead -> life.whenDead(dead, event);
-      case Ending ending -> life.whenEnding(ending, event);
-      case StandIn standIn -> whenNoJob(event, standIn.untilMillis() <= nowMillis);
-      case LaterPayload _ -> whenNoJob(event, /* isOver= */ false);
-    };
+    Decision decision =
+        switch (job) {
+          case Waiting waiting -> life.whenWaiting(waiting, event);
+          case Blocked blocked -> life.whenBlocked(blocked, event);
+          case Leased leased -> life.whenLeased(leased, event);
+          case Dead dead -> life.whenDead(dead, event);
+          case Ending ending -> life.whenEnding(ending, event);
+          case StandIn standIn -> whenNoJob(event, standIn.untilMillis() <= nowMillis);
+          case LaterPayload _ -> whenNoJob(event, /* isOver= */ false);
+        };
+    return decision.change() instanceof Become(Waiting next) && next.awaitsItsPlace()
+        ? decision.making(new Become(next.placedAt(nowMillis)))
+        : decision;
   }
 
   private Decision whenWaiting(Waiting job, JobEvent event) {
@@ -80,7 +84,8 @@ public final class Lifecycle {
       // A limited job starts only once its lease is on record, so it can still be kept from that.
       case Extend extend when extend.run().lease().slotEpoch() != null && isOverdue(job) -> REFUSED;
       case OfLease report -> leases.judge(job, report);
-      case TimeUp _ -> isOverdue(job) ? die(job, Cause.EXPIRED, "expired") : REFUSED;
+      case TimeUp _ when isOverdue(job) -> die(job, Cause.EXPIRED, "expired");
+      case TimeUp _ -> job.placedAt(nowMillis).equals(job) ? REFUSED : become(job);
       case Replace replace -> PayloadRules.replace(job, replace, policy);
       case RetryNow retry -> PayloadRules.endBackoff(job, retry, nowMillis);
       case Cancel cancel -> cancel(job, cancel);

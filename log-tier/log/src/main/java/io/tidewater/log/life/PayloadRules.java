@@ -73,18 +73,21 @@ public final class PayloadRules {
   }
 
   /** The newest payload's wait, once an older one's run has ended. Its expiry has run meanwhile. */
-  static Waiting rerunFrom(Unfinished job, long endMillis) {
+  static Waiting rerunFrom(Unfinished job, long endMillis, @Nullable Long placeMillis) {
     long dueAt = newestDueAtMillis(job);
     long fellDueAt =
         Math.max(dueAt, Objects.requireNonNullElse(job.payload().fellDueAtMillis(), 0L));
     return new Waiting(
-        Math.max(endMillis, dueAt), null, Past.NONE, job.payload().expiringFrom(fellDueAt));
+        Math.max(endMillis, dueAt),
+        null,
+        Past.NONE.withPlace(placeMillis),
+        job.payload().expiringFrom(fellDueAt));
   }
 
   /** The same in a shard that has no record of the lease, which a hold then stands for. */
   public static Waiting rerunElsewhere(Leased job) {
     long endMillis = job.lease().endsAtMillis();
-    Waiting rerun = rerunFrom(job, endMillis);
+    Waiting rerun = rerunFrom(job, endMillis, null);
     Hold hold = new Hold(endMillis, /* isSnooze= */ false);
     return new Waiting(rerun.dueAtMillis(), hold, rerun.past(), rerun.payload());
   }

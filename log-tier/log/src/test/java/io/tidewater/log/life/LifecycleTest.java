@@ -145,6 +145,13 @@ class LifecycleTest {
     }
   }
 
+  @Test
+  void aJobIsBackInItsPlaceOnlyOnceItIsDue() {
+    for (Step step : steps(step -> step.before() instanceof Waiting job && job.isBackInPlace())) {
+      assertThat(((Waiting) step.before()).dueAtMillis()).isLessThanOrEqualTo(step.nowMillis());
+    }
+  }
+
   /** {@code Settlement.tryComplete} counts on this. */
   @Test
   void theUsualCompletionAlwaysHasTheSameDecision() {
@@ -186,10 +193,20 @@ class LifecycleTest {
   }
 
   @Test
-  void soIsEveryJobsInClusterFormatFourButForADeadLettersLease() {
+  void soIsEveryJobsInClusterFormatFourButForADeadLettersLeaseAndAPlaceInLine() {
     for (Step step :
         steps(step -> step.before() instanceof Whole && !(step.before() instanceof Blocked))) {
-      JobState kept = step.before() instanceof Dead dead ? dead.under(null) : step.before();
+      JobState kept =
+          switch (step.before()) {
+            case Dead job -> job.under(null);
+            case Leased job ->
+                new Leased(
+                    job.lease(), job.rerunAtMillis(), job.past().withPlace(null), job.payload());
+            case Waiting job ->
+                new Waiting(
+                    job.dueAtMillis(), job.hold(), job.past().withPlace(null), job.payload());
+            case JobState other -> other;
+          };
       assertThat(Status.of(step.before()).inFormatFour().state()).isEqualTo(kept);
     }
   }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Simulated nodes, and a client that sends them single messages. */
@@ -110,14 +111,26 @@ final class SmallCluster {
   }
 
   EnqueueResult.Status enqueue(NewJob job) {
-    long[] serials = {++lastSerial};
+    return enqueueInOneShard(List.of(job)).getFirst().status();
+  }
+
+  /** In one request for each shard. */
+  void enqueueAtOnce(List<NewJob> jobs) {
+    jobs.stream()
+        .collect(
+            Collectors.groupingBy(job ->
+                Objects.requireNonNull(anyNode().topology().shardOf(JobKey.hashOf(job.id()))).id()))
+        .values()
+        .forEach(this::enqueueInOneShard);
+  }
+
+  private List<EnqueueResult> enqueueInOneShard(List<NewJob> jobs) {
+    long[] serials = jobs.stream().mapToLong(_ -> ++lastSerial).toArray();
     return askShard(
-            JobKey.hashOf(job.id()),
-            shard -> new ShardRequest.Enqueue(1, shard, 77, lastSerial, serials, List.of(job)),
+            JobKey.hashOf(jobs.getFirst().id()),
+            shard -> new ShardRequest.Enqueue(1, shard, 77, serials[0], serials, jobs),
             ShardReply.Enqueued.class)
-        .results()
-        .getFirst()
-        .status();
+        .results();
   }
 
   /** Pushes the jobs so far out of memory, with more than the log holds in another queue. */

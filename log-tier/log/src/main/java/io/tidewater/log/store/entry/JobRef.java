@@ -68,6 +68,16 @@ public record JobRef(
     return status != null ? status.state() : Waiting.until(enqueuedAtMillis);
   }
 
+  /** For one that waits. It stands in its lane by {@link #atMillis}, which may be earlier. */
+  public long dueAtMillis() {
+    return status != null ? status.dueAtMillis() : enqueuedAtMillis;
+  }
+
+  /** Whether it was given up or lost, and stands where it did before. */
+  public boolean isBackInPlace() {
+    return status != null && status.isBackInPlace();
+  }
+
   public long atMillis() {
     return status != null ? status.atMillis() : enqueuedAtMillis;
   }

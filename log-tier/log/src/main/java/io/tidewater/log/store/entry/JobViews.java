@@ -102,7 +102,7 @@ public final class JobViews {
         job.dueAtMillis() > sent.dueAtMillis()
             && ((view.attempts() == 0 && !keepsPlace) || view.state() == State.LEASED);
     long dueAt = hadEarlierPlace ? job.dueAtMillis() : sent.dueAtMillis();
-    Past past = hadEarlierPlace ? new Past(0, 0, view.lastError(), null) : sent.past();
+    Past past = hadEarlierPlace ? new Past(0, 0, view.lastError(), null, null) : sent.past();
     boolean isUnstarted = past.attempts() == 0;
 
     Long fellDueAt = sent.payload().fellDueAtMillis();

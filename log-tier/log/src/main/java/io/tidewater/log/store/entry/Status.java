@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * none. The store files it by its {@code kind} and {@code atMillis}. The other components mean
  * different things in different states, as docs/formats.md lists, so only this class reads them.
  *
- * @param atMillis when it is due, its lease is over, it died, or its ID is forgotten
+ * @param atMillis when it is due (or first was, if it is back in its place), its lease is over, it
+ *     died, or its ID is forgotten
  */
 public record Status(
     Kind kind,
@@ -47,7 +48,8 @@ public record Status(
     @Extension(154) @Nullable Long leaseMillis,
     @Extension(420) @Nullable Cause cause,
     @Extension(421) @Nullable After after,
-    @Extension(424) @Nullable Lease leaseOfDead) {
+    @Extension(424) @Nullable Lease leaseOfDead,
+    @Extension(830) @Nullable Place place) {
   /**
    * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} has
    * had a turn.
@@ -63,6 +65,9 @@ public record Status(
   }
 
   record Version(long sequence, long rerunAtMillis) {}
+
+  /** {@code dueAtMillis} is null until the job is back there. */
+  record Place(long millis, @Nullable Long dueAtMillis) {}
 
   /** A backup may give any number as a time, and sums of times must not overflow. */
   static final long MILLIS_MAX = 1L << 48;
@@ -108,10 +113,12 @@ public record Status(
     Payload payload = job.payload();
     Lease lease = job.lease();
     long rerunAt = job instanceof Leased leased ? orZero(leased.rerunAtMillis()) : 0;
+    Long dueAt = job instanceof Waiting waiting && waiting.isBackInPlace() ? atMillis : null;
+    Place place = past.placeMillis() == null ? null : new Place(past.placeMillis(), dueAt);
     return new Status(
         kind,
         past.attempts(),
-        atMillis,
+        place != null && dueAt != null ? place.millis() : atMillis,
         leaseIdOf(job),
         past.error(),
         past.losses() == 0 ? null : past.losses(),
@@ -122,7 +129,8 @@ public record Status(
         lease == null ? null : lease.lengthMillis(),
         job instanceof Dead dead ? dead.cause() : null,
         null,
-        job instanceof Dead ? lease : null);
+        job instanceof Dead ? lease : null,
+        place);
   }
 
   private static long leaseIdOf(Whole job) {
@@ -140,7 +148,7 @@ public record Status(
     Long length = lease == null ? null : lease.lengthMillis();
     long at = job.overAtMillis();
     return new Status(
-        Kind.ENDING, 0, at, id, "", null, null, null, null, null, length, null, null, null);
+        Kind.ENDING, 0, at, id, "", null, null, null, null, null, length, null, null, null, null);
   }
 
   private static Status ofStandIn(StandIn standIn, @Nullable Long dueAtMillis) {
@@ -158,13 +166,14 @@ public record Status(
         null,
         null,
         standIn instanceof Remembered remembered ? remembered.after() : null,
+        null,
         null);
   }
 
   private static Status bare(
       Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
     return new Status(
-        kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null,
+        kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null, null,
         null);
   }
 
@@ -186,7 +195,7 @@ public record Status(
     return new Status(
         kind,
         attempts,
-        atMillis,
+        dueAtMillis(),
         leaseId,
         error,
         sharedLosses,
@@ -195,6 +204,7 @@ public record Status(
         fellDueAtMillis,
         heldUntilMillis,
         leaseMillis,
+        null,
         null,
         null,
         null);
@@ -229,7 +239,16 @@ public record Status(
   }
 
   private Waiting waiting() {
-    return new Waiting(atMillis, hold(), past(), payload());
+    return new Waiting(dueAtMillis(), hold(), past(), payload(), isBackInPlace());
+  }
+
+  /** What {@code atMillis} was before the job went back to its place. */
+  long dueAtMillis() {
+    return place != null && place.dueAtMillis() != null ? place.dueAtMillis() : atMillis;
+  }
+
+  boolean isBackInPlace() {
+    return place != null && place.dueAtMillis() != null;
   }
 
   private @Nullable Hold hold() {
@@ -245,7 +264,12 @@ public record Status(
   private Past past() {
     boolean isFailures = kind != Kind.LEASED && leaseId != SNOOZED && leaseId != SALVAGED;
     Long failedLeaseId = isFailures ? nullIfZero(leaseId) : null;
-    return new Past(attempts, Objects.requireNonNullElse(sharedLosses, 0), error, failedLeaseId);
+    return new Past(
+        attempts,
+        Objects.requireNonNullElse(sharedLosses, 0),
+        error,
+        failedLeaseId,
+        place == null ? null : place.millis());
   }
 
   private Payload payload() {
@@ -279,7 +303,7 @@ public record Status(
         job,
         JobView.State.valueOf(kind.name()),
         attempts,
-        kind == Kind.LEASED ? lease().endsAtMillis() : atMillis,
+        kind == Kind.LEASED ? lease().endsAtMillis() : dueAtMillis(),
         error,
         heldUntilMillis,
         kind == Kind.WAITING && attempts == 0 ? fellDueAtMillis : null,
@@ -334,9 +358,10 @@ public record Status(
     return kind == Kind.ENDING || leaseOfDead != null;
   }
 
-  /** Whether a new leader must find it in order to end it in time, whatever the policies say. */
+  /** Whether a new leader must find it in order to change it in time, whatever the policies say. */
   public boolean hasOwnDeadline() {
     return mayRunOn()
+        || (kind == Kind.WAITING && place != null && !isBackInPlace())
         || ((kind == Kind.WAITING || isBlocked()) && attempts == 0 && expiresInMillis != null);
   }
 
