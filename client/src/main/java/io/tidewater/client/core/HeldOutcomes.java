@@ -10,6 +10,9 @@ import java.util.function.BiConsumer;
  * dispatcher allows that only while it has slots to spare, and a lone job never waits.
  */
 final class HeldOutcomes {
+  /** Jobs that run longer seldom end within a slack of each other. */
+  private static final int SLACKS_RUN_MAX = 10;
+
   private record Held(Lease lease, Outcome outcome, long sinceMillis) {}
 
   private final Scheduler scheduler;
@@ -23,14 +26,16 @@ final class HeldOutcomes {
     alarm = scheduler.alarm(this::release);
   }
 
-  /** Reports the outcome, now or by the end of its lease's slack. */
+  /** Reports the outcome, now or within its lease's slack. */
   void add(Lease lease, Outcome outcome, Iterable<Lease> running) {
     long now = scheduler.now();
+    long waitMillis = lease.slackMillis() - ClientCore.TIMER_GRID_MILLIS;
     if (outcome.action() == Outcome.Action.COMPLETE
-        && lease.slackEndsAtMillis() > now
-        && anyHasSlack(running, now)) {
+        && waitMillis > 0
+        && now - lease.receivedAtMillis() < SLACKS_RUN_MAX * lease.slackMillis()
+        && anyCameSince(lease.receivedAtMillis(), running)) {
       held.add(new Held(lease, outcome, now));
-      alarm.ringBy(lease.slackEndsAtMillis());
+      alarm.ringBy(now + waitMillis);
     } else {
       release();
       report.accept(lease, outcome);
@@ -54,9 +59,9 @@ final class HeldOutcomes {
     return held.isEmpty();
   }
 
-  private static boolean anyHasSlack(Iterable<Lease> running, long now) {
+  private static boolean anyCameSince(long millis, Iterable<Lease> running) {
     for (Lease lease : running) {
-      if (lease.slackEndsAtMillis() > now) {
+      if (lease.receivedAtMillis() >= millis) {
         return true;
       }
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lease extends Chain.Member<Lease> {
   private final Delivery delivery;
   private final long receivedAtMillis;
-  private final long slackEndsAtMillis;
+  private final long slackMillis;
   private long renewAtMillis;
   private boolean renewing;
   private boolean owesStart;
@@ -29,7 +29,7 @@ public final class Lease extends Chain.Member<Lease> {
     owesStart = canExpire();
     receivedAtMillis = nowMillis;
     runsFromMillis = nowMillis + Limits.DELAY_MILLIS_MAX;
-    slackEndsAtMillis = nowMillis + slackMillis;
+    this.slackMillis = slackMillis;
     grantedAt(freshness.sinceMillis());
   }
 
@@ -107,9 +107,9 @@ public final class Lease extends Chain.Member<Lease> {
     return nowMillis - receivedAtMillis >= LongRuns.MILLIS_MIN;
   }
 
-  /** Until then its completion may wait for others to share a message with. */
-  long slackEndsAtMillis() {
-    return slackEndsAtMillis;
+  /** For so long its completion may wait for others to share a message with. */
+  long slackMillis() {
+    return slackMillis;
   }
 
   long renewAtMillis() {

@@ -324,8 +324,7 @@ public final class Subscription implements Part {
     public void delivered(WorkerReply.Deliveries deliveries, Freshness freshness) {
       long now = scheduler.now();
       for (Delivery job : deliveries.jobs()) {
-        Lease lease =
-            new Lease(job, freshness, now, deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS);
+        Lease lease = new Lease(job, freshness, now, deliveries.slackMillis());
         if (stopping) {
           release(lease);
         } else {

@@ -81,6 +81,27 @@ final class SubscriptionTest implements Subscription.Listener {
         .containsExactly(10L, Outcome.BY_POLICY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, 0", "400, 1"})
+  void theSlackCountsFromTheCompletionUnlessTheJobRanLong(int ranMillis, int reports) {
+    subscribe();
+    deliver(first, 2, 35);
+    cluster.run(ranMillis);
+    complete(started.get(0));
+    cluster.run(10);
+    assertThat(cluster.take(Report.class)).hasSize(reports);
+  }
+
+  @Test
+  void aCompletionDoesNotWaitForAnOlderJob() {
+    subscribe();
+    deliver(first, 1, 35);
+    cluster.run(5);
+    deliver(first, 1, 35);
+    complete(started.get(1));
+    assertThat(cluster.expect(Report.class, 1).message().outcomes()).hasSize(1);
+  }
+
   @Test
   void aCompletionWaitsNoLongerThanItsSlack() {
     subscribe();

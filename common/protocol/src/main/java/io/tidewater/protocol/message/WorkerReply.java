@@ -14,8 +14,8 @@ public sealed interface WorkerReply extends Reply {
    * Jobs for a poll or a subscription.
    *
    * @param requestId that of the poll, or the subscription's number
-   * @param slackMillis how long these jobs may hold their slots without keeping another waiting.
-   *     Until then the worker may keep a completion, to report it with the others
+   * @param slackMillis how long each of these slots may stand idle without keeping a job waiting.
+   *     The worker may keep a completion for so long, to report it with the others
    * @param clockMillis the node's monotonic clock when it leased the jobs
    */
   @Tag(40)

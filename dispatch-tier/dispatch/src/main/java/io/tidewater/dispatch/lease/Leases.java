@@ -360,6 +360,7 @@ public final class Leases {
         uncount(lease, now);
       }
       remove(lease);
+      lease.taker().confirmed();
     } else if (verdict.status() == Status.OK) {
       lease.markRecorded();
       lease.endStartClaim(true, now);

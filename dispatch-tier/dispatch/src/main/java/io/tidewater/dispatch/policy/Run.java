@@ -60,6 +60,12 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
     return Math.max(0, now - startedAt - heldBackNanos);
   }
 
+  /** By how much it has outlasted its type's habit, unless that is noise. */
+  public long delay(long now) {
+    long delay = took(now) - (long) flow.conduct().habit();
+    return delay > Times.NOISE ? delay : 0;
+  }
+
   /** Whether it has been out for longer than its type's habit explains. */
   public boolean isOverdue(long now) {
     return took(now) > flow.conduct().overdueAfter();

@@ -16,6 +16,11 @@ import java.util.stream.Stream;
 public final class Pool {
   public static final int BYTES = 1_024;
 
+  private static final int JOBS_AVERAGED = 256;
+
+  /** A few jobs that hang say nothing of the rest. */
+  private static final long DELAY_MAX = 100 * Nanos.MILLI;
+
   /** No types means all. Lists are told apart by their digests. */
   public record Key(List<String> types, long digest, boolean polled) {
     public Key(List<String> types, boolean polled) {
@@ -55,6 +60,7 @@ public final class Pool {
   private boolean suspectStartedLast;
   private int freeSlots;
   private long usedAt;
+  private long recentDelay;
 
   /** Whether the scheduler is to look at it in the next flush. */
   private boolean woken;
@@ -107,6 +113,11 @@ public final class Pool {
 
   public int freeSlots() {
     return freeSlots;
+  }
+
+  /** How much longer than usual its latest jobs took, on average. */
+  public long recentDelay() {
+    return recentDelay;
   }
 
   public long usedAt() {
@@ -164,7 +175,8 @@ public final class Pool {
     running++;
   }
 
-  void leaseStopped(long now) {
+  void leaseStopped(Lease lease, long now) {
+    recentDelay += (Math.min(lease.run().delay(now), DELAY_MAX) - recentDelay) / JOBS_AVERAGED;
     running--;
     usedAt = now;
   }

@@ -299,14 +299,17 @@ public final class Taker {
     } else if (free == 0 && offeredSlots > 0) {
       pool.unlist(this);
     }
-    if (free > offeredSlots && 4 * free >= 3 * slots && keepsItsTurn()) {
-      pool.listFirst(this);
-    }
     pool.countFreeSlots(free - offeredSlots);
     offeredSlots = free;
   }
 
-  /** Refilling a worker that has just emptied lets its confirmations share the delivery's write. */
+  /** Refilling an empty worker now lets the confirmation of its report share the write. */
+  public void confirmed() {
+    if (offeredSlots > 0 && 4 * offeredSlots >= 3 * slots && keepsItsTurn()) {
+      pool.listFirst(this);
+    }
+  }
+
   private boolean keepsItsTurn() {
     return jobsInTurn > 0
         && jobsInTurn < TURN_JOBS
