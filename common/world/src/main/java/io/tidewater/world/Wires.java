@@ -27,7 +27,7 @@ public final class Wires {
   }
 
   private final World world;
-  private final Map<Integer, Route> routes = new HashMap<>();
+  private final Map<Long, Route> routes = new HashMap<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Map<Integer, Long> distanceNanos = new HashMap<>();
   private @Nullable Codec<Message> codec;
@@ -178,6 +178,6 @@ public final class Wires {
   }
 
   private Route route(int from, int to) {
-    return routes.computeIfAbsent(from * 1_021 + to, _ -> new Route());
+    return routes.computeIfAbsent(from * 1_000_003L + to, _ -> new Route());
   }
 }

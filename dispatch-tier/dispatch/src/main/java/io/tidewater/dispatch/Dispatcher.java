@@ -15,6 +15,7 @@ import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.peers.Balancer;
+import io.tidewater.dispatch.peers.Briefings;
 import io.tidewater.dispatch.peers.Gossip;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.JobQueue;
@@ -63,6 +64,7 @@ public final class Dispatcher implements Component {
   private final Catalog catalog;
   private final Prefetcher prefetcher;
   private final Gossip gossip;
+  private final Briefings briefings;
   private final Expiries expiries;
   private final Leases leases;
   private final Inquests inquests;
@@ -95,6 +97,7 @@ public final class Dispatcher implements Component {
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
     gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
+    briefings = new Briefings(self, platform.network(), catalog);
     var pollers = new Pollers();
     inquests = new Inquests(self, platform.network(), pollers);
     leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays, inquests);
@@ -117,7 +120,7 @@ public final class Dispatcher implements Component {
     balancer.topologyChanged(topology, now());
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
-    gossip.topologyChanged(now());
+    briefings.topologyChanged(now());
     sessions.mapChanged(topology.map().version());
   }
 
@@ -128,6 +131,9 @@ public final class Dispatcher implements Component {
   public void receive(int from, DispatchMessage message) {
     switch (message) {
       case DispatchMessage.Strikes strikes -> gossip.receive(strikes, now());
+      case DispatchMessage.BriefingOffered offer -> briefings.receive(from, offer, now());
+      case DispatchMessage.BriefingWanted wish -> briefings.receive(from, wish, now());
+      case DispatchMessage.Briefing briefing -> briefings.receive(briefing, now());
       case DispatchMessage.Backoff backoff -> gossip.receive(from, backoff, now());
       case DispatchMessage.Restarted restarted -> balancer.receive(from, restarted);
       case DispatchMessage.Shortage shortage -> balancer.receive(from, shortage, now());
@@ -168,6 +174,7 @@ public final class Dispatcher implements Component {
     scheduler.tick();
     balancer.tick(now);
     gossip.tick(now);
+    briefings.tick(now);
     limiter.tick(now);
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {

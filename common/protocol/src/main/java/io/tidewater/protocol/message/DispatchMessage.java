@@ -47,6 +47,32 @@ public sealed interface DispatchMessage extends Message {
   @Tag(184)
   record Strikes(String queue, Map<String, Integer> byType) implements DispatchMessage {}
 
+  /** The sender's jobs wait for slots, so what it knows of their types is worth asking for. */
+  @Tag(810)
+  record BriefingOffered(String queue) implements DispatchMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
+  @Tag(811)
+  record BriefingWanted(String queue) implements DispatchMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
+  /** All the types that have {@link Strikes}, for a dispatcher that has not run them lately. */
+  @Tag(812)
+  record Briefing(String queue, Map<String, Integer> strikes) implements DispatchMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
   /** These pollers' leases have expired at the sender. May a job from the receiver be to blame? */
   @Tag(491)
   record PollersLost(List<LostLease> leases) implements DispatchMessage {

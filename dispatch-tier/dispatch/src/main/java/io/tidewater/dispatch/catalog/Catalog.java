@@ -356,7 +356,9 @@ public final class Catalog {
         lookAgain(queue, null);
       }
       for (Pool pool : List.copyOf(queue.pools().values())) {
-        if (pool.isUnused() && now - pool.usedAt() > POOL_LINGER) {
+        // One whose workers have all been lent to its peers must keep what it is being told.
+        if (pool.isUnused()
+            && now - Math.max(pool.usedAt(), queue.briefingAskedAt()) > POOL_LINGER) {
           forget(pool, now);
         }
       }

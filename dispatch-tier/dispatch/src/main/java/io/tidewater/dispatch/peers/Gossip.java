@@ -3,7 +3,6 @@ package io.tidewater.dispatch.peers;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.policy.Backoff;
 import io.tidewater.dispatch.state.Agenda;
-import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
@@ -23,15 +22,11 @@ public final class Gossip {
   private static final int TYPES_TOLD_MAX = 8_192;
   private static final long TELL_EVERY = 10 * Nanos.MILLI;
 
-  /** By then a newcomer has the map too, and its first workers. */
-  private static final long BRIEFS_AFTER = 100 * Nanos.MILLI;
-
   private final int self;
   private final Network network;
   private final Catalog catalog;
   private final Agenda agenda;
   private long tellsAt;
-  private long briefsAt = Long.MAX_VALUE;
 
   public Gossip(int self, Network network, Catalog catalog, Agenda agenda) {
     this.self = self;
@@ -40,15 +35,7 @@ public final class Gossip {
     this.agenda = agenda;
   }
 
-  public void topologyChanged(long now) {
-    briefsAt = Math.min(briefsAt, now + BRIEFS_AFTER);
-  }
-
   public void tick(long now) {
-    if (now >= briefsAt) {
-      briefsAt = Long.MAX_VALUE;
-      catalog.queues().forEach(queue -> briefNewcomers(queue, now));
-    }
     if (now >= tellsAt) {
       tellsAt = now + TELL_EVERY;
       tellStrikes();
@@ -128,17 +115,5 @@ public final class Gossip {
 
   private static int idOf(Pool pool) {
     return pool.key().hashCode();
-  }
-
-  /** Only two speak, of which one may be the newcomer. All have seen the same mix. */
-  private void briefNewcomers(JobQueue queue, long now) {
-    boolean speaks = queue.peers().wide() && queue.peers().firstTwo().contains(self);
-    if (queue.takePeersChange() && speaks) {
-      for (JobType type : queue.types().values()) {
-        for (Claim claim : type.claims()) {
-          claim.pool().controller().tellAgain(claim.flow(), now);
-        }
-      }
-    }
   }
 }

@@ -94,13 +94,6 @@ public final class Flow<D extends Demand> {
     }
   }
 
-  void tellAgain(boolean wanted, long now) {
-    if (strikes(now) > 0) {
-      strikesShared = 0;
-      tellPeers(wanted, now);
-    }
-  }
-
   /** Whether its next job is likely to give its slot back soon. */
   public boolean isQuick(long now) {
     return !conduct.isLong() && !conduct.isOverdue(now);

@@ -262,11 +262,6 @@ public final class SlotController<D extends Demand> {
     search.follow(backoff, now);
   }
 
-  /** Repeats the flow's strikes, for a dispatcher that has just joined. */
-  public void tellAgain(Flow<D> flow, long now) {
-    flow.tellAgain(areSlotsGettingShort(), now);
-  }
-
   /** The flow has come with an old backlog, of which nothing else is known here. */
   public void inherited(Flow<D> flow, long now) {
     hear(flow, STRIKES_MAX - 1, now);

@@ -35,6 +35,8 @@ public final class JobQueue {
 
   private Peers briefed = Peers.UNKNOWN;
 
+  private long briefingAskedAt = Nanos.NEVER;
+  private long busySeconds;
   private long starts;
   private long startsPerSecond;
 
@@ -116,6 +118,19 @@ public final class JobQueue {
     return changed;
   }
 
+  /** For how long it has run jobs in every second. */
+  public long busySeconds() {
+    return busySeconds;
+  }
+
+  public long briefingAskedAt() {
+    return briefingAskedAt;
+  }
+
+  public void askedForBriefing(long now) {
+    briefingAskedAt = now;
+  }
+
   /** A type that no worker here handles may have jobs waiting, and has no record. */
   public void missType() {
     missedStranded |= peers.wide();
@@ -154,6 +169,8 @@ public final class JobQueue {
 
   public void measureStarts(long elapsed) {
     startsPerSecond = starts * Nanos.SECOND / elapsed;
+    boolean busy = starts > 0 || pools.values().stream().anyMatch(pool -> pool.running() > 0);
+    busySeconds = busy ? busySeconds + 1 : 0;
     starts = 0;
     boolean contended = pools.values().stream().anyMatch(pool -> pool.controller().hasWaiters());
     loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
