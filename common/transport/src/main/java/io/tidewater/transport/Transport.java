@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
@@ -32,7 +33,7 @@ import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,9 +69,10 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  private final Map<EventLoop, IoThread> threads = new HashMap<>();
+  private final Map<EventLoop, IoThread> threads = new LinkedHashMap<>();
   private final EventLoopGroup group;
   private final Resolver resolver;
+  private volatile int threadsInUse;
 
   /** Its threads are daemons, and each starts when first used. */
   public Transport(int threads) {
@@ -92,7 +94,17 @@ public final class Transport implements AutoCloseable {
               Rounds made = rounds.apply(thread);
               threads.put((EventLoop) thread, new IoThread((EventLoop) thread, made));
               return made;
-            });
+            }) {
+          private final List<IoThread> inOrder = threads();
+          private final AtomicInteger turn = new AtomicInteger();
+
+          @Override
+          public IoEventLoop next() {
+            return (IoEventLoop)
+                inOrder.get(Math.floorMod(turn.getAndIncrement(), threadsInUse)).loop();
+          }
+        };
+    threadsInUse = threads.size();
   }
 
   /** Threads that read peers at once, and clients at a pace, which each has for itself. */
@@ -103,6 +115,15 @@ public final class Transport implements AutoCloseable {
 
   public List<IoThread> threads() {
     return List.copyOf(threads.values());
+  }
+
+  /** New connections take turns among so many of its threads. At first that is all. */
+  public void useFirst(int count) {
+    threadsInUse = count;
+  }
+
+  public int threadsInUse() {
+    return threadsInUse;
   }
 
   /** Takes over a client's open connection. */

@@ -5,6 +5,7 @@ import io.tidewater.gateway.api.Endpoint;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Clusters;
 import io.tidewater.gateway.http.HttpServer;
+import io.tidewater.gateway.http.LoopsInUse;
 import io.tidewater.gateway.http.OriginGuard;
 import io.tidewater.gateway.metrics.Metrics;
 import io.tidewater.transport.Transport;
@@ -28,6 +29,7 @@ public final class Gateway implements AutoCloseable {
   /** Throws {@link java.net.BindException} if the port cannot be had. */
   public Gateway(GatewaySettings settings) throws IOException {
     transport = new Transport(settings.threads());
+    LoopsInUse loops = LoopsInUse.of(transport);
     heavyWork =
         Executors.newFixedThreadPool(
             settings.threads(), new DefaultThreadFactory("tidewater-json", true));
@@ -52,7 +54,7 @@ public final class Gateway implements AutoCloseable {
     try {
       server.listen(
           resolved,
-          transport.group(),
+          loops,
           settings.tls(),
           new Router(clusters, guard, endpoints, settings.ready()));
     } catch (IOException e) {
@@ -66,6 +68,7 @@ public final class Gateway implements AutoCloseable {
                 () -> {
                   clusters.closeClientsOfRemovedTokens();
                   clusters.giveUpIfCutOff();
+                  loops.review(System.nanoTime());
                 },
                 0,
                 CHECK_MILLIS,

@@ -41,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final boolean secure;
   private final boolean surplus;
   private final ReplyWriter writer;
+  private final Seat seat;
 
   /** Decoded input that must wait. Reading stops while there is any, so it is one read at most. */
   private final ArrayDeque<HttpObject> held = new ArrayDeque<>();
@@ -62,7 +63,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private volatile boolean stranger;
 
   Connection(
-      HttpServer server, Route.Picker routes, Stalls stalls, Channel channel, boolean secure) {
+      HttpServer server,
+      Route.Picker routes,
+      Stalls stalls,
+      LoopsInUse loops,
+      Channel channel,
+      boolean secure) {
+    seat = new Seat(loops, channel);
     this.stalls = stalls;
     this.server = server;
     this.routes = routes;
@@ -75,6 +82,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (stranger && !surplus) {
       server.traffic.strangers.add(channel);
     }
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          server.traffic.connections.decrementAndGet();
+          server.traffic.strangers.remove(channel);
+        });
     watchdog = new Watchdog(channel, server.limits, this::timedOut);
     writer = new ReplyWriter(server, channel, watchdog::noteProgress, this::advance);
   }
@@ -109,8 +122,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    server.traffic.connections.decrementAndGet();
-    server.traffic.strangers.remove(channel);
+    closed();
+  }
+
+  private void closed() {
     stopReading();
     List.copyOf(running).forEach(exchange -> exchange.request.abandon());
     advance();
@@ -134,7 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void advance() {
-    if (advancing) {
+    if (advancing || seat.isMoving()) {
       return;
     }
     advancing = true;
@@ -159,8 +174,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (reading != null && held.isEmpty()) {
       watchdog.enter(Phase.BODY);
       watchPace(reading);
+    } else if (!running.isEmpty() || !held.isEmpty() || ending) {
+      watchdog.enter(Phase.SERVER);
     } else {
-      watchdog.enter(running.isEmpty() && held.isEmpty() && !ending ? Phase.REQUEST : Phase.SERVER);
+      watchdog.enter(Phase.REQUEST);
+      // Timers stay on their loop, and any thread may close a stranger.
+      if (!stranger && !watchingPace && !inputEnded) {
+        seat.moveIfDue(this::advance, this::closed);
+      }
     }
   }
 
@@ -280,8 +301,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean mayTake(Exchange exchange) {
     if (exchange.hasBegun()) {
-      return exchange.hasRoomFor(
-          (HttpContent) held.element(), () -> channel.eventLoop().execute(this::advance));
+      return exchange.hasRoomFor((HttpContent) held.element(), () -> seat.execute(this::advance));
     }
     return !writer.isBackedUp()
         && (running.isEmpty()

@@ -5,7 +5,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -51,14 +50,11 @@ public final class HttpServer implements AutoCloseable {
 
   /** Returns the bound address. */
   public InetSocketAddress listen(
-      InetSocketAddress address,
-      EventLoopGroup loops,
-      @Nullable SslContext tls,
-      Route.Picker routes)
+      InetSocketAddress address, LoopsInUse loops, @Nullable SslContext tls, Route.Picker routes)
       throws IOException {
-    Stalls stalls = new Stalls(System::nanoTime, loops);
+    Stalls stalls = new Stalls(System::nanoTime, loops.group());
     var bound =
-        Transport.keepingLittleUnsent(Transport.serverOn(loops, limits.connections()))
+        Transport.keepingLittleUnsent(Transport.serverOn(loops.group(), limits.connections()))
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
@@ -72,7 +68,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    serve(channel, tls, routes, stalls);
+                    serve(channel, tls, routes, stalls, loops);
                   }
                 })
             .bind(address)
@@ -100,12 +96,16 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void serve(
-      Channel channel, @Nullable SslContext tls, Route.Picker routes, Stalls stalls) {
+      Channel channel,
+      @Nullable SslContext tls,
+      Route.Picker routes,
+      Stalls stalls,
+      LoopsInUse loops) {
     channels.add(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    Connection connection = new Connection(this, routes, stalls, channel, tls != null);
+    Connection connection = new Connection(this, routes, stalls, loops, channel, tls != null);
     HttpDecoderConfig config =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.LINE_BYTES_MAX)

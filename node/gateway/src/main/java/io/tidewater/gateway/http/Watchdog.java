@@ -36,10 +36,6 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.limits = limits;
     this.onTimeout = onTimeout;
-    timer =
-        channel
-            .eventLoop()
-            .schedule(this::check, limits.patience().toNanos(), TimeUnit.NANOSECONDS);
   }
 
   void enter(Phase next) {
@@ -70,12 +66,18 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void channelRegistered(ChannelHandlerContext context) {
+    checkIn(limits.patience().toNanos());
+    context.fireChannelRegistered();
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
     if (timer != null) {
       timer.cancel(false);
       timer = null;
     }
-    context.fireChannelInactive();
+    context.fireChannelUnregistered();
   }
 
   /** One timer a connection, moved only when it fires, so that a request costs no scheduling. */
@@ -95,8 +97,11 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
       onTimeout.accept(phase);
     }
     if (channel.isActive()) {
-      long waitNanos = leftNanos > 0 ? Math.min(leftNanos, patienceNanos) : patienceNanos;
-      timer = channel.eventLoop().schedule(this::check, waitNanos, TimeUnit.NANOSECONDS);
+      checkIn(leftNanos > 0 ? Math.min(leftNanos, patienceNanos) : patienceNanos);
     }
+  }
+
+  private void checkIn(long nanos) {
+    timer = channel.eventLoop().schedule(this::check, nanos, TimeUnit.NANOSECONDS);
   }
 }

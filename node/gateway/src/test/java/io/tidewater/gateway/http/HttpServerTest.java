@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -52,6 +54,7 @@ class HttpServerTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<RawHttp> clients = new CopyOnWriteArrayList<>();
+  private final Set<Thread> answerers = ConcurrentHashMap.newKeySet();
   private boolean needsTokens;
   private volatile long temporaryBytes = Long.MAX_VALUE;
   private HttpServer server;
@@ -75,7 +78,7 @@ class HttpServerTest {
     address =
         server.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            transport.group(),
+            LoopsInUse.of(transport),
             null,
             new Route.Picker() {
               @Override
@@ -563,6 +566,41 @@ class HttpServerTest {
   }
 
   @Test
+  void connectionsFollowTheLoopsInUse() throws Exception {
+    start();
+    List<RawHttp> callers = List.of(connect(), connect());
+    for (int loops : new int[] {2, 1, 2}) {
+      transport.useFirst(loops);
+      // Each moves after its first reply, and before its second request.
+      for (RawHttp caller : callers) {
+        caller.send(post("/echo", "")).reply();
+        caller.send(post("/echo", "")).reply();
+      }
+      answerers.clear();
+      for (RawHttp caller : callers) {
+        caller.send(post("/echo", "")).reply();
+      }
+      assertThat(answerers).hasSize(loops);
+    }
+  }
+
+  @Test
+  void aConnectionThatKeepsMovingLosesNoRequestAndItsHangUpIsSeen() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/echo", "0"));
+    for (int i = 0; i < 2_000; i++) {
+      transport.useFirst(1 + i % 2);
+      assertThat(client.send(post("/echo", "" + (i + 1))).reply().body()).isEqualTo("" + i);
+    }
+    client.reply();
+    client.send(post("/held", ""));
+    CountDownLatch abandoned = new CountDownLatch(1);
+    calls.take().request().whenAbandoned(abandoned::countDown);
+    client.close();
+    assertThat(abandoned.await(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
   void aCallerThatOnlyStopsSendingGetsItsReply() throws Exception {
     start();
     RawHttp client = connect().send(post("/enqueue", ""));
@@ -719,6 +757,7 @@ class HttpServerTest {
 
       @Override
       public CompletableFuture<Response> answer(Request request) {
+        answerers.add(Thread.currentThread());
         if ("valid".equals(head.headers().get("Signed"))) {
           request.vouch();
         }
