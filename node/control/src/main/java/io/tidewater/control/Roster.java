@@ -227,8 +227,13 @@ final class Roster {
       }
     }
     queues.update(loads.values(), nowMillis);
+    Set<Integer> shortHanded =
+        map.shards().stream()
+            .filter(shard -> !responsive.keySet().containsAll(shard.replicas()))
+            .flatMap(shard -> shard.replicas().stream())
+            .collect(Collectors.toSet());
     Set<Integer> slow =
-        slowNodes.update(loads, load -> queues.relieve(load, topology, nowMillis), nowMillis);
+        slowNodes.update(loads, shortHanded, load -> queues.relieve(load, topology, nowMillis), nowMillis);
     return new Survey(
         responsive,
         silentMillis,

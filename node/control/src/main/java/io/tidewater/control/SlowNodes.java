@@ -83,9 +83,10 @@ final class SlowNodes {
   /**
    * Returns the nodes to relieve.
    *
+   * @param shortHanded nodes that share a shard with a silent one, whose work they do already
    * @param otherCure does what else would help a node that is behind, and says whether it did
    */
-  Set<Integer> update(Map<Integer, Load> reports, Predicate<Load> otherCure, long nowMillis) {
+  Set<Integer> update(Map<Integer, Load> reports, Set<Integer> shortHanded, Predicate<Load> otherCure, long nowMillis) {
     histories.keySet().retainAll(reports.keySet());
     slow.removeIf(node -> !histories.containsKey(node));
     long elapsed = nowMillis - updatedAtMillis;
@@ -128,6 +129,7 @@ final class SlowNodes {
           }
         } else if (nowMillis >= history.keepsWorkUntilMillis
             && mayRelieve
+            && !shortHanded.contains(node)
             && usualLag < FULL_LAG_MICROS
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
           history.harmMicros = harmMicros;

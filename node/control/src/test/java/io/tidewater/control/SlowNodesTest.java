@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class SlowNodesTest {
   private final SlowNodes slowNodes = new SlowNodes(ClusterMap.NONE, Pacing.DEFAULT, 0);
   private final Map<Integer, Load> reports = new TreeMap<>();
+  private Set<Integer> shortHanded = Set.of();
   private long seconds;
 
   SlowNodesTest() {
@@ -99,6 +100,15 @@ class SlowNodesTest {
   }
 
   @Test
+  void aNodeThatStandsInForASilentOneKeepsItsWorkUntilThatIsReplaced() {
+    shortHanded = Set.of(1, 2);
+    report(1, 30, 40);
+    assertThat(after(20)).isEmpty();
+    shortHanded = Set.of();
+    assertThat(after(1)).containsExactly(1);
+  }
+
+  @Test
   void oneReliefShowsItsEffectBeforeTheNext() {
     report(1, 30, 40);
     after(1);
@@ -129,7 +139,7 @@ class SlowNodesTest {
   private Set<Integer> after(int more) {
     Set<Integer> slow = Set.of();
     for (int i = 0; i < more; i++) {
-      slow = slowNodes.update(reports, _ -> false, ++seconds * 1_000);
+      slow = slowNodes.update(reports, shortHanded, _ -> false, ++seconds * 1_000);
     }
     return slow;
   }
