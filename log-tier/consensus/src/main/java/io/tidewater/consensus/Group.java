@@ -71,6 +71,9 @@ public interface Group {
    */
   void aimFor(List<Integer> voters, int preferredLeader);
 
+  /** Names the node that is to lead while the preferred one is away. 0 names none. */
+  void deputize(int node);
+
   /** Every node that has a replica or is getting one, as far as this node has been told. */
   void placedOn(List<Integer> nodes);
 

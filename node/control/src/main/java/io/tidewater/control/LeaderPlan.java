@@ -2,11 +2,13 @@ package io.tidewater.control;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -36,6 +38,29 @@ final class LeaderPlan {
     if (survey.isCalm()) {
       plan.balance();
     }
+  }
+
+  /**
+   * Elections tend to give all of a lost node's shards to one neighbour, so each shard names
+   * another. 0 if there is nothing to share out.
+   */
+  static int deputyOf(Shard shard, Topology topology) {
+    List<Integer> ledAlike =
+        topology.shards().stream()
+            .filter(each -> each.preferredLeader() == shard.preferredLeader())
+            .map(Shard::id)
+            .toList();
+    List<Integer> able =
+        shard.target().stream()
+            .filter(node -> node != shard.preferredLeader())
+            .map(topology::member)
+            .filter(Objects::nonNull)
+            .filter(member -> member.takesWork() && !member.isSlow())
+            .map(ClusterMap.Member::id)
+            .sorted()
+            .toList();
+    int place = ledAlike.indexOf(shard.id());
+    return place < 0 || ledAlike.size() < 2 || able.isEmpty() ? 0 : able.get(place % able.size());
   }
 
   private void relieveUnwillingLeaders() {

@@ -184,9 +184,10 @@ final class Replicas {
     }
   }
 
-  private static void steer(Group group, ClusterMap.Shard shard) {
+  private void steer(Group group, ClusterMap.Shard shard) {
     group.placedOn(shard.replicas());
     group.aimFor(shard.target(), shard.preferredLeader());
+    group.deputize(LeaderPlan.deputyOf(shard, cache.topology()));
   }
 
   /** Whether the control group waits to hear that one of the groups here has changed. */

@@ -233,7 +233,8 @@ final class Roster {
             .flatMap(shard -> shard.replicas().stream())
             .collect(Collectors.toSet());
     Set<Integer> slow =
-        slowNodes.update(loads, shortHanded, load -> queues.relieve(load, topology, nowMillis), nowMillis);
+        slowNodes.update(
+            loads, shortHanded, load -> queues.relieve(load, topology, nowMillis), nowMillis);
     return new Survey(
         responsive,
         silentMillis,

@@ -86,7 +86,11 @@ final class SlowNodes {
    * @param shortHanded nodes that share a shard with a silent one, whose work they do already
    * @param otherCure does what else would help a node that is behind, and says whether it did
    */
-  Set<Integer> update(Map<Integer, Load> reports, Set<Integer> shortHanded, Predicate<Load> otherCure, long nowMillis) {
+  Set<Integer> update(
+      Map<Integer, Load> reports,
+      Set<Integer> shortHanded,
+      Predicate<Load> otherCure,
+      long nowMillis) {
     histories.keySet().retainAll(reports.keySet());
     slow.removeIf(node -> !histories.containsKey(node));
     long elapsed = nowMillis - updatedAtMillis;

@@ -33,6 +33,17 @@ final class Handover {
    */
   private static final long PROBATION_MILLIS = 5000;
 
+  /** By then the failover has settled, and a node that only paused is back. */
+  private static final long AWAY_MILLIS = 2000;
+
+  /** A node that is meant to lead, and from when it has done well enough. */
+  private static final class Heir {
+    int node;
+    long trustedAtMillis;
+  }
+
+  private final Heir preferred = new Heir();
+  private final Heir deputy = new Heir();
   private final Replica replica;
   private final Leader leadership;
   private final RaftNode host;
@@ -42,8 +53,6 @@ final class Handover {
   private long retryAtMillis;
   private long slowDiskMillis;
   private long crampedMillis;
-  private int preferred;
-  private long preferredTrustedAtMillis;
 
   Handover(Replica replica, Leader leadership) {
     this.replica = replica;
@@ -65,7 +74,8 @@ final class Handover {
       return;
     }
     Health own = replica.health();
-    watchPreferred(own);
+    watch(preferred, replica.preferredLeader(), own);
+    watch(deputy, replica.deputy(), own);
     watchDisk(own);
     watchRoom(own);
     if (host.now() >= retryAtMillis && replica.store().commit() >= leadership.firstIndex()) {
@@ -111,9 +121,16 @@ final class Handover {
       start("it is to be removed", peer -> isWilling(peer) && aim.contains(peer.node()));
     } else if (stable && leadership.peers().stream().anyMatch(peer -> stallsLess(peer, own))) {
       start("its disk keeps stalling", peer -> stallsLess(peer, own));
-    } else if (stable && host.now() >= preferredTrustedAtMillis) {
-      start("that node is preferred", peer -> peer.node() == preferred);
+    } else if (stable && host.now() >= preferred.trustedAtMillis) {
+      start("that node is preferred", peer -> peer.node() == preferred.node);
+    } else if (stable && host.now() >= deputy.trustedAtMillis && isAway(preferred.node)) {
+      start("that node is the deputy", peer -> peer.node() == deputy.node);
     }
+  }
+
+  private boolean isAway(int node) {
+    Progress peer = leadership.peer(node);
+    return peer != null && peer.silentMillis() >= AWAY_MILLIS;
   }
 
   private void start(String reason, Predicate<Progress> suitable) {
@@ -124,7 +141,7 @@ final class Handover {
             .max(
                 Comparator.comparing((Progress peer) -> isFit(peer, own))
                     .thenComparing(peer -> replica.aim().contains(peer.node()))
-                    .thenComparing(peer -> peer.node() == preferred)
+                    .thenComparing(peer -> peer.node() == preferred.node)
                     .thenComparingLong(Progress::durable))
             .orElse(null);
     if (successor != null) {
@@ -140,20 +157,19 @@ final class Handover {
     }
   }
 
-  private void watchPreferred(Health own) {
-    if (preferred != replica.preferredLeader()) {
-      preferred = replica.preferredLeader();
-      preferredTrustedAtMillis = host.now() + STEADY_MILLIS;
+  private void watch(Heir heir, int node, Health own) {
+    if (heir.node != node) {
+      heir.node = node;
+      heir.trustedAtMillis = host.now() + STEADY_MILLIS;
     }
-    Progress peer = leadership.peer(preferred);
+    Progress peer = leadership.peer(heir.node);
     if (peer == null || !isFit(peer, own) || !peer.isWithin(CLOSE_BEHIND_MILLIS)) {
       boolean ailing =
           peer != null
               && (!peer.isPresent()
                   || (!peer.health().equals(Health.UNKNOWN) && isAiling(peer.health(), own)));
-      preferredTrustedAtMillis =
-          Math.max(
-              preferredTrustedAtMillis, host.now() + (ailing ? PROBATION_MILLIS : STEADY_MILLIS));
+      heir.trustedAtMillis =
+          Math.max(heir.trustedAtMillis, host.now() + (ailing ? PROBATION_MILLIS : STEADY_MILLIS));
     }
   }
 

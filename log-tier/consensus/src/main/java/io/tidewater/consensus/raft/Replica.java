@@ -52,6 +52,7 @@ public final class Replica implements Group {
   private List<Integer> aim = List.of();
   private long aimTrustedThrough = Long.MAX_VALUE;
   private int preferredLeader;
+  private int deputy;
   private long unreadableThrough;
   private @Nullable Long lacksBeforeEpoch;
   private long lastBeat;
@@ -387,6 +388,10 @@ public final class Replica implements Group {
     return term() <= aimTrustedThrough;
   }
 
+  int deputy() {
+    return deputy;
+  }
+
   int preferredLeader() {
     return preferredLeader;
   }
@@ -555,6 +560,11 @@ public final class Replica implements Group {
     aim = List.copyOf(new TreeSet<>(voters));
     this.preferredLeader = preferredLeader;
     markDirty();
+  }
+
+  @Override
+  public void deputize(int node) {
+    deputy = node;
   }
 
   @Override
