@@ -14,6 +14,7 @@ import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,6 +85,7 @@ final class Puller {
   private final List<JobRef> chosen;
   private final Runnable done;
   private final boolean prompt;
+  private Map<Long, Job> loadedByWalk = new HashMap<>();
   private int nextBytes;
   private boolean more;
   private final boolean metered;
@@ -241,11 +243,13 @@ final class Puller {
             hasColdTimed() ? turns.lendTimed(lane.coldTimedFrom()) : null,
             jobsMax(),
             pull.bytesMax(),
-            (lap, timed) -> {
+            walked -> {
               if (relay.isStopped()) {
                 return;
               }
-              if (new Turns(relay, lane, picks).choose(lap, timed, isWanted() ? jobsMax() : 0)) {
+              loadedByWalk = walked.loaded();
+              if (new Turns(relay, lane, picks)
+                  .choose(walked.lap(), walked.timed(), isWanted() ? jobsMax() : 0)) {
                 finish();
               } else {
                 fillUp();
@@ -421,6 +425,7 @@ final class Puller {
                   .filter(job -> relay.leader().store().contains(job.sequence()))
                   .toList()
               : chosen,
+          loadedByWalk,
           done);
       return;
     }

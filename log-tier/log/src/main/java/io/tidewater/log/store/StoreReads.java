@@ -280,13 +280,20 @@ public final class StoreReads {
    * repair.
    */
   public void load(Collection<JobRef> records, Consumer<Map<Long, Job>> done) {
-    read(records, JobRecords::jobAt, done);
+    load(records, new HashMap<>(), done);
+  }
+
+  /** The same, adding to some that have been read already. */
+  public void load(
+      Collection<JobRef> records, Map<Long, Job> loaded, Consumer<Map<Long, Job>> done) {
+    read(records, loaded, JobRecords::jobAt, done);
   }
 
   /** Gives the bytes of the jobs' own records, but for damaged ones. */
   public void loadRecords(Collection<JobRef> jobs, Consumer<Map<Long, byte[]>> done) {
     read(
         jobs,
+        new HashMap<>(),
         (bytes, offset) ->
             Arrays.copyOfRange(bytes, offset, offset + JobRecords.lengthAt(bytes, offset)),
         done);
@@ -296,12 +303,8 @@ public final class StoreReads {
     T parse(byte[] bytes, int offset);
   }
 
-  private <T> void read(Collection<JobRef> jobs, Parser<T> parser, Consumer<Map<Long, T>> done) {
-    Map<Long, T> loaded = new HashMap<>();
-    if (jobs.isEmpty()) {
-      done.accept(loaded);
-      return;
-    }
+  private <T> void read(
+      Collection<JobRef> jobs, Map<Long, T> loaded, Parser<T> parser, Consumer<Map<Long, T>> done) {
     List<Extent> extents = new ArrayList<>(jobs.size());
     LongArrayList unlocated = new LongArrayList();
     for (JobRef job : jobs) {
@@ -315,6 +318,13 @@ public final class StoreReads {
       } else {
         unlocated.addLong(job.sequence());
       }
+    }
+    if (!loaded.isEmpty()) {
+      extents.removeIf(extent -> loaded.containsKey(extent.sequence()));
+    }
+    if (extents.isEmpty() && unlocated.isEmpty()) {
+      done.accept(loaded);
+      return;
     }
     Background.Task<List<Rows.Stored>> locate =
         store.index().slots().locateLater(sorted(unlocated));

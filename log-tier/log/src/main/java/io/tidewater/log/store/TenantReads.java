@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Position;
 import io.tidewater.log.store.files.RecordReader.Extent;
@@ -8,12 +9,16 @@ import io.tidewater.log.store.index.TenantWalk;
 import io.tidewater.log.store.index.TimedLines;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +38,17 @@ public final class TenantReads {
   /** Finding the jobs costs about as much as reading so many blocks. */
   private static final int BLOCKS_PER_WALK = 8;
 
+  /** One record in so many is asked whether it is cached, which costs more than a read. */
+  private static final int RECORDS_PER_SAMPLE = 64;
+
   /** Jobs with a status to be read too, of which none waits before {@code from}. */
   public record Timed(TimedLines lines, Position from) {}
 
-  private record Walked(TenantWalk.Lap lap, List<TenantWalk.Line> timed, long wastedNanos) {}
+  /** {@code loaded} has the records of the lap's first jobs, but for damaged ones. */
+  public record Walked(TenantWalk.Lap lap, List<TenantWalk.Line> timed, Map<Long, Job> loaded) {}
+
+  /** {@code scattered} is the part of the work that reading in order would have saved. */
+  private record Priced(Walked walked, double scattered, long wastedNanos) {}
 
   private final ShardStore store;
   private final Clock clock;
@@ -69,8 +81,7 @@ public final class TenantReads {
   }
 
   /**
-   * Finds about so many plain jobs and so many timed ones, and brings so many bytes of the first
-   * into the page cache.
+   * Finds about so many plain jobs and so many timed ones, and loads so many bytes of the first.
    */
   public void walk(
       TypeName name,
@@ -78,7 +89,7 @@ public final class TenantReads {
       @Nullable Timed timed,
       int count,
       long bytes,
-      BiConsumer<TenantWalk.Lap, List<TenantWalk.Line>> done) {
+      Consumer<Walked> done) {
     long nowMillis = clock.wallMillis();
     Rows.Lane cached = store.cold().lanes().cached(name);
     IntFunction<TenantWalk> walks = store.index().slots().walksFrom(start);
@@ -93,42 +104,43 @@ public final class TenantReads {
                   lane == null
                       ? new TenantWalk.Lap(List.of(), true, start.untenantedFrom())
                       : walks.apply(lane.number()).walk(count);
-              double scattered = fetch(lap, bytes);
-              long wastedNanos = (long) (scattered * (clock.monotonicNanos() - startNanos));
+              List<Extent> extents = firstExtents(lap, bytes);
+              var walked = new Walked(lap, List.of(), load(extents));
+              double scattered = scatteredPartOf(extents);
+              var plain =
+                  new Priced(
+                      walked,
+                      scattered,
+                      (long) (scattered * (clock.monotonicNanos() - startNanos)));
               return lane == null || timed == null
-                  ? new Walked(lap, List.of(), wastedNanos)
-                  : addTimed(
-                      new Walked(lap, List.of(), wastedNanos),
-                      lane.number(),
-                      timed,
-                      nowMillis,
-                      count);
+                  ? plain
+                  : addTimed(plain, lane.number(), timed, nowMillis, count);
             },
-            walked -> {
+            priced -> {
+              long startNanos = clock.monotonicNanos();
+              done.accept(priced.walked());
               long now = clock.monotonicNanos();
-              restUntilNanos =
-                  now + Math.max(0, restUntilNanos - now) + RESTS * walked.wastedNanos();
-              done.accept(walked.lap(), walked.timed());
+              long wastedNanos =
+                  priced.wastedNanos() + (long) (priced.scattered() * (now - startNanos));
+              restUntilNanos = now + Math.max(0, restUntilNanos - now) + RESTS * wastedNanos;
             });
   }
 
-  private Walked addTimed(Walked plain, int lane, Timed timed, long nowMillis, int count)
+  private Priced addTimed(Priced plain, int lane, Timed timed, long nowMillis, int count)
       throws IOException {
     long startNanos = clock.monotonicNanos();
     List<TenantWalk.Line> lines =
         timed.lines().read(store.index(), lane, timed.from(), nowMillis, count);
     int given = lines.stream().mapToInt(line -> line.jobs().size()).sum();
     double wasted = 1 - (double) given / (timed.lines().rowsRead() + BLOCKS_PER_WALK);
-    return new Walked(
-        plain.lap(),
-        lines,
+    return new Priced(
+        new Walked(plain.walked().lap(), lines, plain.walked().loaded()),
+        plain.scattered(),
         plain.wastedNanos() + (long) (wasted * (clock.monotonicNanos() - startNanos)));
   }
 
-  /** Returns the part of the work that reading in order would have saved. */
-  private double fetch(TenantWalk.Lap lap, long bytesMax) throws IOException {
+  private static List<Extent> firstExtents(TenantWalk.Lap lap, long bytesMax) {
     List<Extent> extents = new ArrayList<>();
-    LongHashSet blocks = new LongHashSet();
     long bytes = 0;
     for (TenantWalk.Line line : lap.lines()) {
       for (TenantWalk.Found found : line.jobs()) {
@@ -136,11 +148,34 @@ public final class TenantReads {
         bytes += extent.length();
         if (bytes <= bytesMax) {
           extents.add(extent);
-          blocks.add(extent.file() << Integer.SIZE | extent.position() >> BLOCK_BITS);
         }
       }
     }
-    store.reader().fetch(extents);
+    return extents;
+  }
+
+  private Map<Long, Job> load(List<Extent> extents) throws IOException {
+    List<Extent> sample =
+        IntStream.range(0, extents.size() / RECORDS_PER_SAMPLE)
+            .mapToObj(i -> extents.get(i * RECORDS_PER_SAMPLE))
+            .toList();
+    if (sample.isEmpty() || !store.reader().areCached(sample)) {
+      store.reader().fetch(extents);
+    }
+    Map<Long, Job> loaded = HashMap.newHashMap(extents.size());
+    var _ =
+        store
+            .reader()
+            .read(
+                extents,
+                (extent, bytes, at) -> loaded.put(extent.sequence(), JobRecords.jobAt(bytes, at)));
+    return loaded;
+  }
+
+  private static double scatteredPartOf(List<Extent> extents) {
+    LongHashSet blocks = new LongHashSet();
+    extents.forEach(
+        extent -> blocks.add(extent.file() << Integer.SIZE | extent.position() >> BLOCK_BITS));
     return (double) (blocks.size() + BLOCKS_PER_WALK) / (extents.size() + BLOCKS_PER_WALK);
   }
 
