@@ -54,7 +54,8 @@ public final class Outbox {
             job.expiresAtMillis() == BufferedJob.NEVER ? null : true);
     int bytes = job.weightBytes() - Lease.BYTES;
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
-    int jobs = taker.addToOutbox(delivery, bytes, job.type().throttle().isLimited());
+    boolean limited = job.type().throttle().isLimited() || delivery.job().sequence() != null;
+    int jobs = taker.addToOutbox(delivery, bytes, limited);
     if (worker.unsentBytes() == 0) {
       sending.add(worker.amongSending());
     }

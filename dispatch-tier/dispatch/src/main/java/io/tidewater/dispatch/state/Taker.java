@@ -59,7 +59,7 @@ public final class Taker {
 
   private int outboxBytes;
 
-  /** Whether one of those counts against a limit on concurrency for as long as it is unreported. */
+  /** Whether one of those holds a permit or an order key for as long as it is unreported. */
   private boolean hasLimitedJob;
 
   private int jobsInTurn;
