@@ -92,7 +92,7 @@ final class Credit {
     emptyLine();
   }
 
-  private boolean covers(int jobBytes) {
+  boolean covers(long jobBytes) {
     return line.isEmpty() && jobBytes <= bytes;
   }
 

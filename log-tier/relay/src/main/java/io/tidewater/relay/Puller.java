@@ -377,7 +377,7 @@ final class Puller {
     return oldest;
   }
 
-  private static Relayed relayed(JobRef ref, Job job) {
+  static Relayed relayed(JobRef ref, Job job) {
     if (ref.status() != null && ref.state() instanceof Whole state) {
       Past past = state.past();
       Long expiresFrom = Status.expiryClockOf(state.payload());

@@ -50,6 +50,7 @@ final class Relay implements ShardLeader.Listener {
   private final InFlight inFlight;
   private final LeftLeases leftLeases;
   private final Lister lister;
+  private final TurnPushes turnPushes;
   private final TenantReads tenantReads;
   private long scanAtMillis;
   private boolean stopped;
@@ -75,6 +76,7 @@ final class Relay implements ShardLeader.Listener {
             leader.expiry()::watchLease);
     inFlight = new InFlight(leader.store(), lanes, leftLeases);
     lister = new Lister(lanes, new LaneReads(leader.store()), platform.clock());
+    turnPushes = new TurnPushes(leader, lanes, inFlight, platform.clock());
     sessions.inherit();
     long next = leader.store().nextSequence();
     LongStream.range(Math.max(0, next - LATEST_JOBS), next)
@@ -137,6 +139,7 @@ final class Relay implements ShardLeader.Listener {
     } else {
       leftLane(before);
       lanes.add(after);
+      turnPushes.note(after);
     }
   }
 
@@ -299,6 +302,7 @@ final class Relay implements ShardLeader.Listener {
   void flush() {
     pullWindow.serve();
     rerouteIfChanged();
+    turnPushes.flush(this::isStopped);
     lanes.flush();
     leftLeases.flush(lanes, inFlight, sessions);
     sessions.flush();

@@ -250,6 +250,20 @@ final class Session {
     return true;
   }
 
+  /** The same for a job that had to be read. */
+  boolean tryPush(Dispatched out, RelayMessage.Relayed job) {
+    int bytes = job.job().weightBytes();
+    boolean hasRoom = credit.hasRoomFor(bytes);
+    if (hasRoom) {
+      credit.spend(out, job, bytes);
+    }
+    return hasRoom;
+  }
+
+  boolean hasCreditFor(long bytes) {
+    return credit.covers(bytes);
+  }
+
   void answer(RelayMessage.Pulled pulled) {
     outbox.add(pulled);
   }
