@@ -3,6 +3,7 @@ package io.tidewater.server.net;
 import io.netty.util.NetUtil;
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -40,6 +41,9 @@ final class ClientLink implements Link {
   private static final long NOT_OPEN = -1;
   private static final long LARGE_REPLY = -2;
 
+  /** A report with a job that cannot start until it is answered. */
+  private static final long AWAITED = -3;
+
   private final Desk desk;
   private final ByteBudget enqueues;
   private final Line connection;
@@ -48,7 +52,9 @@ final class ClientLink implements Link {
   private final Audit audit = new Audit();
   private final @Nullable Guard guard;
 
-  /** By request: its charge against the enqueue budget, or {@link #LARGE_REPLY}. */
+  /**
+   * By request: its charge against the enqueue budget, {@link #LARGE_REPLY} or {@link #AWAITED}.
+   */
   private final Long2LongHashMap unanswered = new Long2LongHashMap(NOT_OPEN);
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(0);
@@ -91,13 +97,24 @@ final class ClientLink implements Link {
       waiting.add(request);
       startWaiting();
     } else {
-      start(request, chargeOf(request));
+      start(request, precedesStart(request) ? AWAITED : chargeOf(request));
     }
     if (!backedUp && isBackedUp()) {
       backedUp = true;
       gate.setBackedUp(true);
       desk.watch(this);
     }
+  }
+
+  private static boolean precedesStart(Request request) {
+    if (request instanceof WorkerRequest.Report report) {
+      for (Outcome outcome : report.outcomes()) {
+        if (outcome.precedesStart() != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A few bytes of these can ask for megabytes, so only a few run at a time. */
@@ -163,6 +180,7 @@ final class ClientLink implements Link {
     if (charge == LARGE_REPLY) {
       sendThen(message, this::largeReplyGone);
     } else if (subscribed
+        && charge != AWAITED
         && message instanceof WorkerReply.Settled
         && desk.strand.loop().beatNanos() > 0) {
       // A worker's slots do not wait for this, so several can share one system call.
