@@ -95,7 +95,7 @@ final class RelayRig {
 
   void enqueue(String id, TypeName name, long delayMillis) {
     var job = new NewJob(id, name.queue(), name.type(), delayMillis, 0, Map.of(), new byte[10]);
-    assertThat(enqueue(job)).isEqualTo(EnqueueResult.SAVED);
+    assertThat(enqueue(job).status()).isEqualTo(EnqueueResult.Status.SAVED);
   }
 
   EnqueueResult enqueue(NewJob job) {
@@ -108,7 +108,11 @@ final class RelayRig {
   }
 
   void cancel(TypeName name) {
-    Message reply = call(new ShardRequest.Cancel(1, shardOf(idOf(name)), name.queue(), idOf(name)));
+    cancel(idOf(name), name);
+  }
+
+  void cancel(String id, TypeName name) {
+    Message reply = call(new ShardRequest.Cancel(1, shardOf(id), name.queue(), id));
     assertThat(((ShardReply.Page) reply).jobs()).hasSize(1);
   }
 

@@ -182,7 +182,7 @@ final class ClientLink implements Link {
     } else if (subscribed
         && charge != AWAITED
         && message instanceof WorkerReply.Settled
-        && desk.strand.loop().beatNanos() > 0) {
+        && desk.beatNanos.getAsLong() > 0) {
       // A worker's slots do not wait for this, so several can share one system call.
       connection.sendLater(message);
       if (flushAtTick == 0) {

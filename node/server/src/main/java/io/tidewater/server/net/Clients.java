@@ -36,8 +36,8 @@ public final class Clients {
   private long stallTicksMax = STALL_TICKS_AT_FIRST;
 
   public Clients(Strand log, Strand dispatch, Loops loops, NetLimits limits) {
-    logDesk = new Desk(log, limits.largeReplies(), _ -> {});
-    dispatchDesk = new Desk(dispatch, 0, loops.slack()::delivered);
+    logDesk = new Desk(log, log.loop()::beatNanos, limits.largeReplies(), _ -> {});
+    dispatchDesk = new Desk(dispatch, dispatch.loop()::beatNanos, 0, loops.slack()::delivered);
     seats = new Seats(limits.connectionsMax(), () -> System.nanoTime() / 1_000_000);
     this.loops = loops;
     this.limits = limits;

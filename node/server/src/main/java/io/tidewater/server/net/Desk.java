@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /** What the client links of one strand share. For that strand's thread. */
 final class Desk {
@@ -14,6 +15,7 @@ final class Desk {
   private record Flush(ClientLink link, long tick) {}
 
   final Strand strand;
+  final LongSupplier beatNanos;
   final EnqueueTurns turns = new EnqueueTurns(System::nanoTime);
 
   /** Is told each delivery's slack. */
@@ -24,9 +26,10 @@ final class Desk {
   private long ticks;
   private int largeRepliesFree;
 
-  Desk(Strand strand, int largeReplies, IntConsumer delivered) {
+  Desk(Strand strand, LongSupplier beatNanos, int largeReplies, IntConsumer delivered) {
     this.delivered = delivered;
     this.strand = strand;
+    this.beatNanos = beatNanos;
     largeRepliesFree = largeReplies;
   }
 

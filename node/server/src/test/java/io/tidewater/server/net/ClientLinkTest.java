@@ -1,0 +1,61 @@
+package io.tidewater.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.node.Side;
+import io.tidewater.server.runtime.Loops;
+import io.tidewater.server.runtime.Strand;
+import io.tidewater.transport.Line;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClientLinkTest {
+  private static final long BEAT_NANOS = 1_000_000;
+  private static final LeaseToken LEASE =
+      new LeaseToken(new JobKey(1, 1), 1, 1, 1, 0, null, null, null);
+
+  private final List<String> calls = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"true, send", ", sendLater"})
+  void aBusyNodeHoldsBackOnlyConfirmationsThatNoJobWaitsFor(
+      @Nullable Boolean precedesStart, String expected) {
+    try (Loops loops = new Loops(1)) {
+      Side side = recording(Side.class);
+      var desk = new Desk(new Strand(loops.dispatch(), () -> side), () -> BEAT_NANOS, 0, _ -> {});
+      var budget = new ByteBudget(1);
+      var link =
+          new ClientLink(
+              desk, budget, recording(Line.class), new ReadGate(_ -> {}, 1, budget, budget), null);
+      link.receive(
+          new WorkerRequest.Subscribe(1, "q", List.of(), 1, 0, List.of(), null, null, null, null));
+      link.receive(
+          new WorkerRequest.Report(
+              2, List.of(new Outcome(LEASE, Outcome.Action.EXTEND, "", 1_000, precedesStart))));
+      calls.clear();
+
+      link.send(new WorkerReply.Settled(2, List.of(Outcome.Status.OK)));
+
+      assertThat(calls).containsExactly(expected);
+    }
+  }
+
+  private <T> T recording(Class<T> type) {
+    InvocationHandler record =
+        (_, method, _) -> {
+          calls.add(method.getName());
+          return 0L;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, record));
+  }
+}
