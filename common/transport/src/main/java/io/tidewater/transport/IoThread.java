@@ -28,7 +28,7 @@ public final class IoThread {
     this.rounds = rounds;
   }
 
-  EventLoop loop() {
+  public EventLoop loop() {
     return loop;
   }
 

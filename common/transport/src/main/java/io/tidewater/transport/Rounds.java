@@ -52,8 +52,8 @@ final class Rounds implements IoHandler {
   }
 
   /** Here tasks wait for the beat too, so that their callers need not wake the thread. */
-  static Rounds ofClient(ThreadAwareExecutor thread) {
-    return new Rounds(Transport.SETS.newHandler(thread), null, new ClientPace());
+  static Rounds ofClient(ThreadAwareExecutor thread, Pace pace) {
+    return new Rounds(Transport.SETS.newHandler(thread), null, pace);
   }
 
   Pace pace() {

@@ -80,7 +80,11 @@ public final class Transport implements AutoCloseable {
   }
 
   Transport(int count, Resolver resolver) {
-    this("tidewater-io", count, Rounds::ofClient, resolver);
+    this(
+        "tidewater-io",
+        count,
+        thread -> Rounds.ofClient(thread, ClientPace.ofApplication()),
+        resolver);
   }
 
   private Transport(
@@ -107,6 +111,15 @@ public final class Transport implements AutoCloseable {
     threadsInUse = threads.size();
   }
 
+  /** Threads for hundreds of clients each, none of which is in a hurry. */
+  public static Transport ofCrowd(int threads) {
+    return new Transport(
+        "tidewater-io",
+        threads,
+        thread -> Rounds.ofClient(thread, ClientPace.ofCrowd()),
+        Resolver.SYSTEM);
+  }
+
   /** Threads that read peers at once, and clients at a pace, which each has for itself. */
   public static Transport ofNode(String threadName, int threads, Supplier<Pace> paces) {
     return new Transport(
@@ -128,12 +141,16 @@ public final class Transport implements AutoCloseable {
 
   /** Takes over a client's open connection. */
   public void adopt(Connection connection) {
-    connection.moveTo(threadOf(group.next()), false);
+    connection.moveTo(nextThread(), false);
   }
 
   /** Takes over an open connection, which then waits for no beat. */
   public void adoptPeer(Connection connection) {
-    connection.moveTo(threadOf(group.next()), true);
+    connection.moveTo(nextThread(), true);
+  }
+
+  public IoThread nextThread() {
+    return threadOf(group.next());
   }
 
   private IoThread threadOf(EventLoop loop) {

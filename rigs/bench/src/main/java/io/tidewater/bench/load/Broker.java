@@ -2,6 +2,7 @@ package io.tidewater.bench.load;
 
 import io.tidewater.bench.log.Records.Answer;
 import io.tidewater.protocol.Standing;
+import io.tidewater.transport.IoThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -11,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 public interface Broker {
   Producer connectProducer(String queue);
 
+  /** For a worker and its handlers. */
+  IoThread nextThread();
+
   /** Empty {@code types} means all. */
-  Worker connectWorker(String queue, List<String> types, int slots, Consumer<Delivery> handler);
+  Worker connectWorker(
+      IoThread thread, String queue, List<String> types, int slots, Consumer<Delivery> handler);
 
   /** How many independent clusters it stands for. The clients are dealt out to them in turn. */
   default int clusters() {

@@ -7,6 +7,7 @@ import io.tidewater.bench.plan.Roster;
 import io.tidewater.bench.plan.Roster.Move;
 import io.tidewater.bench.plan.Roster.Step;
 import io.tidewater.bench.workload.Workload;
+import io.tidewater.transport.IoThread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ public final class Generator {
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable Stage stage;
 
-  private record Crew(Broker.Worker client, Hand hand) {}
+  private record Crew(Broker.Worker client, Hand hand, IoThread thread) {}
 
   /** Connects every producer and the first workers, and returns once they are ready. */
   public Generator(Workload workload, long run, Part part, Broker broker, Downstreams downstreams)
@@ -95,7 +96,6 @@ public final class Generator {
     Stage started = new Stage(workload, payloads, downstreams, clock);
     stage = started;
     Thread.Builder builder = Thread.ofPlatform().daemon();
-    threads.add(builder.name("timers").start(started.timers));
     threads.add(
         builder.name("pacer").start(new Pacer(started, catalog, producers, broker.clusters())));
     threads.add(builder.name("fleet").start(this::changeFleet));
@@ -121,12 +121,17 @@ public final class Generator {
   private void join(Step step) {
     Hand hand = new Hand(step.worker(), workload.pools().get(step.pool()));
     int slots = workload.pools().get(step.pool()).slots();
+    IoThread thread = broker.nextThread();
     Broker.Worker client =
         broker
             .clusterOf(step.worker())
             .connectWorker(
-                queue, typesOfPool.get(step.pool()), slots, job -> hand.start(stage(), job));
-    crews.put(step.worker(), new Crew(client, hand));
+                thread,
+                queue,
+                typesOfPool.get(step.pool()),
+                slots,
+                job -> hand.start(stage(), stage().sceneOn(thread), job));
+    crews.put(step.worker(), new Crew(client, hand, thread));
   }
 
   private void change(Crew crew, Move move) {
@@ -142,7 +147,7 @@ public final class Generator {
       }
       case WAKE -> {
         crew.client().wake();
-        crew.hand().wake(stage().timers);
+        crew.hand().wake(stage().sceneOn(crew.thread()).time());
       }
       case JOIN -> throw new IllegalArgumentException("a worker joins only once");
     }
@@ -158,6 +163,7 @@ public final class Generator {
       thread.interrupt();
       thread.join();
     }
+    stage().stopTimers();
     clients().forEach(Broker.Client::abort);
     return stage().records;
   }

@@ -43,8 +43,8 @@ public final class Hand {
     frozen = true;
   }
 
-  void wake(Timers timers) {
-    timers.at(
+  void wake(Time time) {
+    time.at(
         0,
         () -> {
           frozen = false;
@@ -54,7 +54,7 @@ public final class Hand {
         });
   }
 
-  void start(Stage stage, Broker.Delivery job) {
+  void start(Stage stage, Scene scene, Broker.Delivery job) {
     int now = stage.clock.ticks();
     Stamp stamp = stage.payloads.verify(job.id(), job.type(), job.payload());
     if (stamp == null) {
@@ -69,7 +69,7 @@ public final class Hand {
           .accumulate((long) now - stamp.dueTicks());
     }
     start(
-        stage.scene,
+        scene,
         stamp,
         job.attempt(),
         (failed, confirmed) ->

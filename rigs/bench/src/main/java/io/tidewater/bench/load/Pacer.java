@@ -19,6 +19,8 @@ final class Pacer implements Runnable {
   /** Past this, a stalled queue would run the generator out of memory, so sends go unanswered. */
   private static final long UNANSWERED_BYTES_MAX = Runtime.getRuntime().maxMemory() / 3;
 
+  private static final long QUANTUM_NANOS = 500_000;
+
   private final Stage stage;
   private final Catalog catalog;
   private final Broker.@Nullable Producer[] producers;
@@ -46,7 +48,7 @@ final class Pacer implements Runnable {
           if (Thread.currentThread().isInterrupted()) {
             return;
           }
-          LockSupport.parkNanos(Math.max(left, Timers.QUANTUM_NANOS));
+          LockSupport.parkNanos(Math.max(left, QUANTUM_NANOS));
         }
         send(send, producer);
       }

@@ -1,27 +1,26 @@
 package io.tidewater.bench.load;
 
+import io.tidewater.transport.IoThread;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
 
-/**
- * Runs tasks at given times on one thread. It wakes at a fixed pace, so scheduling costs no lock
- * and no system call, however many handlers are asleep.
- */
-final class Timers implements Time, Runnable {
-  static final long QUANTUM_NANOS = 500_000;
+/** Runs handlers' steps on their workers' own I/O thread, so that a job never leaves it. */
+final class Timers implements Time, IoThread.Guest {
+  private static final long REST_NANOS = 1_000_000_000;
 
   private record Timer(long atNanos, Runnable task) {}
 
   private final RunClock clock;
+  private final IoThread thread;
   private final Queue<Timer> added = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Timer> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Timer::atNanos));
 
-  Timers(RunClock clock) {
+  Timers(RunClock clock, IoThread thread) {
     this.clock = clock;
+    this.thread = thread;
   }
 
   @Override
@@ -32,19 +31,40 @@ final class Timers implements Time, Runnable {
   @Override
   public void at(long nanos, Runnable task) {
     added.add(new Timer(nanos, task));
+    if (!thread.loop().inEventLoop()) {
+      thread.wake();
+    }
   }
 
   @Override
-  public void run() {
-    while (!Thread.currentThread().isInterrupted()) {
-      for (Timer timer; (timer = added.poll()) != null; ) {
-        waiting.add(timer);
-      }
+  public void work() {
+    try {
+      takeAdded();
       long now = clock.nanos();
       while (!waiting.isEmpty() && waiting.element().atNanos() <= now) {
         waiting.remove().task().run();
       }
-      LockSupport.parkNanos(now + QUANTUM_NANOS - clock.nanos());
+    } catch (RuntimeException | Error e) {
+      Thread self = Thread.currentThread();
+      self.getUncaughtExceptionHandler().uncaughtException(self, e);
+    }
+  }
+
+  @Override
+  public boolean hasWork() {
+    return !added.isEmpty();
+  }
+
+  @Override
+  public long dueNanos() {
+    takeAdded();
+    long leftNanos = waiting.isEmpty() ? REST_NANOS : waiting.element().atNanos() - clock.nanos();
+    return System.nanoTime() + leftNanos;
+  }
+
+  private void takeAdded() {
+    for (Timer timer; (timer = added.poll()) != null; ) {
+      waiting.add(timer);
     }
   }
 }

@@ -9,6 +9,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Standing;
+import io.tidewater.transport.IoThread;
 import io.tidewater.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,28 +28,31 @@ final class TidewaterBroker implements Broker {
 
   private final Tidewater.Builder producers;
   private final Tidewater.Builder workers;
+  private final Transport workersThreads;
 
   private final List<TidewaterBroker> pool;
 
   private TidewaterBroker(
-      Tidewater.Builder producers, Tidewater.Builder workers, List<TidewaterBroker> pool) {
+      Tidewater.Builder producers,
+      Tidewater.Builder workers,
+      Transport workersThreads,
+      List<TidewaterBroker> pool) {
     this.producers = producers;
     this.workers = workers;
+    this.workersThreads = workersThreads;
     this.pool = pool;
   }
 
   static Broker of(Endpoint endpoint, int threads) {
     var forProducers = new Transport(Math.ceilDiv(threads, 2));
-    var forWorkers = new Transport(threads);
+    var forWorkers = Transport.ofCrowd(threads);
     List<Tidewater.Builder> producers = endpoint.clients();
     List<Tidewater.Builder> workers = endpoint.clients();
     List<TidewaterBroker> pool = new ArrayList<>();
     for (int i = 0; i < endpoint.clusters(); i++) {
       pool.add(
           new TidewaterBroker(
-              producers.get(i).transport(forProducers),
-              workers.get(i).transport(forWorkers),
-              pool));
+              producers.get(i).transport(forProducers), workers.get(i), forWorkers, pool));
     }
     return pool.getFirst();
   }
@@ -70,9 +74,14 @@ final class TidewaterBroker implements Broker {
   }
 
   @Override
+  public IoThread nextThread() {
+    return workersThreads.nextThread();
+  }
+
+  @Override
   public Broker.Worker connectWorker(
-      String queue, List<String> types, int slots, Consumer<Delivery> handler) {
-    Tidewater client = workers.build();
+      IoThread thread, String queue, List<String> types, int slots, Consumer<Delivery> handler) {
+    Tidewater client = workers.transport(workersThreads, thread.loop()).build();
     // Handlers start and confirmations arrive on the client's one thread.
     Map<Attempt, Running> unconfirmed = new HashMap<>();
     var worker =

@@ -15,6 +15,7 @@ import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidewater.bench.load.Broker;
+import io.tidewater.transport.IoThread;
 import io.tidewater.transport.Transport;
 import java.io.File;
 import java.net.URI;
@@ -65,9 +66,14 @@ public final class WebTier implements Broker {
   }
 
   @Override
+  public IoThread nextThread() {
+    return workers.nextThread();
+  }
+
+  @Override
   public Worker connectWorker(
-      String queue, List<String> types, int slots, Consumer<Delivery> handler) {
-    return workers.connectWorker(queue, types, slots, handler);
+      IoThread thread, String queue, List<String> types, int slots, Consumer<Delivery> handler) {
+    return workers.connectWorker(thread, queue, types, slots, handler);
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.protocol.Standing;
+import io.tidewater.transport.IoThread;
+import io.tidewater.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,8 @@ final class FaultyQueue implements Broker, Leftovers {
       failed.complete(failure);
     }
   }
+
+  private static final IoThread THREAD = new Transport(1).nextThread();
 
   private final Workload workload;
   private final Payloads payloads;
@@ -148,8 +152,13 @@ final class FaultyQueue implements Broker, Leftovers {
   }
 
   @Override
+  public IoThread nextThread() {
+    return THREAD;
+  }
+
+  @Override
   public Worker connectWorker(
-      String queue, List<String> types, int slots, Consumer<Delivery> handler) {
+      IoThread thread, String queue, List<String> types, int slots, Consumer<Delivery> handler) {
     this.handler = handler;
     return new AnyClient();
   }
