@@ -21,7 +21,7 @@ class TurnPushesTest {
     passTurnOn(1 << 20);
 
     assertThat(rig.first.program().jobIds).containsExactly(SECOND);
-    assertThat(rig.first.program().waiting).isEmpty();
+    assertThat(rig.first.program().waiting).doesNotContain(TYPE);
   }
 
   /** The larger credit covers the job's record, which is all that is known before it is read. */
@@ -30,7 +30,7 @@ class TurnPushesTest {
   void withoutCreditItIsAnnouncedAndPulled(int creditBytes) {
     passTurnOn(creditBytes);
     assertThat(rig.first.program().jobIds).isEmpty();
-    assertThat(rig.first.program().waiting).containsExactly(TYPE);
+    assertThat(rig.first.program().waiting).contains(TYPE);
 
     rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(TYPE)));
     assertThat(rig.first.program().jobIds).containsExactly(SECOND);
@@ -38,6 +38,9 @@ class TurnPushesTest {
 
   private void passTurnOn(long creditBytes) {
     rig.first.program().creditBytes = creditBytes;
+    // This opens the session of the key's shard.
+    rig.enqueue("key", new TypeName(RelayRig.QUEUE, "other"), 0);
+    rig.world.runFor(300);
     rig.enqueue(FIRST, TYPE, 60_000);
     rig.enqueue(SECOND, TYPE, 0);
     rig.cancel(FIRST, TYPE);
