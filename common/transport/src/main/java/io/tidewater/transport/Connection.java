@@ -33,9 +33,9 @@ public final class Connection implements Line {
   private final Opening opening;
   private final Outbound outbound;
   private final Keepalive keepalive;
-  private final ReadSizes readSizes = new ReadSizes();
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable Channel channel;
+  private @Nullable Inbound straightReader;
   private boolean isPeer;
   private final Visitor visitor = new Visitor();
   private volatile boolean writeScheduled;
@@ -43,6 +43,7 @@ public final class Connection implements Line {
   private volatile boolean ended;
   private volatile boolean reading = true;
   private volatile int frameBytesMax;
+  private volatile int readBytesMax = Scratch.BYTES;
   private volatile Handshake.@Nullable Welcome welcome;
 
   Connection(IoThread thread, Settings settings, Opening opening, @Nullable Receiver receiver) {
@@ -116,7 +117,7 @@ public final class Connection implements Line {
 
   /** Caps the bytes of one read, which are 128 KiB at most by default. */
   public void limitReads(int bytesMax) {
-    readSizes.limit(bytesMax);
+    readBytesMax = Math.min(bytesMax, Scratch.BYTES);
   }
 
   @Override
@@ -149,15 +150,16 @@ public final class Connection implements Line {
 
   void attach(Channel attached) {
     channel = attached;
-    attached.config().setRecvByteBufAllocator(readSizes);
-    Unfinished unfinished = new Unfinished();
-    if (settings.tls() == null) {
-      readSizes.readInto(unfinished);
-      if (attached instanceof UnixChannel unix && unix.fd() instanceof Socket socket) {
-        outbound.writeStraightTo(socket);
-      }
+    attached.config().setRecvByteBufAllocator(new ReadSizes(this));
+    Inbound inbound = new Inbound(this, settings.codec(), keepalive);
+    if (settings.tls() == null
+        && attached instanceof UnixChannel unix
+        && unix.fd() instanceof Socket socket) {
+      outbound.writeStraightTo(socket);
+      straightReader = inbound;
+      readStraight();
     }
-    attached.pipeline().addLast(new Inbound(this, settings.codec(), keepalive, unfinished));
+    attached.pipeline().addLast(inbound);
     keepalive.arm();
     if (ended) {
       attached.close();
@@ -189,10 +191,19 @@ public final class Connection implements Line {
           failure -> {
             if (failure != null) {
               end(TransportException.of(failure));
-            } else if (asPeer) {
+              return;
+            }
+            readStraight();
+            if (asPeer) {
               hasten();
             }
           });
+    }
+  }
+
+  private void readStraight() {
+    if (straightReader != null) {
+      home.thread().rounds().readStraight(Objects.requireNonNull(channel), straightReader);
     }
   }
 
@@ -294,6 +305,14 @@ public final class Connection implements Line {
 
   boolean hasEnded() {
     return ended;
+  }
+
+  boolean isReading() {
+    return open && reading;
+  }
+
+  int readBytesMax() {
+    return readBytesMax;
   }
 
   int frameBytesMax() {

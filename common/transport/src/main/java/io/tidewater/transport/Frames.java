@@ -112,7 +112,7 @@ final class Frames {
 
   private static int checksum(ByteBuf buffer, int index, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(buffer.nioBuffer(index, length));
+    crc.update(buffer.internalNioBuffer(index, length));
     return (int) crc.getValue();
   }
 }

@@ -3,6 +3,7 @@ package io.tidewater.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
@@ -10,28 +11,75 @@ import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.UnsupportedException;
 import io.tidewater.protocol.wire.Varints;
 import io.tidewater.transport.TransportException.Kind;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a connection's bytes into batches of messages. */
 final class Inbound extends ChannelInboundHandlerAdapter {
   private final Connection connection;
   private final Codec<Message> codec;
   private final Keepalive keepalive;
-  private final Unfinished unfinished;
-  private List<Message> batch = new ArrayList<>();
+  private final Unfinished unfinished = new Unfinished();
+
+  /** Made with its first message, so that the two lie together in memory. */
+  private @Nullable List<Message> batch;
+
   private int batchBytes;
 
-  Inbound(Connection connection, Codec<Message> codec, Keepalive keepalive, Unfinished unfinished) {
-    this.unfinished = unfinished;
+  Inbound(Connection connection, Codec<Message> codec, Keepalive keepalive) {
     this.connection = connection;
     this.codec = codec;
     this.keepalive = keepalive;
   }
 
+  /** Reads a plain socket. Returns false if its channel must see to it, as at its end. */
+  boolean readFrom(Socket socket) {
+    if (!connection.isReading()) {
+      return false;
+    }
+    try {
+      for (int i = 0; i < ReadSizes.READS_PER_ROUND_MAX && connection.isReading(); i++) {
+        boolean intoFrame = unfinished.isWorthItsOwnRead();
+        int room = intoFrame ? unfinished.makeRoom() : connection.readBytesMax();
+        // Messages are decoded, and what is left of a frame is copied, before the next read.
+        ByteBuf in = Scratch.READS.get().clear();
+        int bytes = receive(socket, intoFrame ? unfinished.bytes() : in, room);
+        if (bytes > 0) {
+          take(in);
+        }
+        if (bytes < room) {
+          return bytes >= 0;
+        }
+      }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      connection.end(TransportException.of(e));
+    }
+    return true;
+  }
+
+  private static int receive(Socket socket, ByteBuf into, int room) throws IOException {
+    int from = into.writerIndex();
+    int bytes =
+        into.hasMemoryAddress()
+            ? socket.recvAddress(into.memoryAddress(), from, from + room)
+            : socket.recv(into.nioBuffer(from, room), 0, room);
+    into.writerIndex(from + Math.max(bytes, 0));
+    return bytes;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
+    try {
+      take(in);
+    } finally {
+      in.release();
+    }
+  }
+
+  private void take(ByteBuf in) {
     keepalive.heard();
     try {
       if (unfinished.exists()) {
@@ -55,8 +103,6 @@ final class Inbound extends ChannelInboundHandlerAdapter {
       deliver();
       unfinished.release();
       connection.deny(TransportException.of(e));
-    } finally {
-      in.release();
     }
   }
 
@@ -108,7 +154,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     if (Frames.holdsMessage(kind) && connection.isOpen()) {
       int start = body.readerIndex();
       try {
-        batch.add(codec.read(body));
+        Message message = codec.read(body);
+        batch = batch == null ? new ArrayList<>(2) : batch;
+        batch.add(message);
         batchBytes += bytes;
       } catch (UnsupportedException e) {
         decline(kind, body.readerIndex(start), e);
@@ -136,10 +184,10 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   }
 
   private void deliver() {
-    if (!batch.isEmpty()) {
+    if (batch != null) {
       List<Message> messages = batch;
       int bytes = batchBytes;
-      batch = new ArrayList<>();
+      batch = null;
       batchBytes = 0;
       connection.deliver(messages, bytes);
     }

@@ -1,34 +1,22 @@
 package io.tidewater.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sizes one connection's read buffers by its traffic. Netty's own adaptive sizes cannot be given a
+ * Sizes the buffers of Netty's reads by a connection's traffic. Netty's own adaptive sizes cannot be given a
  * lower limit once reading has begun.
  */
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BYTES_MIN = 16 << 10;
 
   /** With Netty's one, a thread that keeps a {@link Pace} would take only a frame in two rounds. */
-  private static final int READS_PER_ROUND_MAX = 16;
+  static final int READS_PER_ROUND_MAX = 16;
 
-  private volatile int bytesMax = Scratch.BYTES;
-  private @Nullable Unfinished unfinished;
+  private final Connection connection;
 
-  ReadSizes() {
+  ReadSizes(Connection connection) {
     super(READS_PER_ROUND_MAX);
-  }
-
-  /** Only for a socket whose bytes are frames, and not TLS records. */
-  void readInto(Unfinished frame) {
-    unfinished = frame;
-  }
-
-  void limit(int bytes) {
-    bytesMax = bytes;
+    this.connection = connection;
   }
 
   @Override
@@ -38,26 +26,14 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
       private int size = BYTES_MIN;
 
       @Override
-      public ByteBuf allocate(ByteBufAllocator allocator) {
-        Unfinished frame = unfinished;
-        if (frame == null) {
-          return super.allocate(allocator);
-        }
-        // Messages are decoded, and what is left of a frame is copied, before the next read.
-        return frame.isWorthItsOwnRead()
-            ? frame.lendRest()
-            : Scratch.READS.get().slice(0, Math.min(bytesMax, Scratch.BYTES)).retain().clear();
-      }
-
-      @Override
       public int guess() {
-        return Math.min(size, bytesMax);
+        return Math.min(size, connection.readBytesMax());
       }
 
       @Override
       public void lastBytesRead(int bytes) {
         if (bytes == attemptedBytesRead()) {
-          size = Math.min(4 * size, bytesMax);
+          size = Math.min(4 * size, connection.readBytesMax());
         }
         super.lastBytesRead(bytes);
       }

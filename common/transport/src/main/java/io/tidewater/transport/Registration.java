@@ -4,6 +4,7 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,13 @@ final class Registration implements IoRegistration {
 
   /** {@code cancelled} is told whether it was in two. */
   Registration(IoHandle handle, IoHandler set, Consumer<Boolean> cancelled) throws Exception {
-    this.handle = handle;
+    this.handle = handle instanceof EpollIoHandle epoll ? new StraightReads(epoll) : handle;
     this.cancelled = cancelled;
-    first = set.register(handle);
+    first = set.register(this.handle);
+  }
+
+  void readStraightTo(Inbound inbound) {
+    ((StraightReads) handle).leadTo(inbound);
   }
 
   void alsoIn(IoHandler set) throws Exception {

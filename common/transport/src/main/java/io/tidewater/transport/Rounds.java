@@ -76,6 +76,14 @@ final class Rounds implements IoHandler {
     }
   }
 
+  /** Only for a registered epoll channel that carries frames as they are, without TLS. */
+  void readStraight(Channel channel, Inbound inbound) {
+    Registration registration = registrations.get(channel.unsafe());
+    if (registration != null) {
+      registration.readStraightTo(inbound);
+    }
+  }
+
   @Override
   public int run(IoHandlerContext tasks) {
     wait.tasks = tasks;

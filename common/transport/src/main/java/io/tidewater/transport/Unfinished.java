@@ -13,7 +13,6 @@ final class Unfinished {
   private static final int OWN_READ_BYTES_MIN = 16 << 10;
 
   private @Nullable ByteBuf frame;
-  private @Nullable ByteBuf lent;
 
   boolean exists() {
     return frame != null;
@@ -32,29 +31,21 @@ final class Unfinished {
     return frame != null && Frames.pendingTag(frame) >= 0 && missingBytes() >= OWN_READ_BYTES_MIN;
   }
 
-  /** A buffer for the next read, which must be handed to {@link #takeFrom} if it gets any bytes. */
-  ByteBuf lendRest() {
+  /** Returns how many bytes the frame lacks, for which {@link #bytes} then has room. */
+  int makeRoom() {
     int missing = missingBytes();
     ByteBuf whole = bytes();
     if (whole.writableBytes() < missing) {
       whole.capacity(whole.writerIndex() + missing);
     }
-    lent = whole.retainedSlice(whole.writerIndex(), missing).clear();
-    return lent;
+    return missing;
   }
 
   /** Takes the bytes that belong to this frame. One that is too large is left at its header. */
-  @SuppressWarnings("ReferenceEquality")
   void takeFrom(ByteBuf in, int frameBytesMax) {
-    if (in == lent) {
-      lent = null;
-      bytes().writerIndex(bytes().writerIndex() + in.readableBytes());
-      in.skipBytes(in.readableBytes());
-    } else {
-      take(in, Frames.HEADER_BYTES - bytes().readableBytes());
-      if (missingBytes() <= frameBytesMax) {
-        take(in, missingBytes());
-      }
+    take(in, Frames.HEADER_BYTES - bytes().readableBytes());
+    if (missingBytes() <= frameBytesMax) {
+      take(in, missingBytes());
     }
   }
 
@@ -63,7 +54,6 @@ final class Unfinished {
       frame.release();
     }
     frame = null;
-    lent = null;
   }
 
   private void take(ByteBuf in, int wanted) {
