@@ -21,8 +21,6 @@ import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Line;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +30,7 @@ final class ClientLink implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(ClientLink.class);
   private static final long UNSENT_BYTES_MAX = 2 << 20;
   private static final int UNANSWERED_MAX = 50_000;
+  private static final int UNTOLD_BYTES_MAX = 64 << 10;
   private static final int LARGE_REPLIES_MAX = 4;
   private static final int WAITING_REQUESTS_MAX = 1_000;
 
@@ -44,6 +43,9 @@ final class ClientLink implements Link {
   /** A report with a job that cannot start until it is answered. */
   private static final long AWAITED = -3;
 
+  /** What a request takes of the enqueue budget, {@link #LARGE_REPLY} or {@link #AWAITED}. */
+  private record Charge(long requestId, long bytes) {}
+
   private final Desk desk;
   private final ByteBudget enqueues;
   private final Line connection;
@@ -52,17 +54,14 @@ final class ClientLink implements Link {
   private final Audit audit = new Audit();
   private final @Nullable Guard guard;
 
-  /**
-   * By request: its charge against the enqueue budget, {@link #LARGE_REPLY} or {@link #AWAITED}.
-   */
-  private final Long2LongHashMap unanswered = new Long2LongHashMap(NOT_OPEN);
-
+  private final OpenRequests<Charge> unanswered = new OpenRequests<>();
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(0);
 
   /** Made at the first enqueue. */
   private EnqueueTurns.@Nullable Sender sender;
 
   private boolean passesOn;
+  private int handledBytes;
   private int largeReplies;
   private boolean subscribed;
 
@@ -117,6 +116,15 @@ final class ClientLink implements Link {
     return false;
   }
 
+  /** The gate's lock is the reading thread's as a rule, so it hears of small reads together. */
+  void handled(int bytes) {
+    handledBytes += bytes;
+    if (handledBytes >= UNTOLD_BYTES_MAX) {
+      gate.handled(handledBytes);
+      handledBytes = 0;
+    }
+  }
+
   /** A few bytes of these can ask for megabytes, so only a few run at a time. */
   private static boolean hasLargeReply(Request request) {
     return switch (request) {
@@ -137,13 +145,13 @@ final class ClientLink implements Link {
   }
 
   private void start(Request request, long charge) {
-    if (unanswered.containsKey(request.requestId())) {
+    if (unanswered.contains(request.requestId())) {
       release(charge);
       LOG.warn(
           "Closing {}, which reused the number of an open request", connection.remoteAddress());
       close();
     } else {
-      unanswered.put(request.requestId(), charge);
+      unanswered.add(request.requestId(), new Charge(request.requestId(), charge));
       // What is passed on waits for other nodes, which says nothing about the load of this one.
       if (request instanceof ShardRequest.Enqueue enqueue && !passesOn) {
         sender().add(enqueue, charge);
@@ -223,7 +231,12 @@ final class ClientLink implements Link {
     if (sender != null) {
       sender.answered(reply.requestId(), isSaved(reply));
     }
-    return unanswered.remove(reply.requestId());
+    return takeCharge(reply.requestId());
+  }
+
+  private long takeCharge(long requestId) {
+    Charge charge = unanswered.remove(requestId);
+    return charge == null ? NOT_OPEN : charge.bytes();
   }
 
   private static boolean isSaved(Reply reply) {
@@ -263,7 +276,7 @@ final class ClientLink implements Link {
     stalledTicks = 0;
     waiting.clear();
     if (sender != null) {
-      sender.leave().forEach(request -> release(unanswered.remove(request.requestId())));
+      sender.leave().forEach(request -> release(takeCharge(request.requestId())));
     }
 
     desk.watch(this);
@@ -304,13 +317,12 @@ final class ClientLink implements Link {
     if (ended) {
       // Its requests still fill memory, so reconnecting must not be a way around the budget.
       if (++stalledTicks > PATIENCE_TICKS) {
-        List.copyOf(unanswered.values()).forEach(this::release);
+        unanswered.values().forEach(charge -> release(takeCharge(charge.requestId())));
         if (sender != null) {
           sender.forgetStarted();
         }
-        unanswered.clear();
       }
-      return !unanswered.isEmpty();
+      return unanswered.size() > 0;
     }
     startWaiting();
     long unsentBytes = connection.unsentBytes();

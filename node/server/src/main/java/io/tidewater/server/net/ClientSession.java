@@ -118,14 +118,14 @@ final class ClientSession implements Receiver, Pipe.End {
       dispatchLoop()
           .executeDraining(() -> {
             messages.forEach(link::receive);
-            gate.handled(bytes);
+            link.handled(bytes);
           });
     } else {
       inTurn(
           link -> receive(link, messages, true),
           () -> {
             receive(logLink, messages, false);
-            gate.handled(bytes);
+            logLink.handled(bytes);
           });
     }
   }

@@ -8,7 +8,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +28,8 @@ public final class EnqueueTurns {
 
   private static final class Ticket {
     final ShardRequest.Enqueue request;
+    final int shard;
+    final int jobs;
     final long bytes;
     final long arrivedAtNanos;
     long windowBytes;
@@ -37,6 +38,8 @@ public final class EnqueueTurns {
     Ticket(ShardRequest.Enqueue request, long bytes, long nowNanos) {
       arrivedAtNanos = nowNanos;
       this.request = request;
+      shard = request.shard();
+      jobs = request.jobs().size();
       this.bytes = bytes;
     }
   }
@@ -114,7 +117,7 @@ public final class EnqueueTurns {
     private final Consumer<ShardRequest.Enqueue> start;
     private final Runnable moved;
     private final ArrayDeque<Ticket> waiting = new ArrayDeque<>(0);
-    private final Long2ObjectHashMap<Ticket> started = new Long2ObjectHashMap<>();
+    private final OpenRequests<Ticket> started = new OpenRequests<>();
     private @Nullable NavigableSet<Sender> line;
     private long turn;
     private long startedBytes;
@@ -129,9 +132,9 @@ public final class EnqueueTurns {
 
     public void add(ShardRequest.Enqueue request, long bytes) {
       long now = nanoTime.getAsLong();
-      waiting.add(new Ticket(request, bytes, now));
-      waitingBytes += bytes;
-      if (startedBytes + waitingBytes > OWN_BYTES) {
+      Ticket ticket = new Ticket(request, bytes, now);
+      boolean fits = startedBytes + waitingBytes + bytes <= OWN_BYTES;
+      if (!fits) {
         heavyUntilNanos = now + HEAVY_FOR_NANOS;
         if (lastLightId == id) {
           window.forgetLightSender(now);
@@ -143,11 +146,16 @@ public final class EnqueueTurns {
       if (line == null) {
         turn = Math.max(turn, presentTurn);
         // With nobody ahead of it, the usual request need not pass through a line.
-        if (fitsOwnRoom() && credit.hasRoom() && next() == null) {
-          startNext();
-        } else {
-          joinLine();
+        if (fits && credit.hasRoom() && next() == null) {
+          admit(ticket, now);
+          start.accept(request);
+          return;
         }
+      }
+      waiting.add(ticket);
+      waitingBytes += bytes;
+      if (line == null) {
+        joinLine();
       }
     }
 
@@ -157,7 +165,7 @@ public final class EnqueueTurns {
       if (ticket == null) {
         return;
       }
-      int jobs = ticket.request.jobs().size();
+      int jobs = ticket.jobs;
       credit.answered(jobs);
       window.release(ticket.windowBytes);
       startedBytes -= ticket.bytes;
@@ -170,12 +178,12 @@ public final class EnqueueTurns {
         long heldBytes = heavy.isEmpty() || !credit.hasRoom() ? 0 : ticket.windowBytes;
         savedJobs += jobs;
         queuedNanos += jobs * (ticket.startedAtNanos - ticket.arrivedAtNanos);
-        queuedNanos += jobs * window.learn(ticket.request.shard(), tookNanos, heldBytes, now);
+        queuedNanos += jobs * window.learn(ticket.shard, tookNanos, heldBytes, now);
       }
     }
 
     void forgetStarted() {
-      List.copyOf(started.keySet()).forEach(requestId -> answered(requestId, false));
+      started.values().forEach(ticket -> answered(ticket.request.requestId(), false));
     }
 
     boolean isBackedUp() {
@@ -210,24 +218,27 @@ public final class EnqueueTurns {
 
     private void startNext() {
       leaveLine();
-      boolean isLight = fitsOwnRoom();
       Ticket ticket = waiting.remove();
       waitingBytes -= ticket.bytes;
+      admit(ticket, nanoTime.getAsLong());
+      if (!waiting.isEmpty()) {
+        joinLine();
+      }
+      start.accept(ticket.request);
+      moved.run();
+    }
+
+    private void admit(Ticket ticket, long nowNanos) {
       startedBytes += ticket.bytes;
-      ticket.windowBytes = isLight ? 0 : ticket.bytes;
-      ticket.startedAtNanos = nanoTime.getAsLong();
+      ticket.windowBytes = startedBytes <= OWN_BYTES ? 0 : ticket.bytes;
+      ticket.startedAtNanos = nowNanos;
       window.take(ticket.windowBytes);
-      credit.take(ticket.request.jobs().size());
+      credit.take(ticket.jobs);
       // Time stands still while a sender is passed over for want of room in the window.
       presentTurn =
           Math.max(presentTurn, heavy.isEmpty() ? turn : Math.min(turn, heavy.first().turn));
       turn += ticket.bytes;
-      if (!waiting.isEmpty()) {
-        joinLine();
-      }
-      started.put(ticket.request.requestId(), ticket);
-      start.accept(ticket.request);
-      moved.run();
+      started.add(ticket.request.requestId(), ticket);
     }
   }
 }
