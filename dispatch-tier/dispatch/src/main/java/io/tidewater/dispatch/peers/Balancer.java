@@ -190,9 +190,15 @@ public final class Balancer {
     Map<Integer, List<String>> bySupply = new TreeMap<>();
     List<String> stranded = new ArrayList<>();
     int shards = shardsOf(queue);
+    boolean noneNeeded =
+        noneStranded
+            && queue.pools().values().stream().allMatch(pool -> pool.controller().isHoldingBack());
     for (JobType type : queue.types().values()) {
       if ((!noneStranded || type.hasJobs()) && isHungry(type, now)) {
         queue.askedForWorkers(now);
+        if (noneNeeded) {
+          return;
+        }
         if (!type.hasTakers()) {
           stranded.add(type.name());
         } else if (!isHeldBack(type)) {
