@@ -3,8 +3,8 @@ package io.tidewater.transport;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
- * Sizes the buffers of Netty's reads by a connection's traffic. Netty's own adaptive sizes cannot be given a
- * lower limit once reading has begun.
+ * Sizes the buffers of Netty's reads by a connection's traffic. Netty's own adaptive sizes cannot
+ * be given a lower limit once reading has begun.
  */
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BYTES_MIN = 16 << 10;

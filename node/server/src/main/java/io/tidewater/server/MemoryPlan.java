@@ -21,6 +21,19 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   private static final long JVM_BYTES = 144 * MIB;
 
   /**
+   * A node's loops are short and wait for memory, so copies of their bodies only cost the compiler
+   * time. See journal/compiler-time.md.
+   */
+  private static final List<String> LOOP_FLAGS =
+      List.of(
+          "-XX:LoopUnrollLimit=0",
+          "-XX:-UseSuperWord",
+          "-XX:-LoopUnswitching",
+          "-XX:-PartialPeelLoop",
+          "-XX:-RangeCheckElimination",
+          "-XX:-UseProfiledLoopPredicate");
+
+  /**
    * Zero leaves a size to its default.
    *
    * @param nodesOnMachine how many nodes share the default, which is half the machine's memory
@@ -89,7 +102,11 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   /** The options for a JVM that is to run a node within this plan, on so many cores. */
   public List<String> jvmFlags(int cores) {
     return Stream.of(
-            collectorFlags(cores), compilerFlags(cores), nativeFlags(cores), commonFlags(cores))
+            collectorFlags(cores),
+            LOOP_FLAGS,
+            compilerFlags(cores),
+            nativeFlags(cores),
+            commonFlags(cores))
         .flatMap(List::stream)
         .toList();
   }
@@ -122,7 +139,6 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
             "-XX:InlineSmallCode=500",
             "-XX:FreqInlineSize=100",
             "-XX:MaxInlineLevel=9",
-            "-XX:LoopUnrollLimit=0",
             // Or it leaves out branches not yet taken, and starts again when an overload takes
             // them.
             "-XX:PerMethodTrapLimit=0",
@@ -134,7 +150,8 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
     List<String> flags = new ArrayList<>();
     if (Linux.IS_HERE) {
       // The C library keeps what RocksDB and the compiler have freed, and that counts as in use.
-      flags.add("-XX:TrimNativeHeapInterval=1000");
+      // A larger node can wait longer: a millisecond for each MiB.
+      flags.add("-XX:TrimNativeHeapInterval=" + Math.max(1000, totalBytes / MIB));
       // For compiled code and G1's heap. ZGC would warn that its own gets none: see HeapGrowth.
       flags.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
     }
