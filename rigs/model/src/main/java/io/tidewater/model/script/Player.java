@@ -26,6 +26,7 @@ public final class Player {
 
   private final Script script;
   private final Door door;
+  private final CompletableFuture<Boolean> timeIsUp = new CompletableFuture<>();
   private final String prefix;
   private final List<CompletableFuture<?>> sent = new ArrayList<>();
   private final List<Exchange> history = new ArrayList<>();
@@ -82,6 +83,7 @@ public final class Player {
   /** For a drawn script whose time is up. */
   public void skipToEnding() {
     skipBelow = script.steps().size() - Grammar.ENDING.size();
+    timeIsUp.complete(true);
   }
 
   private CompletableFuture<?> prepare(Step step) {
@@ -91,7 +93,7 @@ public final class Player {
       case "restore" -> allAnswered().thenRun(this::forgetCluster);
       // So that the bound surely covers all earlier steps' jobs, without lying in the future.
       case String _ when needsBound(step) && allAnswered().isDone() ->
-          door.sleep(2 * door.skewMillis() + 1);
+          CompletableFuture.anyOf(door.sleep(2 * door.skewMillis() + 1), timeIsUp);
       default -> DONE;
     };
   }
