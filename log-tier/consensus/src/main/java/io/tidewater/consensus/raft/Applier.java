@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.platform.Background;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
@@ -17,6 +18,9 @@ final class Applier {
   private static final long BYTES_PER_FLUSH = 4 << 20;
   private static final int ENTRIES_PER_FLUSH = 4096;
 
+  /** Less is applied quicker than a round of its own would begin. */
+  private static final long PUT_OFF_BYTES_MIN = 32 << 10;
+
   private final Replica replica;
   private final GroupStore store;
   private final EntryLog log;
@@ -25,6 +29,8 @@ final class Applier {
   private long checkpointWanted;
   private int catchUpSource;
   private boolean loading;
+  private boolean isPutOff;
+  private boolean hasTurn;
   private Membership encodedMembership = Membership.UNKNOWN;
   private byte[] encodedBytes = Entry.NO_DATA;
 
@@ -75,7 +81,7 @@ final class Applier {
   boolean run() {
     boolean acted = announceRole();
     acted |= tellPositions();
-    acted |= applyBatch();
+    acted |= !putsOffApplying() && applyBatch();
     acted |= announceRole();
     long wanted = checkpointWanted;
     int source = catchUpSource;
@@ -90,6 +96,30 @@ final class Applier {
       acted = true;
     }
     return acted;
+  }
+
+  /** No client waits for what a follower applies, so a busy node first sends what it owes. */
+  private boolean putsOffApplying() {
+    Background background = replica.host().platform().background();
+    if (hasTurn || replica.isLeader() || background.beatNanos() == 0) {
+      return false;
+    }
+    long through = Math.min(store.commit(), store.durable());
+    if (!isPutOff
+        && !loading
+        && through > store.applied()
+        && log.bytesBetween(store.applied(), through) >= PUT_OFF_BYTES_MIN
+        && !machine().waitsForMemory()) {
+      isPutOff = true;
+      background.later(
+          () -> {
+            isPutOff = false;
+            hasTurn = true;
+            replica.callMachine();
+            hasTurn = false;
+          });
+    }
+    return isPutOff;
   }
 
   boolean announceRole() {

@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.platform.Network;
@@ -89,8 +90,9 @@ public final class Peers implements Network {
   private void deliver(int from, Message message, Runnable handled) {
     if (DispatchSide.takesFromPeer(message)) {
       dispatch.loop().executeOnBeat(() -> take(dispatch, from, message, handled));
-    } else {
-      log.loop().execute(() -> take(log, from, message, handled));
+    } else if (message instanceof RelayMessage.ToRelay) {
+      log.loop().executeWhenFree(() -> take(log, from, message, handled));
+    } else { log.loop().execute(() -> take(log, from, message, handled));
     }
   }
 

@@ -25,6 +25,8 @@ public final class Loops implements AutoCloseable {
   /** An enqueue waits for several of these, and a delivery for one. */
   private static final long LOG_TURN_NANOS = 400_000;
 
+  private static final long LOG_PUT_OFF_NANOS = 3_000_000;
+
   private static final long DISPATCH_TURN_NANOS = 2_000_000;
 
   private final List<Transport> transports = new ArrayList<>();
@@ -44,8 +46,8 @@ public final class Loops implements AutoCloseable {
     producers = roomy ? open("producers", 1, ofProducers) : peers;
     Transport own = open("dispatch", 1, ofWorkers);
     front = roomy ? open("workers", Math.min(cores / 4, 3), ofWorkers) : own;
-    main = new NodeLoop(peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS);
-    dispatch = new NodeLoop(own.threads().getFirst(), front.threads(), DISPATCH_TURN_NANOS);
+    main = new NodeLoop(peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS, LOG_PUT_OFF_NANOS);
+    dispatch = new NodeLoop(own.threads().getFirst(), front.threads(), DISPATCH_TURN_NANOS, 0);
   }
 
   private Transport open(String name, int threads, Supplier<Pace> paces) {

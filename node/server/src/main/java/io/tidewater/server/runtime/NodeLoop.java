@@ -13,6 +13,9 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 /**
  * Runs state machines on an I/O thread, between its reads and its writes. It has the inbox through
  * which all reach them.
+ *
+ * <p>An enqueue passes through four rounds on two nodes, and nothing is written until a round ends.
+ * So work that can wait gets short rounds of its own, while the inbox is empty.
  */
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
@@ -24,6 +27,7 @@ public final class NodeLoop implements Executor {
   private final IoThread thread;
   private final Pace pace;
   private final long turnNanosMin;
+  private final long putOffNanosMax;
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final MpscUnboundedArrayQueue<Runnable> draining = new MpscUnboundedArrayQueue<>(4_096);
   private final AtomicBoolean beat = new AtomicBoolean();
@@ -36,14 +40,18 @@ public final class NodeLoop implements Executor {
   private boolean gathering;
   private boolean flushIsAsked;
   private long flushByNanos;
-  private long turnNanos = DRAINING_NANOS_MAX;
+  private long flushNanos;
+  private boolean isPutOff;
+  private long putOffAtNanos;
 
   /**
    * It follows the beat of {@code clients}, the threads that read its clients.
    *
    * @param turnNanosMin how long draining may keep other events and the flush waiting
+   * @param putOffNanosMax how long other events may keep draining and ticks waiting
    */
-  NodeLoop(IoThread thread, List<IoThread> clients, long turnNanosMin) {
+  NodeLoop(IoThread thread, List<IoThread> clients, long turnNanosMin, long putOffNanosMax) {
+    this.putOffNanosMax = putOffNanosMax;
     this.turnNanosMin = turnNanosMin;
     this.thread = thread;
     pace = clients.getFirst().pace();
@@ -81,6 +89,12 @@ public final class NodeLoop implements Executor {
     wakeUnlessBeating();
   }
 
+  /** Like {@link #executeDraining}, but an idle thread does not wait for its beat. */
+  public void executeWhenFree(Runnable event) {
+    draining.offer(event);
+    thread.wake();
+  }
+
   private void wakeUnlessBeating() {
     if (beatNanos() == 0) {
       thread.wake();
@@ -105,19 +119,21 @@ public final class NodeLoop implements Executor {
     // A thread that reads clients may be held up, and must not hold up the log.
     gathering = !isBeat && startNanos - beatAtNanos < 2 * beatNanos();
     // Events go first, so that after a pause timeouts see what arrived meanwhile.
-    inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
-    long turnTookNanos = draining.isEmpty() ? 0 : takeDrainingTurn();
-    if (startNanos - nextTickNanos >= 0) {
-      work.tick();
-      // A tick that waited for a beat does not delay the next.
-      nextTickNanos = startNanos + TICK_NANOS - Math.min(startNanos - nextTickNanos, beatNanos());
+    boolean isUrgent = inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX) > 0 || isBeat;
+    if (!draining.isEmpty() || startNanos - nextTickNanos >= 0) {
+      putOffAtNanos = isPutOff ? putOffAtNanos : startNanos;
+      isPutOff = isUrgent && startNanos - putOffAtNanos < putOffNanosMax;
+      if (!isPutOff) {
+        // Under a flood of enqueues, draining still gets about half of the thread.
+        long owedNanos = isUrgent ? Math.max(startNanos - putOffAtNanos, flushNanos) : 0;
+        takeDrainingTurn(Math.clamp(owedNanos + System.nanoTime() - startNanos, turnNanosMin, DRAINING_NANOS_MAX));
+        tickIfDue(work, startNanos);
+      }
     }
     flushIsAsked = false;
+    long flushStartNanos = System.nanoTime();
     work.flush();
-    // Under a flood of enqueues, draining still gets about half of the thread.
-    turnNanos =
-        Math.clamp(
-            System.nanoTime() - startNanos - turnTookNanos, turnNanosMin, DRAINING_NANOS_MAX);
+    flushNanos = System.nanoTime() - flushStartNanos;
     // Waking for ticks is most of what an idle node does. In a busy one they ride on beats.
     wakeAtNanos = nextTickNanos + (work.isAtRest() ? REST_NANOS : beatNanos());
     if (flushIsAsked && flushByNanos - wakeAtNanos < 0) {
@@ -125,13 +141,20 @@ public final class NodeLoop implements Executor {
     }
   }
 
-  private long takeDrainingTurn() {
+  private void tickIfDue(Component work, long nowNanos) {
+    if (nowNanos - nextTickNanos >= 0) {
+      work.tick();
+      // A tick that waited for a beat does not delay the next.
+      nextTickNanos = nowNanos + TICK_NANOS - Math.min(nowNanos - nextTickNanos, beatNanos());
+    }
+  }
+
+  private void takeDrainingTurn(long turnNanos) {
     long startNanos = System.nanoTime();
     long tookNanos = 0;
-    while (tookNanos < turnNanos && draining.drain(Runnable::run, 4) > 0) {
+    while (tookNanos < turnNanos && draining.drain(Runnable::run, 1) > 0) {
       tookNanos = System.nanoTime() - startNanos;
     }
-    return tookNanos;
   }
 
   /** Whether this round falls between two beats. */
@@ -157,7 +180,7 @@ public final class NodeLoop implements Executor {
 
     @Override
     public boolean hasWork() {
-      return !inbox.isEmpty() || !draining.isEmpty() || beat.get() || stopped;
+      return !inbox.isEmpty() || !draining.isEmpty() || isPutOff || beat.get() || stopped;
     }
 
     @Override

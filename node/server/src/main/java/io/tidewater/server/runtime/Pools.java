@@ -49,10 +49,10 @@ public final class Pools implements Background, AutoCloseable {
   }
 
   private void handBack(Pool pool, Runnable result) {
-    if (pool == Pool.READ) {
-      loop.executeDraining(result);
-    } else {
-      loop.execute(result);
+    switch (pool) {
+      case WAL, WAL_FILES, LOOKUP -> loop.execute(result);
+      case PROMPT_READ -> loop.executeWhenFree(result);
+      case READ, MAINTENANCE -> loop.executeDraining(result);
     }
   }
 

@@ -27,7 +27,7 @@ class GatheringTest {
   private static CompletableFuture<Boolean> seesGathering(long beatNanos, boolean wanted) {
     Transport own = Transport.ofNode("loop", 1, () -> new HeldUp(0));
     Transport clients = Transport.ofNode("clients", 1, () -> new HeldUp(beatNanos));
-    var loop = new NodeLoop(own.threads().getFirst(), clients.threads(), 1);
+    var loop = new NodeLoop(own.threads().getFirst(), clients.threads(), 1, 0);
     return loop.start(
             new Component() {
               @Override
