@@ -282,14 +282,18 @@ public final class ShardStore {
     applyChanges(EntryBuilder.changesOf(entry), peerIndex);
   }
 
-  private void addRecords(byte[] entry, long logIndex, long walPosition) {
-    int end = EntryBuilder.recordsEnd(entry);
-    for (int offset = EntryBuilder.RECORDS_AT, length; offset < end; offset += length) {
+  private void addRecords(byte[] entry, long logIndex, long walPosition) { if (walPosition == StateMachine.UNWRITTEN) {
+      long last = JobRecords.lastSequenceIn(entry);
+      if (last >= nextSequence) {
+        loose.unwritten().add(last, entry);
+      }
+    }
+    int end = EntryBuilder.recordsEnd(entry); for (int offset = EntryBuilder.RECORDS_AT, length; offset < end; offset += length) {
       length = JobRecords.lengthAt(entry, offset);
       long sequence = JobRecords.sequenceAt(entry, offset);
       if (sequence >= nextSequence) {
         nextSequence = sequence + 1;
-        if (walPosition == NOT_IN_WAL || walPosition == StateMachine.UNWRITTEN) {
+        if (walPosition == NOT_IN_WAL) {
           loose.put(sequence, Arrays.copyOfRange(entry, offset, offset + length));
         }
         JobRecords.Head head = JobRecords.headAt(entry, offset);
@@ -316,15 +320,15 @@ public final class ShardStore {
 
   /** The entry's jobs, which were only in memory, can be read from the log. */
   public void written(byte[] entry, long walPosition) {
-    LongArrayList placed = new LongArrayList();
     int end = EntryBuilder.recordsEnd(entry);
     for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
-      long sequence = JobRecords.sequenceAt(entry, at);
-      if (hot.move(sequence, StateMachine.UNWRITTEN + at, walPosition + at)) {
-        placed.addLong(sequence);
-      }
+      hot.move(JobRecords.sequenceAt(entry, at), StateMachine.UNWRITTEN + at, walPosition + at);
     }
-    gate.afterReadsInFlight(() -> placed.forEachOrderedLong(loose::remove));
+    forgetUnwrittenThrough(JobRecords.lastSequenceIn(entry));
+  }
+
+  private void forgetUnwrittenThrough(long sequence) {
+    gate.afterReadsInFlight(() -> loose.unwritten().removeThrough(sequence));
   }
 
   private void applyChanges(Changes changes, long logIndex) {
@@ -613,6 +617,8 @@ public final class ShardStore {
     check(row.coldBelow() >= durable.coldBelow(), "a cold job never turns hot", shard);
     check(row.format() >= durable.format(), "the format never goes back", shard);
     durable = row;
+    // A log that is replaced by a peer's state never says where its last entries went.
+    forgetUnwrittenThrough(row.coldBelow() - 1);
   }
 
   /** Whether the job's record, or that of its newest payload, failed when it was last read. */

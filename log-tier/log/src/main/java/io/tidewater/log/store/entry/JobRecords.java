@@ -152,6 +152,16 @@ public final class JobRecords {
     return JOB.decode(bytes, bodyAt(bytes, offset), offset + lengthAt(bytes, offset));
   }
 
+  /** The highest, or 0 if the log entry has no job. */
+  public static long lastSequenceIn(byte[] entry) {
+    long last = 0;
+    int end = EntryBuilder.recordsEnd(entry);
+    for (int at = EntryBuilder.RECORDS_AT; at < end; at += lengthAt(entry, at)) {
+      last = Math.max(last, sequenceAt(entry, at));
+    }
+    return last;
+  }
+
   public static boolean anyIn(byte[] entry) {
     return EntryBuilder.recordsEnd(entry) > EntryBuilder.RECORDS_AT;
   }

@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LooseRecords {
   private final NavigableMap<Long, byte[]> records = new ConcurrentSkipListMap<>();
+  private final UnwrittenEntries unwritten = new UnwrittenEntries();
   private long bytes;
+
+  /** These are not among what {@link #get} and {@link #between} give. */
+  public UnwrittenEntries unwritten() {
+    return unwritten;
+  }
 
   public void put(long sequence, byte[] record) {
     if (records.putIfAbsent(sequence, record) == null) {
@@ -36,6 +42,6 @@ public final class LooseRecords {
   }
 
   public long bytes() {
-    return bytes;
+    return bytes + unwritten.bytes();
   }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.log.store.files;
 
+import java.util.Objects;
+import io.tidewater.consensus.StateMachine;
 import io.tidewater.consensus.WalReader;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRecords;
@@ -102,6 +104,8 @@ public final class RecordReader {
         damaged.add(extent.sequence());
       } else if (extent.position() >= 0) {
         stored.add(extent);
+      } else if (extent.position() >= StateMachine.UNWRITTEN) {
+        readUnwritten(extent, visitor, damaged);
       }
     }
     stored.sort(Extent.BY_PLACE);
@@ -110,6 +114,16 @@ public final class RecordReader {
       from = readFile(stored, from, visitor, damaged, forGood);
     }
     return damaged;
+  }
+
+  private void readUnwritten(Extent extent, Visitor visitor, List<Long> damaged) {
+    byte[] entry = Objects.requireNonNull(loose.unwritten().with(extent.sequence()));
+    int offset = (int) (extent.position() - StateMachine.UNWRITTEN);
+    if (JobRecords.isIntact(entry, offset, extent.length(), extent.sequence())) {
+      visitor.visit(extent, entry, offset);
+    } else {
+      damaged.add(extent.sequence());
+    }
   }
 
   /**
