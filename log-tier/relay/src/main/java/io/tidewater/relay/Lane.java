@@ -77,12 +77,20 @@ final class Lane {
   private long fetchedThrough;
 
   private long readAtMillis = Long.MIN_VALUE;
+  private @Nullable TypeName hotName;
 
   Lane(QueueLanes queue, TypeName name, ShardStore store, Consumer<Lane> onChange) {
     this.queue = queue;
     this.name = name;
     this.store = store;
     this.onChange = onChange;
+  }
+
+  /** Notes the instance of its name under which {@link Lanes} files it, and returns the last. */
+  @Nullable TypeName swapHotName(@Nullable TypeName instance) {
+    TypeName last = hotName;
+    hotName = instance;
+    return last;
   }
 
   QueueLanes queue() {

@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import java.util.IdentityHashMap;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
@@ -42,6 +43,10 @@ final class Lanes {
   private final LaneAlarms alarms = new LaneAlarms();
   private final ColdAlarms coldAlarms;
   private final Map<String, QueueLanes> queues = new LinkedHashMap<>();
+  
+  /** A short cut that reads no characters. It is never iterated. */
+  private final IdentityHashMap<TypeName, Lane> byHotName = new IdentityHashMap<>();
+
   private final SequencedSet<Lane> changed = new LinkedHashSet<>();
   private final Consumer<Lane> onChange = changed::add;
 
@@ -82,6 +87,19 @@ final class Lanes {
   @Nullable Lane existingLane(TypeName name) {
     QueueLanes queue = queues.get(name.queue());
     return queue == null ? null : queue.existingLane(name);
+  }
+
+  /** Like {@link #existingLane}, for the name that a lane's hot jobs share. */
+  @Nullable Lane existingLaneOfHot(TypeName name) {
+    Lane lane = byHotName.get(name);
+    if (lane == null) {
+      lane = existingLane(name);
+      if (lane != null) {
+        byHotName.remove(lane.swapHotName(name));
+        byHotName.put(name, lane);
+      }
+    }
+    return lane;
   }
 
   Lane newLane(QueueLanes queue, TypeName name) {
@@ -268,6 +286,7 @@ final class Lanes {
     alarms.cancel(lane);
     peeks.review(lane, false);
     changed.remove(lane);
+    byHotName.remove(lane.swapHotName(null));
     lane.queue().forget(lane);
   }
 }

@@ -111,14 +111,14 @@ final class Relay implements ShardLeader.Listener {
     Job fresh =
         job.status() == null && leader.mayRelay(job) ? leader.applying(job.sequence()) : null;
     Session target = fresh == null ? null : queue.target();
-    Lane lane = queue.existingLane(job.name());
+    Lane lane = lanes.existingLaneOfHot(job.name());
     boolean flows =
         fresh != null
             && target != null
             && (lane == null || !lane.isHeld())
             && target.tryPush(queue, job, fresh);
     if (!flows) {
-      queue.lane(job.name()).add(job);
+      (lane != null ? lane : queue.lane(job.name())).add(job);
     }
   }
 
@@ -177,7 +177,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public void spillingPlain(TypeName name, long lastSequence) {
-    Lane lane = lanes.existingLane(name);
+    Lane lane = lanes.existingLaneOfHot(name);
     if (lane != null) {
       lane.turnColdThrough(lastSequence);
     }

@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.log.lead.Reporter;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.JobRef;
@@ -30,11 +31,21 @@ final class Reports {
   void settle(List<Report> reports) {
     long reportRound = session.round();
     List<RelayMessage.Verdict> completions = new ArrayList<>(reports.size());
-    for (Report report : reports) {
-      long sequence = report.outcome().lease().key().sequence();
+    // Each report is a chain of cache misses. In short loops, those of many overlap.
+    long[] sequences = new long[reports.size()];
+    for (int i = 0; i < sequences.length; i++) {
+      sequences[i] = reports.get(i).outcome().lease().key().sequence();
+    }
+    @Nullable Dispatched[] held = new Dispatched[sequences.length];
+    for (int i = 0; i < held.length; i++) {
+      held[i] = inFlight.heldBy(session, sequences[i]);
+    }
+    for (int i = 0; i < held.length; i++) {
+      Report report = reports.get(i);
+      long sequence = sequences[i];
       boolean completes = report.outcome().action() == Outcome.Action.COMPLETE;
       boolean doubled = report.outcome().holdsJobBack() && sessions.mayBeDoubled(sequence);
-      Dispatched out = inFlight.heldBy(session, sequence);
+      Dispatched out = held[i];
       if (out != null && completes) {
         out.markCompleting();
         JobRef job = out.job();

@@ -1,5 +1,7 @@
 package io.tidewater.log.lead;
 
+import java.util.function.Predicate;
+import java.util.IdentityHashMap;
 import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.protocol.TypeName;
 import java.util.function.Consumer;
@@ -11,7 +13,8 @@ import java.util.stream.LongStream;
  */
 final class Counters {
   private static final long FORGET_MILLIS = 600_000;
-  private static final int BYTES_PER_TYPE = 360;
+  private static final int BYTES_PER_TYPE = 460;
+  private static final int INSTANCES_PER_TYPE = 3;
 
   private static final int TYPES_MIN = 1_024;
 
@@ -52,12 +55,30 @@ final class Counters {
   }
 
   private final TypeTable<Counts> byType = new TypeTable<>(Counts::new);
+  
+  /** A short cut that reads no characters. It is never iterated. */
+  private IdentityHashMap<TypeName, Counts> byInstance = new IdentityHashMap<>();
+
   private long ticks;
   private long forgotInTick;
   private long forgotAtMillis;
 
   Counts of(TypeName name) {
     Counts counts = byType.rowOf(name);
+    counts.touchedInTick = ticks;
+    return counts;
+  }
+
+  /** For a name that the store has given, which the type's other jobs share. */
+  Counts ofStored(TypeName name) {
+    Counts counts = byInstance.get(name);
+    if (counts == null) {
+      if (byInstance.size() > INSTANCES_PER_TYPE * byType.size()) {
+        byInstance.clear();
+      }
+      counts = byType.rowOf(name);
+      byInstance.put(name, counts);
+    }
     counts.touchedInTick = ticks;
     return counts;
   }
@@ -75,7 +96,7 @@ final class Counters {
     }
     if (nowMillis - forgotAtMillis >= FORGET_MILLIS) {
       forgotAtMillis = nowMillis;
-      byType.removeIf(counts -> counts.touchedInTick < forgotInTick);
+      forgetIf(counts -> counts.touchedInTick < forgotInTick);
       forgotInTick = ticks;
     }
   }
@@ -85,6 +106,10 @@ final class Counters {
     byType.forEach(counts -> times.add(counts.touchedInTick));
     long throughTick = times.build().sorted().toArray()[types - 1];
     int[] left = {types};
-    byType.removeIf(counts -> counts.touchedInTick <= throughTick && left[0]-- > 0);
+    forgetIf(counts -> counts.touchedInTick <= throughTick && left[0]-- > 0); }
+
+  private void forgetIf(Predicate<Counts> test) {
+    byType.removeIf(test);
+    byInstance = new IdentityHashMap<>();
   }
 }

@@ -51,9 +51,24 @@ public final class Proposals {
   /** How far ahead of their use the sequences of ordered jobs are logged: about a second. */
   private static final long SEQUENCES_LOGGED_AHEAD = 1_000_000;
 
-  private record Name(String queue, String id) {}
+  /** It keeps its hash, as its strings have left the cache by the time it is removed. */
+  private record Name(String queue, String id, int hash) {
+    Name(String queue, String id) {
+      this(queue, id, 31 * queue.hashCode() + id.hashCode());
+    }
 
-  private record Added(long sequence, Job job, int length) {}
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Name name && id.equals(name.id) && queue.equals(name.queue);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  private record Added(Name name, long sequence, Job job, int length) {}
 
   /** Hears of each decision about a job as it is made. */
   interface Watcher {
@@ -65,6 +80,7 @@ public final class Proposals {
 
   private static final class Proposal {
     final List<Job> jobs = new ArrayList<>();
+ final List<Added> added = new ArrayList<>();
     final List<JobRef> statuses = new ArrayList<>();
     final LongArrayList finished = new LongArrayList();
     final List<Changes.Mark> marks = new ArrayList<>();
@@ -95,7 +111,7 @@ public final class Proposals {
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
   private final Map<Name, Added> addedById = new HashMap<>();
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
-  private final LongHashSet finishing = new LongHashSet();
+  private final SequenceSet finishing = new SequenceSet();
   private final Notes notes;
   private final RecentOutcomes outcomes;
   private final Supplier<Policies> policies;
@@ -188,8 +204,9 @@ public final class Proposals {
 
   private void addAs(Job job, @Nullable JobState first) {
     long sequence = append(job);
-    addedById.put(
-        new Name(job.queue(), job.id()), new Added(sequence, job, builder.lastRecordLength()));
+    var added = new Added(new Name(job.queue(), job.id()), sequence, job, builder.lastRecordLength());
+    addedById.put(added.name(), added);
+    open().added.add(added);
     if (first != null) {
       addStatus(lastAdded(sequence, job, inClusterFormat(Status.of(first, job))));
     } else {
@@ -289,7 +306,7 @@ public final class Proposals {
   }
 
   void finish(JobRef job) {
-    Invariant.check(finishing.add(job.sequence()), "a job ends once", finishing);
+    Invariant.check(finishing.add(job.sequence()), "a job ends once", job);
     open().finished.addLong(job.sequence());
     if (job.isInLine()) {
       fronts.left(job);
@@ -533,10 +550,8 @@ public final class Proposals {
     }
     commitTime.add(clock.monotonicNanos() - proposal.proposedAtNanos);
     long appliedBelow = proposal.firstSequence + proposal.jobs.size();
-    for (Job job : proposal.jobs) {
-      addedById.computeIfPresent(
-          new Name(job.queue(), job.id()),
-          (_, added) -> added.sequence() < appliedBelow ? null : added);
+    for (Added added : proposal.added) {
+      addedById.computeIfPresent(added.name(), (_, latest) -> latest.sequence() < appliedBelow ? null : latest);
     }
     for (JobRef job : proposal.statuses) {
       errorChars -= job.statusOrInitial().errorChars();

@@ -159,7 +159,7 @@ final class Transitions {
   private void count(JobRef job, Count count) {
     switch (count) {
       case NOTHING -> {}
-      case COMPLETED -> counters.of(job.name()).countCompleted();
+      case COMPLETED -> counters.ofStored(job.name()).countCompleted();
       case FAILED -> counters.of(job.name()).countFailed();
       case REMOVED -> counters.of(job.name()).countRemoved();
     }

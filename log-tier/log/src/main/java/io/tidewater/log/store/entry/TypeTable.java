@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * is a cache miss, and a map by {@link TypeName} has eight where this has three.
  */
 public final class TypeTable<R extends TypeTable.Row> {
+  private static final int BUCKETS_MIN = 8;
+
   /** What the table keeps of a row. */
   public abstract static class Row {
     private final TypeName name;
@@ -28,7 +30,7 @@ public final class TypeTable<R extends TypeTable.Row> {
     private final int queueBytes;
     private final Priority priority;
     private final long hash;
-    private @Nullable Row withSameHash;
+    private @Nullable Row next;
 
     protected Row(TypeName name) {
       this.name = name;
@@ -51,7 +53,7 @@ public final class TypeTable<R extends TypeTable.Row> {
     }
   }
 
-  private final Long2ObjectHashMap<Row> byHash = new Long2ObjectHashMap<>();
+  private @Nullable Row[] buckets = new Row[BUCKETS_MIN];
   private final List<R> oldestFirst = new ArrayList<>();
   private final Function<TypeName, R> newRow;
 
@@ -68,8 +70,7 @@ public final class TypeTable<R extends TypeTable.Row> {
   @SuppressWarnings("unchecked") // Every row came from newRow.
   public R rowOf(byte[] queue, byte[] type, Priority priority) {
     long hash = hashOf(queue, type);
-    for (Row row = byHash.get(hash); row != null; row = row.withSameHash) {
-      if (row.isFor(queue, type, priority)) {
+    for (Row row = buckets[bucketOf(hash)]; row != null; row = row.next) { if (row.hash == hash && row.isFor(queue, type, priority)) {
         return (R) row;
       }
     }
@@ -77,7 +78,7 @@ public final class TypeTable<R extends TypeTable.Row> {
     String queueName = new String(queue, UTF_8).intern();
     R added = newRow.apply(new TypeName(queueName, new String(type, UTF_8)).at(priority));
     oldestFirst.add(added);
-    link(added);
+    if (2 * size() > buckets.length) { relinkAll(); } else { link(added); }
     return added;
   }
 
@@ -91,28 +92,22 @@ public final class TypeTable<R extends TypeTable.Row> {
 
   /** Asks once about each row, the oldest first. */
   public void removeIf(Predicate<R> test) {
-    oldestFirst.removeIf(row -> {
-      boolean goes = test.test(row);
-      if (goes) {
-        unlink(row);
-      }
-      return goes;
-    });
+    oldestFirst.removeIf(test);
+    relinkAll();
+  }
+
+  private void relinkAll() {
+    buckets = new Row[Math.max(BUCKETS_MIN, 4 * Integer.highestOneBit(size()))];
+    oldestFirst.forEach(this::link);
   }
 
   private void link(Row row) {
-    row.withSameHash = byHash.put(row.hash, row);
+    row.next = buckets[bucketOf(row.hash)];
+    buckets[bucketOf(row.hash)] = row;
   }
 
-  private void unlink(Row gone) {
-    for (Row row = Objects.requireNonNull(byHash.remove(gone.hash)), next;
-        row != null;
-        row = next) {
-      next = row.withSameHash;
-      if (!row.equals(gone)) {
-        link(row);
-      }
-    }
+  private int bucketOf(long hash) {
+    return (int) hash & (buckets.length - 1);
   }
 
   /** Swapped names share it, which gives the chains of equal hashes something to be tested by. */

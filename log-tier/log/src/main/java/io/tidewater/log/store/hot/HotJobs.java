@@ -71,6 +71,10 @@ public final class HotJobs {
 
   private final int rowsPerPage;
   private final List<HotPage> pages = new ArrayList<>();
+
+  /** Of each page, so that a search touches none of them. */
+  private final LongArrayList firsts = new LongArrayList();
+
   private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
   private @Nullable HashChains byHash;
   private long lastOwnHash = Long.MAX_VALUE;
@@ -97,7 +101,7 @@ public final class HotJobs {
       Priority priority,
       long tenant) {
     if (pages.isEmpty() || pages.getLast().isFull()) {
-      pages.add(new HotPage(sequence, rowsPerPage));
+      pages.add(new HotPage(sequence, rowsPerPage)); firsts.addLong(sequence);
     }
     HotPage page = pages.getLast();
     extraBytes -= page.extraBytes();
@@ -120,9 +124,7 @@ public final class HotJobs {
       setStatus(sequence, delayed, 0);
     }
     if (byHash != null) {
-      byHash.add(
-          ScopedId.keyOf(new String(head.queue(), StandardCharsets.UTF_8), ownHashAt(page, row)),
-          sequence);
+      byHash.add(idKeyAt(page, row), sequence);
     }
   }
 
@@ -162,7 +164,7 @@ public final class HotJobs {
     }
     clear(page, row);
     if (page.live() == 0 && page.isFull()) {
-      extraBytes -= pages.remove(at).extraBytes();
+      extraBytes -= pages.remove(at).extraBytes(); firsts.removeAt(at);
     }
     return true;
   }
@@ -205,7 +207,7 @@ public final class HotJobs {
     pages
         .subList(0, pageOf(throughSequence) + 1)
         .removeIf(page -> page.live() == 0 && page.isFull());
-    extraBytes = pages.stream().mapToLong(HotPage::extraBytes).sum();
+    firsts.clear(); pages.forEach(page -> firsts.addLong(page.first())); extraBytes = pages.stream().mapToLong(HotPage::extraBytes).sum();
     // Once spilling has caught up with a burst, a new index is quick to make and far smaller.
     if (byHash != null && byHash.peakSize() > 4 * FEW_JOBS && lanes.total().jobs() <= FEW_JOBS) {
       indexIds(true);
@@ -380,7 +382,7 @@ public final class HotJobs {
   }
 
   private long idKeyAt(HotPage page, int row) {
-    return ScopedId.keyOf(nameAt(page, row).queue(), ownHashAt(page, row));
+    return ScopedId.keyOf(lanes.queueOf((int) page.get(row, LANE)), ownHashAt(page, row));
   }
 
   private static long ownHashAt(HotPage page, int row) {
@@ -451,15 +453,15 @@ public final class HotJobs {
 
   /** The last page that starts at or before the number, or -1. */
   private int pageOf(long sequence) {
-    if (pages.isEmpty() || sequence < pages.getFirst().first()) {
+    if (pages.isEmpty() || sequence < firsts.getLong(0)) {
       return -1;
     }
     int high = pages.size() - 1;
     // It is this one unless later pages have gone, or have gaps.
-    long pagesBack = Math.ceilDiv(pages.getLast().first() - sequence, rowsPerPage);
+    long pagesBack = Math.ceilDiv(firsts.getLong(high) - sequence, rowsPerPage);
     int low = Math.clamp(high - pagesBack, 0, high);
     for (int probe = low + 1; low < high; probe = (low + high + 1) >> 1) {
-      if (pages.get(probe).first() <= sequence) {
+      if (firsts.getLong(probe) <= sequence) {
         low = probe;
       } else {
         high = probe - 1;

@@ -30,6 +30,7 @@ public final class HotLanes {
     final RunningTally tally = new RunningTally();
     final int number;
     final int nameBytes;
+    final String queue;
     int jobs;
 
     /** The part of the tally that a split has given away. */
@@ -41,7 +42,7 @@ public final class HotLanes {
     Lane(TypeName name, int number) {
       super(name);
       this.number = number;
-      nameBytes = name.sizeBytes();
+      nameBytes = name.sizeBytes(); queue = name.queue();
     }
 
     Tally owned() {
@@ -96,6 +97,11 @@ public final class HotLanes {
 
   TypeName nameOf(int number) {
     return Objects.requireNonNull(byNumber.get(number)).name();
+  }
+
+  /** Saves a look at its name. */
+  String queueOf(int number) {
+    return Objects.requireNonNull(byNumber.get(number)).queue;
   }
 
   List<@Nullable TypeName> copyNames() {

@@ -27,8 +27,21 @@ public final class IdFilter {
   }
 
   public boolean mayContain(long fingerprint) {
+    return mayBeIn(words[wordOf(fingerprint, words.length)], fingerprint);
+  }
+
+  /** In a loop this short, the cache misses overlap. */
+  long[] wordsOf(long[] fingerprints) {
+    long[] found = new long[fingerprints.length];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = words[wordOf(fingerprints[i], words.length)];
+    }
+    return found;
+  }
+
+  static boolean mayBeIn(long word, long fingerprint) {
     long bits = bitsOf(fingerprint);
-    return (words[wordOf(fingerprint, words.length)] & bits) == bits;
+    return (word & bits) == bits;
   }
 
   /** By the top bits, so that each slice of a table has a run of the words to itself. */

@@ -1,5 +1,6 @@
 package io.tidewater.log.store.ids;
 
+import java.util.Arrays;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.ids.IdRows.Guide;
 import io.tidewater.platform.Background;
@@ -18,17 +19,24 @@ public final class IdFilters {
 
   /** A table, which may have every key until its guide is loaded. Any thread may use it. */
   public record Filtered(IdTable table, @Nullable Guide guide) {
-    public void addProbes(Collection<ScopedId> ids, List<Probe> probes) {
+    public void addProbes(List<ScopedId> ids, List<Probe> probes) {
+      long[] fingerprints = new long[ids.size()];
+      for (int i = 0; i < fingerprints.length; i++) { fingerprints[i] = table.fingerprintOf(keyOf(ids.get(i))); }
+      long[] words = guide == null ? null : guide.filter().wordsOf(fingerprints);
       LongHashSet keys = null;
-      for (ScopedId id : ids) {
-        long key = table.keyOf(id.queue(), id.ownHash());
-        if (guide == null || guide.filter().mayContain(table.fingerprintOf(key))) {
+      for (int i = 0; i < fingerprints.length; i++) {
+        if (words == null || IdFilter.mayBeIn(words[i], fingerprints[i])) {
           keys = keys != null ? keys : new LongHashSet();
+          long key = keyOf(ids.get(i));
           if (keys.add(key)) {
-            probes.add(new Probe(table, guide == null ? null : guide.directory(), key, id.hash()));
+            probes.add(new Probe(table, guide == null ? null : guide.directory(), key, ids.get(i).hash()));
           }
         }
       }
+    }
+
+    private long keyOf(ScopedId id) {
+      return table.keyOf(id.queue(), id.ownHash());
     }
   }
 
