@@ -345,12 +345,7 @@ public final class StoreReads {
   }
 
   private <T> void run(Background.Task<T> task, Consumer<T> done) {
-    if (pool == Pool.READ) {
-      store.gate().runInBatch(task, done);
-    } else {
-      store.gate().run(pool, task, done);
-    }
-  }
+    store.gate().runInBatch(pool, task, done); }
 
   private static long[] sorted(LongArrayList sequences) {
     long[] array = sequences.toLongArray();

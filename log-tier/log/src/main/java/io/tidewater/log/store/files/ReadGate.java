@@ -1,5 +1,7 @@
 package io.tidewater.log.store.files;
 
+import java.util.EnumMap;
+import java.util.Map;
 import io.tidewater.platform.Background;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ public final class ReadGate {
   private final Background background;
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private final List<Background.Task<Runnable>> batch = new ArrayList<>();
+  private final Map<Background.Pool, List<Background.Task<Runnable>>> batches = new EnumMap<>(Background.Pool.class);
   private long nextTicket;
 
   public ReadGate(Background background) {
@@ -34,26 +36,25 @@ public final class ReadGate {
   }
 
   /**
-   * Like {@link #run} in {@link Background.Pool#READ}, as one task with the reads that are asked
+   * Like {@link #run}, as one task with the reads that are asked
    * for at about the same time. Most of a drain's reads take less than waking a thread does.
    */
-  public <T> void runInBatch(Background.Task<T> task, Consumer<T> done) {
+  public <T> void runInBatch(Background.Pool pool, Background.Task<T> task, Consumer<T> done) {
+    List<Background.Task<Runnable>> batch = batches.computeIfAbsent(pool, _ -> new ArrayList<>());
     batch.add(enter(task, done));
     if (batch.size() == BATCH_READS_MAX) {
-      startBatch();
+      startBatch(pool);
     } else if (batch.size() == 1) {
-      background.later(this::startBatch);
+      background.later(() -> startBatch(pool));
     }
   }
 
-  private void startBatch() {
-    if (batch.isEmpty()) {
+  private void startBatch(Background.Pool pool) {
+    List<Background.Task<Runnable>> reads = batches.remove(pool);
+    if (reads == null) {
       return;
     }
-    List<Background.Task<Runnable>> reads = List.copyOf(batch);
-    batch.clear();
-    background.run(
-        Background.Pool.READ,
+    background.run(pool,
         () -> {
           List<Runnable> endings = new ArrayList<>(reads.size());
           for (Background.Task<Runnable> read : reads) {
