@@ -1,6 +1,5 @@
 package io.tidewater.relay;
 
-import java.util.IdentityHashMap;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
@@ -9,6 +8,7 @@ import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.TypeName;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -43,7 +43,7 @@ final class Lanes {
   private final LaneAlarms alarms = new LaneAlarms();
   private final ColdAlarms coldAlarms;
   private final Map<String, QueueLanes> queues = new LinkedHashMap<>();
-  
+
   /** A short cut that reads no characters. It is never iterated. */
   private final IdentityHashMap<TypeName, Lane> byHotName = new IdentityHashMap<>();
 

@@ -1,6 +1,5 @@
 package io.tidewater.relay;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.log.lead.Reporter;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.JobRef;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one dispatcher's reports to the shard, and queues the verdicts on them. */
 final class Reports {

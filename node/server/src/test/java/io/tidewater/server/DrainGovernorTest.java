@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.server.runtime.DrainGovernor;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +45,26 @@ class DrainGovernorTest {
     }
     assertThat(saved / 100).isGreaterThanOrEqualTo(savedMin * 995 / 1_000);
     assertThat(pulled / 100).isGreaterThanOrEqualTo(drainedMin);
+  }
+
+  @Test
+  void aHiccupAtTheStartOfADrainDoesNotExcuseItsLaterDelays() {
+    DrainGovernor governor = new DrainGovernor();
+    long nanos = System.nanoTime();
+    long savedNow = 10_000 / REVIEWS_A_SECOND;
+    long pulled = 0;
+    long limit = 0;
+    for (int review = 1; review <= 10 * REVIEWS_A_SECOND; review++) {
+      // Each 1,000 jobs a second over 30,000 add a millisecond.
+      long queuedNanos = review <= 10 ? 100_000_000 : Math.max(0, limit - 30_000) * 1_000;
+      pulled += limit / REVIEWS_A_SECOND;
+      nanos += 1_000_000_000 / REVIEWS_A_SECOND;
+      limit =
+          governor.review(
+              new DrainGovernor.Reading(
+                  nanos, savedNow, savedNow * queuedNanos, pulled, review * savedNow - pulled));
+    }
+    assertThat(limit).isBetween(28_000L, 38_000L);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tidewater.consensus.raft;
 
-import io.tidewater.platform.Background;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
@@ -8,6 +7,7 @@ import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.EntryLog;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.wal.GroupStore;
+import io.tidewater.platform.Background;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -111,13 +111,12 @@ final class Applier {
         && log.bytesBetween(store.applied(), through) >= PUT_OFF_BYTES_MIN
         && !machine().waitsForMemory()) {
       isPutOff = true;
-      background.later(
-          () -> {
-            isPutOff = false;
-            hasTurn = true;
-            replica.callMachine();
-            hasTurn = false;
-          });
+      background.later(() -> {
+        isPutOff = false;
+        hasTurn = true;
+        replica.callMachine();
+        hasTurn = false;
+      });
     }
     return isPutOff;
   }

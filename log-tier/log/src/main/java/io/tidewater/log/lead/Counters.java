@@ -1,10 +1,10 @@
 package io.tidewater.log.lead;
 
-import java.util.function.Predicate;
-import java.util.IdentityHashMap;
 import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.protocol.TypeName;
+import java.util.IdentityHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -55,7 +55,7 @@ final class Counters {
   }
 
   private final TypeTable<Counts> byType = new TypeTable<>(Counts::new);
-  
+
   /** A short cut that reads no characters. It is never iterated. */
   private IdentityHashMap<TypeName, Counts> byInstance = new IdentityHashMap<>();
 
@@ -106,7 +106,8 @@ final class Counters {
     byType.forEach(counts -> times.add(counts.touchedInTick));
     long throughTick = times.build().sorted().toArray()[types - 1];
     int[] left = {types};
-    forgetIf(counts -> counts.touchedInTick <= throughTick && left[0]-- > 0); }
+    forgetIf(counts -> counts.touchedInTick <= throughTick && left[0]-- > 0);
+  }
 
   private void forgetIf(Predicate<Counts> test) {
     byType.removeIf(test);

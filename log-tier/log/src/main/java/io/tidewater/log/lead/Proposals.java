@@ -37,7 +37,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +79,7 @@ public final class Proposals {
 
   private static final class Proposal {
     final List<Job> jobs = new ArrayList<>();
- final List<Added> added = new ArrayList<>();
+    final List<Added> added = new ArrayList<>();
     final List<JobRef> statuses = new ArrayList<>();
     final LongArrayList finished = new LongArrayList();
     final List<Changes.Mark> marks = new ArrayList<>();
@@ -204,7 +203,8 @@ public final class Proposals {
 
   private void addAs(Job job, @Nullable JobState first) {
     long sequence = append(job);
-    var added = new Added(new Name(job.queue(), job.id()), sequence, job, builder.lastRecordLength());
+    var added =
+        new Added(new Name(job.queue(), job.id()), sequence, job, builder.lastRecordLength());
     addedById.put(added.name(), added);
     open().added.add(added);
     if (first != null) {
@@ -551,7 +551,8 @@ public final class Proposals {
     commitTime.add(clock.monotonicNanos() - proposal.proposedAtNanos);
     long appliedBelow = proposal.firstSequence + proposal.jobs.size();
     for (Added added : proposal.added) {
-      addedById.computeIfPresent(added.name(), (_, latest) -> latest.sequence() < appliedBelow ? null : latest);
+      addedById.computeIfPresent(
+          added.name(), (_, latest) -> latest.sequence() < appliedBelow ? null : latest);
     }
     for (JobRef job : proposal.statuses) {
       errorChars -= job.statusOrInitial().errorChars();

@@ -54,7 +54,6 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's state, as of the entries applied so far. */
@@ -282,13 +281,15 @@ public final class ShardStore {
     applyChanges(EntryBuilder.changesOf(entry), peerIndex);
   }
 
-  private void addRecords(byte[] entry, long logIndex, long walPosition) { if (walPosition == StateMachine.UNWRITTEN) {
+  private void addRecords(byte[] entry, long logIndex, long walPosition) {
+    if (walPosition == StateMachine.UNWRITTEN) {
       long last = JobRecords.lastSequenceIn(entry);
       if (last >= nextSequence) {
         loose.unwritten().add(last, entry);
       }
     }
-    int end = EntryBuilder.recordsEnd(entry); for (int offset = EntryBuilder.RECORDS_AT, length; offset < end; offset += length) {
+    int end = EntryBuilder.recordsEnd(entry);
+    for (int offset = EntryBuilder.RECORDS_AT, length; offset < end; offset += length) {
       length = JobRecords.lengthAt(entry, offset);
       long sequence = JobRecords.sequenceAt(entry, offset);
       if (sequence >= nextSequence) {

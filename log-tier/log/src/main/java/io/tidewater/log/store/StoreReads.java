@@ -345,7 +345,8 @@ public final class StoreReads {
   }
 
   private <T> void run(Background.Task<T> task, Consumer<T> done) {
-    store.gate().runInBatch(pool, task, done); }
+    store.gate().runInBatch(pool, task, done);
+  }
 
   private static long[] sorted(LongArrayList sequences) {
     long[] array = sequences.toLongArray();

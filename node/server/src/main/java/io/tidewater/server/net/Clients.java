@@ -86,7 +86,7 @@ public final class Clients {
               new DrainGovernor.Reading(
                   System.nanoTime(),
                   saved.jobs(),
-                  saved.queuedNanos(),
+                  saved.queuedNanos() + saved.jobs() * loops.main().takeMeanRoundNanos(),
                   meter.pulledJobs(),
                   unfinished)));
       logDesk.turns.setDrainAhead(governor.hasSurplus());

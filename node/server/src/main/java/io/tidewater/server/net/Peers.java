@@ -1,11 +1,11 @@
 package io.tidewater.server.net;
 
-import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.server.node.DispatchSide;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.transport.Connection;
@@ -92,7 +92,8 @@ public final class Peers implements Network {
       dispatch.loop().executeOnBeat(() -> take(dispatch, from, message, handled));
     } else if (message instanceof RelayMessage.ToRelay) {
       log.loop().executeWhenFree(() -> take(log, from, message, handled));
-    } else { log.loop().execute(() -> take(log, from, message, handled));
+    } else {
+      log.loop().execute(() -> take(log, from, message, handled));
     }
   }
 

@@ -65,7 +65,9 @@ public final class DrainGovernor {
 
     double queuedNanos = (double) now.queuedNanos() / Math.max(1, now.saved());
     if (!hasSurplus()) {
-      usualNanos += Math.min(1, seconds / USUAL_MEMORY_SECONDS) * (queuedNanos - usualNanos);
+      // A drain begins with a hiccup, which must not pass for usual until it ends.
+      double errorNanos = Math.min(queuedNanos - usualNanos, ADDED_NANOS_BORNE);
+      usualNanos += Math.min(1, seconds / USUAL_MEMORY_SECONDS) * errorNanos;
     }
     double borneNanos = Math.min(usualNanos + ADDED_NANOS_BORNE, QUEUED_NANOS_BORNE);
     double room = Math.clamp((borneNanos - queuedNanos) / ADDED_NANOS_BORNE, -1, 1);

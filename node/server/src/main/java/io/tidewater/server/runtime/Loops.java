@@ -46,7 +46,9 @@ public final class Loops implements AutoCloseable {
     producers = roomy ? open("producers", 1, ofProducers) : peers;
     Transport own = open("dispatch", 1, ofWorkers);
     front = roomy ? open("workers", Math.min(cores / 4, 3), ofWorkers) : own;
-    main = new NodeLoop(peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS, LOG_PUT_OFF_NANOS);
+    main =
+        new NodeLoop(
+            peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS, LOG_PUT_OFF_NANOS);
     dispatch = new NodeLoop(own.threads().getFirst(), front.threads(), DISPATCH_TURN_NANOS, 0);
   }
 

@@ -41,6 +41,8 @@ public final class NodeLoop implements Executor {
   private boolean flushIsAsked;
   private long flushByNanos;
   private long flushNanos;
+  private double squaredRoundNanos;
+  private long roundsSinceNanos = nextTickNanos;
   private boolean isPutOff;
   private long putOffAtNanos;
 
@@ -126,7 +128,9 @@ public final class NodeLoop implements Executor {
       if (!isPutOff) {
         // Under a flood of enqueues, draining still gets about half of the thread.
         long owedNanos = isUrgent ? Math.max(startNanos - putOffAtNanos, flushNanos) : 0;
-        takeDrainingTurn(Math.clamp(owedNanos + System.nanoTime() - startNanos, turnNanosMin, DRAINING_NANOS_MAX));
+        takeDrainingTurn(
+            Math.clamp(
+                owedNanos + System.nanoTime() - startNanos, turnNanosMin, DRAINING_NANOS_MAX));
         tickIfDue(work, startNanos);
       }
     }
@@ -134,6 +138,7 @@ public final class NodeLoop implements Executor {
     long flushStartNanos = System.nanoTime();
     work.flush();
     flushNanos = System.nanoTime() - flushStartNanos;
+    squaredRoundNanos += Math.pow((double) (flushStartNanos + flushNanos - startNanos), 2);
     // Waking for ticks is most of what an idle node does. In a busy one they ride on beats.
     wakeAtNanos = nextTickNanos + (work.isAtRest() ? REST_NANOS : beatNanos());
     if (flushIsAsked && flushByNanos - wakeAtNanos < 0) {
@@ -155,6 +160,18 @@ public final class NodeLoop implements Executor {
     while (tookNanos < turnNanos && draining.drain(Runnable::run, 1) > 0) {
       tookNanos = System.nanoTime() - startNanos;
     }
+  }
+
+  /**
+   * The length of the round in progress, averaged over the time since the last call. A request
+   * waits that long for its round to begin and its reply's to end. For this loop's thread.
+   */
+  public long takeMeanRoundNanos() {
+    long nowNanos = System.nanoTime();
+    long meanNanos = (long) (squaredRoundNanos / Math.max(1, nowNanos - roundsSinceNanos));
+    squaredRoundNanos = 0;
+    roundsSinceNanos = nowNanos;
+    return meanNanos;
   }
 
   /** Whether this round falls between two beats. */

@@ -9,11 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +68,8 @@ public final class TypeTable<R extends TypeTable.Row> {
   @SuppressWarnings("unchecked") // Every row came from newRow.
   public R rowOf(byte[] queue, byte[] type, Priority priority) {
     long hash = hashOf(queue, type);
-    for (Row row = buckets[bucketOf(hash)]; row != null; row = row.next) { if (row.hash == hash && row.isFor(queue, type, priority)) {
+    for (Row row = buckets[bucketOf(hash)]; row != null; row = row.next) {
+      if (row.hash == hash && row.isFor(queue, type, priority)) {
         return (R) row;
       }
     }
@@ -78,7 +77,11 @@ public final class TypeTable<R extends TypeTable.Row> {
     String queueName = new String(queue, UTF_8).intern();
     R added = newRow.apply(new TypeName(queueName, new String(type, UTF_8)).at(priority));
     oldestFirst.add(added);
-    if (2 * size() > buckets.length) { relinkAll(); } else { link(added); }
+    if (2 * size() > buckets.length) {
+      relinkAll();
+    } else {
+      link(added);
+    }
     return added;
   }
 

@@ -1,11 +1,11 @@
 package io.tidewater.log.store.files;
 
-import java.util.EnumMap;
-import java.util.Map;
 import io.tidewater.platform.Background;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -21,7 +21,8 @@ public final class ReadGate {
   private final Background background;
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private final Map<Background.Pool, List<Background.Task<Runnable>>> batches = new EnumMap<>(Background.Pool.class);
+  private final Map<Background.Pool, List<Background.Task<Runnable>>> batches =
+      new EnumMap<>(Background.Pool.class);
   private long nextTicket;
 
   public ReadGate(Background background) {
@@ -36,8 +37,8 @@ public final class ReadGate {
   }
 
   /**
-   * Like {@link #run}, as one task with the reads that are asked
-   * for at about the same time. Most of a drain's reads take less than waking a thread does.
+   * Like {@link #run}, as one task with the reads that are asked for at about the same time. Most
+   * of a drain's reads take less than waking a thread does.
    */
   public <T> void runInBatch(Background.Pool pool, Background.Task<T> task, Consumer<T> done) {
     List<Background.Task<Runnable>> batch = batches.computeIfAbsent(pool, _ -> new ArrayList<>());
@@ -54,7 +55,8 @@ public final class ReadGate {
     if (reads == null) {
       return;
     }
-    background.run(pool,
+    background.run(
+        pool,
         () -> {
           List<Runnable> endings = new ArrayList<>(reads.size());
           for (Background.Task<Runnable> read : reads) {

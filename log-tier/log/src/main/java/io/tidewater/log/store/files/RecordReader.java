@@ -1,6 +1,5 @@
 package io.tidewater.log.store.files;
 
-import java.util.Objects;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.consensus.WalReader;
 import io.tidewater.consensus.wal.WalSegments;
@@ -18,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

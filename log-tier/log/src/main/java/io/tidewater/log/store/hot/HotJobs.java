@@ -101,7 +101,8 @@ public final class HotJobs {
       Priority priority,
       long tenant) {
     if (pages.isEmpty() || pages.getLast().isFull()) {
-      pages.add(new HotPage(sequence, rowsPerPage)); firsts.addLong(sequence);
+      pages.add(new HotPage(sequence, rowsPerPage));
+      firsts.addLong(sequence);
     }
     HotPage page = pages.getLast();
     extraBytes -= page.extraBytes();
@@ -164,7 +165,8 @@ public final class HotJobs {
     }
     clear(page, row);
     if (page.live() == 0 && page.isFull()) {
-      extraBytes -= pages.remove(at).extraBytes(); firsts.removeAt(at);
+      extraBytes -= pages.remove(at).extraBytes();
+      firsts.removeAt(at);
     }
     return true;
   }
@@ -207,7 +209,9 @@ public final class HotJobs {
     pages
         .subList(0, pageOf(throughSequence) + 1)
         .removeIf(page -> page.live() == 0 && page.isFull());
-    firsts.clear(); pages.forEach(page -> firsts.addLong(page.first())); extraBytes = pages.stream().mapToLong(HotPage::extraBytes).sum();
+    firsts.clear();
+    pages.forEach(page -> firsts.addLong(page.first()));
+    extraBytes = pages.stream().mapToLong(HotPage::extraBytes).sum();
     // Once spilling has caught up with a burst, a new index is quick to make and far smaller.
     if (byHash != null && byHash.peakSize() > 4 * FEW_JOBS && lanes.total().jobs() <= FEW_JOBS) {
       indexIds(true);

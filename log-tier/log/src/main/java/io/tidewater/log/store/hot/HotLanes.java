@@ -42,7 +42,8 @@ public final class HotLanes {
     Lane(TypeName name, int number) {
       super(name);
       this.number = number;
-      nameBytes = name.sizeBytes(); queue = name.queue();
+      nameBytes = name.sizeBytes();
+      queue = name.queue();
     }
 
     Tally owned() {

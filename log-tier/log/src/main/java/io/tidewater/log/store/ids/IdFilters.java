@@ -1,11 +1,9 @@
 package io.tidewater.log.store.ids;
 
-import java.util.Arrays;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.ids.IdRows.Guide;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -21,7 +19,9 @@ public final class IdFilters {
   public record Filtered(IdTable table, @Nullable Guide guide) {
     public void addProbes(List<ScopedId> ids, List<Probe> probes) {
       long[] fingerprints = new long[ids.size()];
-      for (int i = 0; i < fingerprints.length; i++) { fingerprints[i] = table.fingerprintOf(keyOf(ids.get(i))); }
+      for (int i = 0; i < fingerprints.length; i++) {
+        fingerprints[i] = table.fingerprintOf(keyOf(ids.get(i)));
+      }
       long[] words = guide == null ? null : guide.filter().wordsOf(fingerprints);
       LongHashSet keys = null;
       for (int i = 0; i < fingerprints.length; i++) {
@@ -29,7 +29,8 @@ public final class IdFilters {
           keys = keys != null ? keys : new LongHashSet();
           long key = keyOf(ids.get(i));
           if (keys.add(key)) {
-            probes.add(new Probe(table, guide == null ? null : guide.directory(), key, ids.get(i).hash()));
+            probes.add(
+                new Probe(table, guide == null ? null : guide.directory(), key, ids.get(i).hash()));
           }
         }
       }
