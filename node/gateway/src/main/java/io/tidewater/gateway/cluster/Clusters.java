@@ -122,8 +122,15 @@ public final class Clusters implements AutoCloseable {
     return known != null ? known : clients.computeIfAbsent(key, this::connect);
   }
 
+  /** Unless one loop does everything, it is one that has no connections, while there is any. */
   private EventLoop gatheringLoopOf(@Nullable Token token) {
-    return loops.get(token == null ? 0 : Math.floorMod(token.name().hashCode(), loops.size()));
+    int inUse = transport.threadsInUse();
+    if (inUse == 1) {
+      return loops.getFirst();
+    }
+    int choices = inUse == loops.size() ? inUse : loops.size() - inUse;
+    return loops.get(
+        loops.size() - 1 - (token == null ? 0 : Math.floorMod(token.name().hashCode(), choices)));
   }
 
   private EventLoop nearestLoop() {
