@@ -30,6 +30,7 @@ public final class Gateway implements AutoCloseable {
   public Gateway(GatewaySettings settings) throws IOException {
     transport = new Transport(settings.threads());
     LoopsInUse loops = LoopsInUse.of(transport);
+    loops.startReviews();
     heavyWork =
         Executors.newFixedThreadPool(
             settings.threads(), new DefaultThreadFactory("tidewater-json", true));
@@ -68,7 +69,6 @@ public final class Gateway implements AutoCloseable {
                 () -> {
                   clusters.closeClientsOfRemovedTokens();
                   clusters.giveUpIfCutOff();
-                  loops.review(System.nanoTime());
                 },
                 0,
                 CHECK_MILLIS,

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.tidewater.transport.Transport;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.StreamSupport;
 
@@ -15,6 +16,10 @@ public final class LoopsInUse {
   private static final double FULL = 0.65;
   private static final double ROOMY = 0.45;
   private static final long ROOMY_NANOS = 1_000_000_000;
+  static final long REVIEW_NANOS = 100_000_000;
+
+  /** A loop that waits for a core or a disk is full too, though it uses little CPU. */
+  private static final long LATE_NANOS = 10_000_000;
 
   private final Transport transport;
   private final IntToLongFunction cpuNanos;
@@ -37,6 +42,16 @@ public final class LoopsInUse {
         transport, loop -> ManagementFactory.getThreadMXBean().getThreadCpuTime(threads[loop]));
   }
 
+  public void startReviews() {
+    var _ =
+        transport
+            .threads()
+            .getFirst()
+            .loop()
+            .scheduleWithFixedDelay(
+                () -> review(System.nanoTime()), REVIEW_NANOS, REVIEW_NANOS, TimeUnit.NANOSECONDS);
+  }
+
   /** Its {@code next} is always one that is in use. */
   EventLoopGroup group() {
     return transport.group();
@@ -47,8 +62,8 @@ public final class LoopsInUse {
   }
 
   /** Takes up every loop as soon as one is full, and gives them up one at a time. */
-  public void review(long nowNanos) {
-    double busiest = 0;
+  void review(long nowNanos) {
+    double busiest = nowNanos - reviewedAtNanos > REVIEW_NANOS + LATE_NANOS ? 1 : 0;
     for (int loop = 0; loop < cpuNanosSeen.length; loop++) {
       long nanos = cpuNanos.applyAsLong(loop);
       busiest =

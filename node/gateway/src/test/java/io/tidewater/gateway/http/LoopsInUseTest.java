@@ -7,7 +7,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class LoopsInUseTest {
-  private static final long REVIEW_NANOS = 100_000_000;
+  private static final long REVIEW_NANOS = LoopsInUse.REVIEW_NANOS;
 
   @AutoClose private final Transport transport = new Transport(8);
   private final long[] cpuNanos = new long[8];
@@ -21,6 +21,13 @@ class LoopsInUseTest {
     assertThat(countAfter(5, 0)).as("nor does a short lull").isEqualTo(3);
     assertThat(countAfter(100, 0)).isEqualTo(1);
     assertThat(countAfter(1, 1)).isEqualTo(8);
+  }
+
+  @Test
+  void aLoopThatIsHeldUpCountsAsFull() {
+    assertThat(countAfter(100, 0)).isEqualTo(1);
+    now += REVIEW_NANOS;
+    assertThat(countAfter(1, 0)).isEqualTo(8);
   }
 
   private int countAfter(int reviews, double cores) {
