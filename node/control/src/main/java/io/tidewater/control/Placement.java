@@ -145,7 +145,8 @@ final class Placement {
   }
 
   boolean isCheap(Shard shard) {
-    return costOf(shard) <= CHEAP_BYTES;
+    // In a recovery the nodes have no time to spare, even for a few bytes and a new leader.
+    return costOf(shard) <= CHEAP_BYTES && survey.trends().backlog() != Survey.Backlog.DRAINING;
   }
 
   /** What a replica takes on a disk, with its index and its part of the log. */

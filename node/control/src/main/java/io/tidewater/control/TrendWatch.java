@@ -6,6 +6,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Shard;
 import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -103,17 +104,22 @@ final class TrendWatch {
         .sum();
   }
 
-  /** The jobs that are merely passing through make it rise and fall, but not steadily. */
+  /**
+   * The jobs that are merely passing through make it turn again and again. An incident's backlog
+   * turns once, as its recovery begins.
+   */
   private Backlog backlog() {
-    long change = backlogBytes.getLast() - backlogBytes.getFirst();
+    int turns = 0;
+    int direction = 0;
     for (int i = 1; i < backlogBytes.size(); i++) {
-      if (Long.signum(backlogBytes.get(i) - backlogBytes.get(i - 1)) != Long.signum(change)) {
-        return Backlog.STILL;
-      }
+      int next = Long.signum(backlogBytes.get(i) - backlogBytes.get(i - 1));
+      turns += i > 1 && next != direction ? 1 : 0;
+      direction = next;
     }
-    if (Math.abs(change) <= BACKLOG_CHANGE_MIN * backlogBytes.getLast()) {
+    long change = Collections.max(backlogBytes) - Collections.min(backlogBytes);
+    if (turns > 1 || direction == 0 || change <= BACKLOG_CHANGE_MIN * backlogBytes.getLast()) {
       return Backlog.STILL;
     }
-    return change > 0 ? Backlog.GROWING : Backlog.DRAINING;
+    return direction > 0 ? Backlog.GROWING : Backlog.DRAINING;
   }
 }

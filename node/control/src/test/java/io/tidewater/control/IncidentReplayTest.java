@@ -7,6 +7,7 @@ import io.tidewater.protocol.ClusterMap.Duty;
 import java.util.List;
 import java.util.Random;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +63,29 @@ class IncidentReplayTest {
     softly.assertThat(copiedIn("the recovery")).isLessThan(GB);
     softly.assertAll();
     assertThat(cluster.map.shards()).hasSizeLessThanOrEqualTo(58);
+  }
+
+  /** A shorter run on real machines, whose disks had room. */
+  @Test
+  void nodesThatJoinedInABrownoutGetTheirShareOnceItHasDrained() {
+    cluster.intake = 68_000;
+    cluster.backlogBytesPerSecond = 9 * GB / 320;
+    cluster.run(240 * SECOND);
+    cluster.resetCounts();
+    JOINERS.forEach(cluster::start);
+    cluster.run(80 * SECOND);
+    cluster.backlogBytesPerSecond = -9 * GB / 70;
+    cluster.run(70 * SECOND);
+    assertThat(cluster.moves + cluster.splits).isZero();
+
+    cluster.backlogBytesPerSecond = 0;
+    cluster.run(120 * SECOND);
+
+    for (int node : JOINERS) {
+      assertThat(cluster.map.shards())
+          .filteredOn(shard -> shard.replicas().contains(node))
+          .hasSizeGreaterThanOrEqualTo(5);
+    }
   }
 
   private void runUntil(long seconds, Random random) {

@@ -1,0 +1,50 @@
+# What small machines carry
+
+These runs ask [the questions that one machine cannot answer](cost-of-size.md#questions-for-many-machines). Each is a single run, with payloads of 2 to 8 KB and default settings, and with every job checked off. None lost or refused a job.
+
+The machines are virtual, and their network is a tunnel on their own cores, with a round trip of 2 ms. It costs about as much CPU as a server does. Neighbours stole 0.1 to 0.3 of a core on average, and a whole core from some machine much of the time.
+
+## The machines' share of the tail
+
+A bare program with the same replication and syncs ran first, on the same machines, in teams of three at the same rate for each. It has no elections, spills or slot policy, and met no fault.
+
+| Servers | Jobs a second for each | Enqueue p50 of each team, ms | p99 |
+|---|---|---|---|
+| 6 of two cores | 1,667 | 5, 12 | 13, 34 |
+| 27 of two cores | 1,667 | 5 to 12 | 13, 17, 19, 20, 23, 36, 37, 39, 45 |
+| 6 of four cores, with three copies of the program on each | 9,375 | 6 to 12 | 20 to 39 |
+
+On the first six it ran afterwards, as the first try was misconfigured. **So even the bare design misses a p99 of 25 ms there** in about half of its teams.
+
+## The product
+
+Latencies are ranges over windows of 10 s, in ms.
+
+| Commit and cluster | Phase | Enqueue p99 | Worst healthy wait | A server's cores |
+|---|---|---|---|---|
+| fb47ce7f, 6 of two cores, 10,000 jobs/s | Calm | 26 to 35 | 93 | 0.31 to 0.44 |
+| | Slow database | 28 to 31 | 1,288 | 0.4 |
+| | A server killed | 101 | 1,101 | 0.53 |
+| | Recovery | 113 to 382 | 3,053 | 0.55 |
+| 5c7f0391, 27 of two cores, 45,000 jobs/s | Calm | 27 to 83 | 447 | 0.38 to 0.64 |
+| | Slow database | 54 to 483 | 5,498 | 0.5 to 0.6 |
+| | A server destroyed and removed | 113 to 870 | 3,572 | 0.5 to 0.65 |
+| | A zone cut off and back | 340 to 2,936 | 9,521 | |
+| | Three servers joined | 54 to 1,695 | 7,525 | 0.5 |
+| | Recovery | 71 to 503 | **23,468** | 0.5 to 0.65 |
+| 9ae42abf, 6 of four cores, 56,250 jobs/s from 3,000 producers | Calm | 68 to 1,449 | 9,155 | 1.0 to 1.2 |
+| | Slow database, and a server killed | 60 to 3,175 | 9,521 | 1.1 to 1.5 |
+| | Recovery and repair | 161 to 4,345 | **32,117** | 1.2 to 1.4 |
+
+Two-core servers now keep up with the load, which those of 18101d19 did not. **All three runs miss their limits on latency,** and by far more than the machines explain.
+
+## What the logs showed
+
+These are readings of the logs beside the timeline, not experiments.
+
+| Finding | Evidence |
+|---|---|
+| A beat of 8 ms is too long | The first run's calm median was 12 ms, with most of each core idle. It is now at most 4 |
+| Relieving a slow node did more harm than the node | In the calm of the third run, one relief came with the p99's rise from 68 to 1,449 ms, and was taken back 3 s later. The second run had 29 |
+| The planner took a recovery's start for calm | [It moved and split shards](one-plan.md#wrong-guesses), and cold newcomers led them |
+| A node took shards before it gave any up | After the third run's repair, one led four for a while |
