@@ -19,6 +19,9 @@ public final class Taker {
   /** From this rate a turn is too brief for anyone to see the load as uneven. */
   private static final long BRISK_STARTS_PER_SECOND = 5_000;
 
+  /** The end of such a turn costs about ten packets, as the worker checks why its jobs stopped. */
+  private static final int BRISK_TURN_JOBS = 256;
+
   private final Worker worker;
   private final long id;
   private final Pool pool;
@@ -270,7 +273,7 @@ public final class Taker {
   public int addToOutbox(Delivery job, int bytes, boolean limited) {
     if (outbox == null) {
       outbox = new ArrayList<>(4);
-      jobsInTurn = jobsInTurn < TURN_JOBS ? jobsInTurn : 0;
+      jobsInTurn = jobsInTurn < BRISK_TURN_JOBS ? jobsInTurn : 0;
     }
     outbox.add(job);
     outboxBytes += bytes;
@@ -312,7 +315,7 @@ public final class Taker {
 
   private boolean keepsItsTurn() {
     return jobsInTurn > 0
-        && jobsInTurn < TURN_JOBS
+        && jobsInTurn < BRISK_TURN_JOBS
         && pool.queue().startsPerSecondInAll() >= BRISK_STARTS_PER_SECOND
         && !worker.isDoubtful();
   }
