@@ -554,6 +554,7 @@ public final class Leases {
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);
+    pool.line().jobEnded(lease.run().delay(now), clock.wallMillis());
     if (lease.taker().visibilityTimeouts()) {
       lease.run().ignoreAsLoad();
     }

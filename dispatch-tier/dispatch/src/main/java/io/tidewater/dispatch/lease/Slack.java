@@ -1,7 +1,6 @@
 package io.tidewater.dispatch.lease;
 
 import io.tidewater.dispatch.state.JobQueue;
-import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.protocol.Delivery;
@@ -18,15 +17,12 @@ final class Slack {
   private static final long STARTS_PER_SECOND_MIN = 2_000;
 
   /** The delay may take one in so many of the free slots, and of the busy ones. */
-  private static final int FREE_SLOTS_PER_SPENT = 4;
+  private static final int FREE_SLOTS_PER_SPENT = 8;
 
   private static final int BUSY_SLOTS_PER_SPENT = 50;
 
-  /**
-   * Jobs that take longer than usual mostly stand in line at their downstream, and an idle slot
-   * only shortens that line.
-   */
-  private static final int DELAY_PER_SPENT = 3;
+  /** And of the time for which jobs stand in line at their downstream. */
+  private static final int LINE_MILLIS_PER_SPENT = 3;
 
   private Slack() {}
 
@@ -42,7 +38,7 @@ final class Slack {
             queue.startsPerSecond(),
             pool.freeSlots(),
             pool.running(),
-            pool.recentDelay() / Nanos.MILLI);
+            pool.line().millis());
     for (Delivery job : jobs) {
       millis = Math.min(millis, Math.min(job.leaseMillis(), job.maxRunMillis()) / 20);
     }
@@ -50,10 +46,11 @@ final class Slack {
   }
 
   static long millisOf(
-      long startsInAll, long startsPerSecond, int freeSlots, int busySlots, long delayMillis) {
+      long startsInAll, long startsPerSecond, int freeSlots, int busySlots, long lineMillis) {
     int slots = freeSlots / FREE_SLOTS_PER_SPENT + busySlots / BUSY_SLOTS_PER_SPENT;
     return startsInAll < STARTS_PER_SECOND_MIN
         ? 0
-        : Math.min(1_000L * slots / startsPerSecond + delayMillis / DELAY_PER_SPENT, MILLIS_MAX);
+        : Math.min(
+            1_000L * slots / startsPerSecond + lineMillis / LINE_MILLIS_PER_SPENT, MILLIS_MAX);
   }
 }

@@ -42,7 +42,7 @@ public final class Claim implements Demand {
     running--;
     Invariant.check(running >= 0, "a job stops in the pool where it started", type.fullName());
     countSuspect(lease, -1);
-    pool.leaseStopped(lease, now);
+    pool.leaseStopped(now);
   }
 
   void countAdopted(int change) {

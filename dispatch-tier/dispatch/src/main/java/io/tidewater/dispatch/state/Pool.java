@@ -16,11 +16,6 @@ import java.util.stream.Stream;
 public final class Pool {
   public static final int BYTES = 1_024;
 
-  private static final int JOBS_AVERAGED = 256;
-
-  /** A few jobs that hang say nothing of the rest. */
-  private static final long DELAY_MAX = 100 * Nanos.MILLI;
-
   /** No types means all. Lists are told apart by their digests. */
   public record Key(List<String> types, long digest, boolean polled) {
     public Key(List<String> types, boolean polled) {
@@ -51,6 +46,7 @@ public final class Pool {
   private final Key key;
   private final PoolSlots slots = new PoolSlots(this);
   private final SlotController<Claim> controller = new SlotController<>(slots);
+  private final DownstreamLine line = new DownstreamLine();
 
   /** In order of arrival. */
   private final SequencedSet<Taker> takers = new LinkedHashSet<>();
@@ -60,7 +56,6 @@ public final class Pool {
   private boolean suspectStartedLast;
   private int freeSlots;
   private long usedAt;
-  private long recentDelay;
 
   /** Whether the scheduler is to look at it in the next flush. */
   private boolean woken;
@@ -115,9 +110,8 @@ public final class Pool {
     return freeSlots;
   }
 
-  /** How much longer than usual its latest jobs took, on average. */
-  public long recentDelay() {
-    return recentDelay;
+  public DownstreamLine line() {
+    return line;
   }
 
   public long usedAt() {
@@ -175,8 +169,7 @@ public final class Pool {
     running++;
   }
 
-  void leaseStopped(Lease lease, long now) {
-    recentDelay += (Math.min(lease.run().delay(now), DELAY_MAX) - recentDelay) / JOBS_AVERAGED;
+  void leaseStopped(long now) {
     running--;
     usedAt = now;
   }

@@ -10,7 +10,7 @@ class SlackTest {
   @ParameterizedTest
   @CsvSource({
     "100, 12000, 0, 0", // A quiet queue.
-    "30000, 4000, 400, 33", // A fleet that is mostly idle.
+    "15000, 4000, 400, 33", // A fleet that is mostly idle.
     "30000, 0, 4000, 2", // A full fleet of slow jobs loses a fiftieth.
     "30000, 0, 64, 0" // A few workers flat out lose nothing.
   })
@@ -20,7 +20,7 @@ class SlackTest {
 
   @Test
   void aDispatcherOfABusyQueueGroupsItsMessagesHoweverSmallItsShare() {
-    assertThat(Slack.millisOf(24_000, 1_600, 200, 40, 0)).isEqualTo(31);
+    assertThat(Slack.millisOf(24_000, 1_600, 400, 40, 0)).isEqualTo(31);
   }
 
   @Test
