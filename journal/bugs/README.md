@@ -94,7 +94,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
-- [Open: jobs that never end fill a backoff's limit, and their type stops for 30 s](hung-jobs-fill-backoff-limit.md)
+- [Jobs that never end filled a backoff's limit, and their type stopped for 30 s](hung-jobs-fill-backoff-limit.md)
 - [A long lease that had ended still held up limited jobs](horizon-outlasts-its-lease.md)
 - [A program that keeps taking room can use up the ballast while the index is written](index-room-is-taken.md)
 - [On a full disk, large writes to the index stalled a node that had ballast left](index-works-in-borrowed-room.md)

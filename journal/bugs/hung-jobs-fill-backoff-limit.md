@@ -1,4 +1,4 @@
-# Open: jobs that never end fill a backoff's limit, and their type stops for 30 s
+# Jobs that never end filled a backoff's limit, and their type stopped for 30 s
 
 **Found by** `scripts/full-disk DIR PORT program`, in which one job in a hundred of type `t0` never ends.
 
@@ -17,6 +17,14 @@ The overload was false too, as the handler calls nothing. Its jobs end at once, 
 
 **Since when.** `ConcurrencySearch` and `Classifier` are as they were in 18101d19. Yet two runs at 0a8de011 did not stop. They drained more slowly, at up to 42,000 and 90,000 jobs/s against about 135,000, which may be why. No commit was singled out.
 
-**Ideas, not tried.** Leave jobs that are long overdue out of the count, or let one job start when none has ended for a while. Give a round a least length.
+**Fix.**
 
-**Test.** None yet.
+- While no job ends, one more may start as a probe, each time that the silence has doubled. A downstream that really hangs gets about eight extra calls in 30 s.
+- If a probe ends first, the jobs that it passed are not in a downstream's line, and no longer count (`StuckJobs`).
+- A round lasts at least 50 ms, so that it spans several beats.
+
+**Tried first.** Each type wrote off the jobs that its own later ones had passed, and a probe raised the limit to the slots held. When healthy types stalled and were counted in, that took the limit from 21 to 87, and `collapse-and-hiccup` fell from 29 of 30 seeds to 14 of 18.
+
+**Not taken.** Writing off every job after a silence: a stall of 4 s would then let in five times the limit, and collapse the downstream anew. Counting a silence as timeouts: each stall would bring the limit down to one.
+
+**Test.** `FalseOverloadTest.jobsThatNeverEndDoNotFillABackoffsLimit`.

@@ -8,6 +8,8 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late jobs that end without completing, for reasons that are not their downstream's. */
 class FalseOverloadTest {
@@ -20,6 +22,7 @@ class FalseOverloadTest {
   private final Rig rig = new Rig(1, 8_000_000, 1, 1);
   private final FakeShard shard = rig.shards.getFirst();
   private final Probe poller = new Probe(rig);
+  private int hung;
   private long request = 1_000;
 
   @Test
@@ -35,6 +38,47 @@ class FalseOverloadTest {
   @Test
   void cancellationsDoNotBackTheirTypeOff() {
     assertNoBackOffAfter(End.CANCEL);
+  }
+
+  /** Timeouts bring the limit down, below the number of earlier jobs that never end. */
+  @ParameterizedTest(name = "they are of type {0}")
+  @ValueSource(strings = {"t", "other"})
+  void jobsThatNeverEndDoNotFillABackoffsLimit(String hungType) {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    var worker =
+        new FakeWorker(
+            rig,
+            List.of(),
+            400,
+            false,
+            (job, done) -> {
+              boolean timesOut =
+                  rig.now > 2 * Nanos.SECOND
+                      && rig.now < 6 * Nanos.SECOND
+                      && rig.random.nextInt(10) < 7;
+              boolean hangs =
+                  job.type.equals(hungType)
+                      && (hungType.equals("t")
+                          ? rig.now > Nanos.SECOND && hung < 200
+                          : rig.now > 3 * Nanos.SECOND);
+              if (hangs) {
+                hung++;
+              } else {
+                rig.after(
+                    (timesOut ? 300 : 10) * Nanos.MILLI,
+                    () -> done.accept(timesOut ? Action.FAIL : Action.COMPLETE));
+              }
+            });
+    for (int i = 0; i < 200_000; i++) {
+      shard.enqueue("t", 10, 0);
+      shard.enqueue(hungType, 10, 0);
+    }
+    rig.runMillis(6_000);
+    for (int second = 0; second < 5; second++) {
+      int before = worker.started;
+      rig.runMillis(1_000);
+      assertThat(worker.started - before).isGreaterThan(50);
+    }
   }
 
   private void assertNoBackOffAfter(End end) {

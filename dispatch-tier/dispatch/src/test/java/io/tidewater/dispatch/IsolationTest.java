@@ -20,6 +20,9 @@ class IsolationTest {
   private static final long SEEDS = Long.getLong("isolation.seeds", 3);
   private static final String CROWDED = "brownout-x0.02";
 
+  /** About half of all seeds pass, so a few would not tell a fix from luck. */
+  private static final long SEEDS_OF_A_KNOWN_MISS = 12;
+
   /** Even there, no healthy type may wait out the slow ones' brownout. */
   private static final double KNOWN_MISS_MILLIS_MAX = 10_000;
 
@@ -52,7 +55,7 @@ class IsolationTest {
             .filter(each -> each.name().equals(CROWDED))
             .findAny()
             .orElseThrow();
-    for (long seed = 1; seed <= SEEDS; seed++) {
+    for (long seed = 1; seed <= SEEDS_OF_A_KNOWN_MISS; seed++) {
       assertThat(new Model(scenario, seed).run().conditions())
           .filteredOn(measured -> isKnownMiss(scenario, measured))
           .allMatch(Verdict.Measured::ok);
@@ -63,7 +66,7 @@ class IsolationTest {
   @ExpectedToFail(value = "stall-limits-healthy-types", withExceptions = AssertionError.class)
   void healthyTypesRecoverFromAStallAsASlowdownBegins() {
     Scenario scenario = Scenario.isolation("collapse-and-early-hiccup");
-    for (long seed = 1; seed <= 3; seed++) {
+    for (long seed = 1; seed <= SEEDS_OF_A_KNOWN_MISS; seed++) {
       assertThat(new Model(scenario, seed).run().conditions()).allMatch(Verdict.Measured::ok);
     }
   }

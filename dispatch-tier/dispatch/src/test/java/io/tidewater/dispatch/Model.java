@@ -171,6 +171,7 @@ final class Model implements Time, Leftovers {
   }
 
   private void strain(Scenario.Strain strain) {
+    rig.beatNanos = strain.beatMillis() * MILLI;
     rig.readNanosPerJob = strain.readNanosPerJob();
     if (strain.pauseMillisMax() > 0) {
       // What a shard could not commit meanwhile comes all at once.

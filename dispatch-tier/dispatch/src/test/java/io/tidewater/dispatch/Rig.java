@@ -57,6 +57,9 @@ final class Rig implements Clock {
   /** An HTTP worker waits for the answer to its report before it polls again. */
   long pollGapNanos = 4 * Nanos.MILLI;
 
+  /** A busy node hears of events in batches, so far apart. */
+  long beatNanos;
+
   /** On each of a shard's two readers. */
   long readNanosPerJob = 10_000;
 
@@ -203,7 +206,7 @@ final class Rig implements Clock {
 
     void handle(Consumer<Dispatcher> event) {
       if (inbox.isEmpty()) {
-        after(HOP, this::runBatch);
+        after(beatNanos == 0 ? HOP : beatNanos - now % beatNanos, this::runBatch);
       }
       inbox.add(event);
     }

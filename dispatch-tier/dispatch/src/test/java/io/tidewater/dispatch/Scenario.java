@@ -29,8 +29,14 @@ record Scenario(
   private static final Path WORKLOADS = Path.of(System.getProperty("workloads", "../../workloads"));
 
   /** How far the servers are from ideal. Each stands still about every other second. */
-  record Strain(int pauseMillisMax, int dispatcherPauseMillisMax, long readNanosPerJob) {
+  record Strain(
+      int pauseMillisMax, int dispatcherPauseMillisMax, long readNanosPerJob, int beatMillis) {
     static final Strain NONE = new Strain(0, 0, 10_000);
+    static final Strain BEATS = new Strain(80, 20, 10_000, 8);
+
+    Strain(int pauseMillisMax, int dispatcherPauseMillisMax, long readNanosPerJob) {
+      this(pauseMillisMax, dispatcherPauseMillisMax, readNanosPerJob, 0);
+    }
   }
 
   /** Those that take a few seconds at most, which the tests run. */
@@ -48,6 +54,7 @@ record Scenario(
             plain,
             Stream.of(
                 of("brownout").at(0.02),
+                isolation("hot-healthy").under(Strain.BEATS),
                 isolation("smoke-strict"),
                 isolation("long-jobs-small").at(15).withMemory(16_000_000),
                 of("shifting"),
@@ -105,6 +112,8 @@ record Scenario(
         paused.named("on-2").on(3, 0, 2),
         paused.named("on-3").on(3, 0, 3),
         of("hot-type"),
+        of("hot-type").named("beats").on(3, 0, 3).under(Strain.BEATS),
+        of("brownout-short").named("beats").on(3, 0, 3).under(Strain.BEATS),
         of("many-types"),
         of("many-types").named("on-3").on(3, 0, 1, 7, 3),
         of("many-types").named("on-30").on(30, 0, 30),

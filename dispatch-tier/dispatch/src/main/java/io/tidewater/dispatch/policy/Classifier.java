@@ -52,9 +52,11 @@ final class Classifier {
     } else if (strikes > 0 && !slowdown.isOvertakenFrom(conduct.onTimeAt(), now)) {
       if (runs) {
         // Hundreds may be in its place. While it can afford to wait, its running job may clear it.
-        return conduct.isKnownQuick() && !behind && slowdown.isClogged(now)
-            ? Tier.HUNG
-            : Tier.TRIAL;
+        boolean isAmongMany =
+            slowdown.isClogged(now)
+                && slowdown.isCrowded()
+                && conduct.onTimeAt() < slowdown.calmAt();
+        return conduct.isKnownQuick() && !behind && isAmongMany ? Tier.HUNG : Tier.TRIAL;
       }
       return slowdown.dwarfs(conduct.debt(now), now) ? Tier.UNTRIED : Tier.TRIAL;
     } else if (behind && (runs || conduct.startedAt() >= now - waited)) {

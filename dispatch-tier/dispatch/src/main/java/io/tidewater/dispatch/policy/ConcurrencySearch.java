@@ -34,8 +34,11 @@ final class ConcurrencySearch {
   private static final int NO_LIMIT = Integer.MAX_VALUE;
 
   private final Slots slots;
+  private final StuckJobs stuck = new StuckJobs();
 
+  /** Slots, less those of the stuck jobs. */
   private int held;
+
   private int heldBefore;
   private double heldTime;
   private long heldChangedAt;
@@ -43,6 +46,7 @@ final class ConcurrencySearch {
   private int limit = NO_LIMIT;
   private boolean overloaded;
   private boolean follows;
+  private boolean wantedMore;
 
   /** The last change in the limit's logarithm. */
   private double step;
@@ -83,12 +87,26 @@ final class ConcurrencySearch {
     boundAt = now;
   }
 
-  boolean admits() {
-    return held < limit;
+  boolean admits(long now) {
+    return held < limit || stuck.admitsProbe(now);
   }
 
-  /** Follows each change in the slots that the sluggish types hold. */
+  void started(long now) {
+    stuck.started(held >= limit, now);
+    count(1, now);
+  }
+
+  void ended(long startedAt, long now) {
+    count(-stuck.ended(startedAt, held, now), now);
+  }
+
+  /** Follows any other change in the slots that the sluggish types hold. */
   void hold(int change, long now) {
+    // Those that leave may be the stuck ones.
+    count(change < 0 ? change + stuck.forget() : change, now);
+  }
+
+  private void count(int change, long now) {
     heldTime = heldTime(now);
     heldChangedAt = now;
     held += change;
@@ -122,6 +140,8 @@ final class ConcurrencySearch {
    *     to be sluggish, no limit could tell anything
    */
   void review(boolean wantsMore, int inDoubt, long now) {
+    wantedMore = wantsMore;
+    count(0, now);
     if (!isLimiting() && wantsMore && held >= inDoubt - held) {
       boundAt = now;
     }
@@ -150,8 +170,12 @@ final class ConcurrencySearch {
         move(heldLately, -STEP_MIN, now);
       }
     } else if (step > 0 && round.meanHeld() < limit * StrictMath.exp(-step - STEP_MIN)) {
-      // Something else holds them back now.
-      lift(now);
+      // Something else holds them back now. If that is other types' stall, it is no recovery.
+      if (overloaded && wantedMore && limit < slots.size()) {
+        round = new Round(now).begin(now);
+      } else {
+        lift(now);
+      }
     } else if (!overloaded && (!lessIsBetter || gain > STEP_MAX - step)) {
       // It did not help, or the downstream recovered meanwhile, as no step explains such a gain.
       restsUntil = now + REST_FACTOR * round.length();

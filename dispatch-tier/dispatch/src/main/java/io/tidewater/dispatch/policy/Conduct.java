@@ -28,6 +28,9 @@ final class Conduct {
   private Average recentRun = new Average(LASTING);
   private int running;
 
+  /** Outcomes come in batches, and few jobs are running by the end of one. */
+  private int runningAtLastStart;
+
   /** Those of the running jobs that were started elsewhere, and since when there have been any. */
   private int adopted;
 
@@ -138,7 +141,7 @@ final class Conduct {
     extraStarts = strikes(now) > 0 ? strikes(now) : extraStarts;
     unconfirmedSince = Math.min(unconfirmedSince, now);
     startedAt = now;
-    running++;
+    runningAtLastStart = ++running;
   }
 
   void countAdopted(int change, long now) {
@@ -157,7 +160,9 @@ final class Conduct {
     countedAt = now;
     if (onTime) {
       // As in TCP's slow start, each completion earns its own slot again and one more.
-      window = Math.max(running + (wantsMore ? 1 : 0), window - window / JOBS_AVERAGED / running);
+      double earned =
+          wantsMore ? Math.min(Math.max(window, running) + 1, 2.0 * runningAtLastStart) : running;
+      window = Math.max(earned, window - window / JOBS_AVERAGED / runningAtLastStart);
       onTimeAt = Math.max(onTimeAt, start);
 
       acquit();
@@ -197,7 +202,7 @@ final class Conduct {
     debt = 0;
   }
 
-  private static double overdueAfter(double usualRun) {
+  static double overdueAfter(double usualRun) {
     return OVERDUE_FACTOR * usualRun + NOISE;
   }
 }

@@ -51,10 +51,14 @@ final class Round {
     }
   }
 
-  /** It needs half as many jobs as run at once, or it would see only the shortest. */
+  /**
+   * It needs half as many jobs as run at once, or it would see only the shortest, and several
+   * batches of them, or it would measure the chance delay of one.
+   */
   boolean isComplete(long now) {
     return (jobs >= JOBS_AVERAGED && mostlyTimedOut())
         || (jobs > 0
+            && now - firstStart >= Times.NOISE
             && jobs >= meanHeld() / 2
             && (jobs >= JOBS_ENOUGH || now - firstStart > LASTING));
   }

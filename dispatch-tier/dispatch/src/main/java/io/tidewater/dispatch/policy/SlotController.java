@@ -194,7 +194,9 @@ public final class SlotController<D extends Demand> {
     tellPeers(flow, now);
     flow.conduct().started(now);
     running.add(run);
-    search.hold(flow.isSluggish() ? 1 : 0, now);
+    if (flow.isSluggish()) {
+      search.started(now);
+    }
     return run;
   }
 
@@ -204,7 +206,9 @@ public final class SlotController<D extends Demand> {
       headroom.jobWasOnTime(now);
     }
     running.remove(run);
-    search.hold(flow.isSluggish() ? -1 : 0, now);
+    if (flow.isSluggish()) {
+      search.ended(run.startedAt(), now);
+    }
     waiting.used(flow, now - run.startedAt());
     tellPeers(flow, now);
     if (flow.isWaiting()) {
@@ -298,7 +302,7 @@ public final class SlotController<D extends Demand> {
     if (flow.conduct().adoptedInDoubt() > 0 && !slots.isExact() && !hasSparePoll(now)) {
       return false;
     }
-    return (tier != Tier.LIMITED || search.admits()) && headroom.admits(flow, tier, now);
+    return (tier != Tier.LIMITED || search.admits(now)) && headroom.admits(flow, tier, now);
   }
 
   /**

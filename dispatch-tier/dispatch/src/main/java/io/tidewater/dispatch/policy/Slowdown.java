@@ -37,6 +37,11 @@ final class Slowdown {
     return shares.busy() >= shares.assured() && !running.areFlowing(now);
   }
 
+  /** Whether a further job of each type that runs one would take half of the free slots. */
+  boolean isCrowded() {
+    return shares.slots().free() <= 2 * running.flows();
+  }
+
   /** The last time at which there was none. */
   long calmAt() {
     return calmAt;

@@ -15,7 +15,7 @@ final class WaitingFlows<D extends Demand> {
   /** The part of its share that a type keeps, however many others are starved. */
   private static final double FIRM_PART = 0.75;
 
-  // Where weights differ, these ranks go before all that count slots.
+  // These ranks go before all that count slots.
   private static final double FAR_BELOW_SHARE = -2;
   private static final double STARVED = -1;
 
@@ -158,7 +158,7 @@ final class WaitingFlows<D extends Demand> {
     if (running + 1 <= weight * firmSlotsPerWeight) {
       return FAR_BELOW_SHARE;
     } else if (flow.place().starved && (running == 0 || isModest(flow))) {
-      return share > 0 ? STARVED : 0;
+      return share > 0 || running > 0 ? STARVED : 0;
     }
     return running < share ? 0 : running / weight;
   }
