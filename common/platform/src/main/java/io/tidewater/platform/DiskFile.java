@@ -16,6 +16,14 @@ public interface DiskFile extends ReadableFile {
     write(position, bytes);
   }
 
+  /**
+   * Takes room on the disk for a range without writing it, and grows the file to cover it. Returns
+   * false if only a write can be sure to do that, and may then have done a part.
+   */
+  default boolean allocate(long from, long to) {
+    return false;
+  }
+
   /** Frees all that lies past this size. */
   void truncate(long size) throws IOException;
 

@@ -217,7 +217,10 @@ public final class Ballast {
         disk.syncFolder("");
       }
       try {
-        file.write(file.size(), noise(bytes, heldBytes));
+        long end = file.size();
+        if (!file.allocate(end, end + bytes)) {
+          file.write(end, noise(bytes, heldBytes));
+        }
         file.sync();
       } finally {
         note(piece, file.size());
@@ -245,7 +248,7 @@ public final class Ballast {
     }
   }
 
-  private static boolean isPiece(String name) {
+  public static boolean isPiece(String name) {
     return name.matches(NAME + "(-\\d+)?");
   }
 

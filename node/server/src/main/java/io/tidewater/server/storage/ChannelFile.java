@@ -20,6 +20,7 @@ final class ChannelFile implements DiskFile {
   private static final int STEP_BYTES = 512 << 10;
 
   private static final long SHRINK_STEP_BYTES = 2 << 20;
+  private static final long XFS_TYPE = 0x58465342;
   private static final Object SHRINKING = new Object();
 
   private final Path path;
@@ -111,6 +112,15 @@ final class ChannelFile implements DiskFile {
   private static ByteBuffer nextStep(ByteBuffer bytes) {
     int length = bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), STEP_BYTES);
     return bytes.slice(bytes.position(), length);
+  }
+
+  /** Some other file systems, such as ZFS, accept the call and reserve nothing. */
+  @Override
+  public boolean allocate(long from, long to) {
+    Libc.FileSystem system = Libc.statfs(path);
+    return system != null
+        && (system.type() == FreeSpace.EXT_TYPE || system.type() == XFS_TYPE)
+        && natively(path, false, descriptor -> Libc.allocate(descriptor, from, to - from) == 0);
   }
 
   /** Freeing much in one go can hold up the log's syncs while the device discards it. */

@@ -1,5 +1,6 @@
 package io.tidewater.server.storage;
 
+import io.tidewater.log.ballast.Ballast;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.tidewater.platform.DamagedIndexException;
@@ -316,7 +317,8 @@ public final class DataDirectory implements Disk, Closeable {
             if (file.isRegularFile() && !path.endsWith(LOCK)) {
               bytesByFile.put(
                   Objects.requireNonNullElse(file.fileKey(), path),
-                  ChannelFile.usedBytes(path, file.size()));
+                  // Room that is only reserved passes for a hole.
+                  Ballast.isPiece(root.relativize(path).toString()) ? file.size() : ChannelFile.usedBytes(path, file.size()));
             }
             return FileVisitResult.CONTINUE;
           }

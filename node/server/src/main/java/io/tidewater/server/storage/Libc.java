@@ -97,9 +97,15 @@ final class Libc {
   }
 
   static int punchHole(int descriptor, long position, long length) {
-    return (int)
-        call(() ->
-            (int) Calls.FALLOCATE.invokeExact(descriptor, PUNCH_HOLE_KEEP_SIZE, position, length));
+    return fallocate(descriptor, PUNCH_HOLE_KEEP_SIZE, position, length);
+  }
+
+  static int allocate(int descriptor, long position, long length) {
+    return fallocate(descriptor, 0, position, length);
+  }
+
+  private static int fallocate(int descriptor, int mode, long position, long length) {
+    return (int) call(() -> (int) Calls.FALLOCATE.invokeExact(descriptor, mode, position, length));
   }
 
   static long lseek(int descriptor, long position, int whence) {

@@ -233,4 +233,16 @@ class DataDirectoryTest {
           .isInstanceOf(DamagedIndexException.class);
     }
   }
+
+  @Test
+  void ballastThatIsOnlyReservedCountsAsUsed() throws IOException {
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      long usedBytes = disk.usedBytes("");
+      try (DiskFile file = disk.open("ballast-1")) {
+        assumeTrue(file.allocate(0, 1 << 20), "this file system reserves nothing");
+        assertThat(file.size()).isEqualTo(1 << 20);
+      }
+      assertThat(disk.usedBytes("")).isEqualTo(usedBytes + (1 << 20));
+    }
+  }
 }
