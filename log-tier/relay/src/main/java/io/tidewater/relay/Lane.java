@@ -341,12 +341,11 @@ final class Lane {
           .await(
               jobs,
               areLast,
-              through -> {
-                fetching = false;
-                fetchedThrough = through;
-                done.run();
-              });
-    }
+              through -> endFetchLater(through, done)); } }
+
+  /** One pass over a spill ends the fetches of thousands of lanes. */
+  private void endFetchLater(long through, Runnable done) {
+    store.storage().platform().background().later(() -> { fetching = false; fetchedThrough = through; done.run(); });
   }
 
   boolean isFetching() {

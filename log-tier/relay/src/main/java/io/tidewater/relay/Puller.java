@@ -133,11 +133,18 @@ final class Puller {
   }
 
   private void enterWindow() {
-    if (prompt) {
-      startReading();
+    if (!prompt) {
+      relay.pullWindow().admit(jobsMax(), this::startReadingLater);
+    } else if (metered) {
+      startReadingLater();
     } else {
-      relay.pullWindow().admit(jobsMax(), this::startReading);
+      startReading();
     }
+  }
+
+  /** Thousands of a backlog's pulls may be let in at once, and enqueues must get between them. */
+  private void startReadingLater() {
+    relay.platform().background().later(this::startReading);
   }
 
   private int jobsMax() {
