@@ -336,16 +336,21 @@ final class Lane {
   void fetch(List<JobRef> jobs, boolean areLast, Runnable done) {
     if (!fetching) {
       fetching = true;
-      store
-          .sharedScan()
-          .await(
-              jobs,
-              areLast,
-              through -> endFetchLater(through, done)); } }
+      store.sharedScan().await(jobs, areLast, through -> endFetchLater(through, done));
+    }
+  }
 
   /** One pass over a spill ends the fetches of thousands of lanes. */
   private void endFetchLater(long through, Runnable done) {
-    store.storage().platform().background().later(() -> { fetching = false; fetchedThrough = through; done.run(); });
+    store
+        .storage()
+        .platform()
+        .background()
+        .later(() -> {
+          fetching = false;
+          fetchedThrough = through;
+          done.run();
+        });
   }
 
   boolean isFetching() {

@@ -1,8 +1,8 @@
 package io.tidewater.server.storage;
 
-import io.tidewater.log.ballast.Ballast;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.tidewater.log.ballast.Ballast;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
@@ -318,7 +318,9 @@ public final class DataDirectory implements Disk, Closeable {
               bytesByFile.put(
                   Objects.requireNonNullElse(file.fileKey(), path),
                   // Room that is only reserved passes for a hole.
-                  Ballast.isPiece(root.relativize(path).toString()) ? file.size() : ChannelFile.usedBytes(path, file.size()));
+                  Ballast.isPiece(root.relativize(path).toString())
+                      ? file.size()
+                      : ChannelFile.usedBytes(path, file.size()));
             }
             return FileVisitResult.CONTINUE;
           }
