@@ -193,7 +193,10 @@ public final class Ledger {
   }
 
   private int sinceDue(int job, int at) {
-    int since = keyFreeAt.length == 0 ? dueAt[job] : Math.max(dueAt[job], keyFreeAt[job]);
-    return at == Ticks.NEVER ? Ticks.NEVER : Math.max(0, at - since);
+    return at == Ticks.NEVER ? Ticks.NEVER : Math.max(0, at - waitsFrom(job));
+  }
+
+  int waitsFrom(int job) {
+    return keyFreeAt.length == 0 ? dueAt[job] : Math.max(dueAt[job], keyFreeAt[job]);
   }
 }

@@ -113,13 +113,14 @@ final class Metrics {
 
   /** One job often decides a rare type's percentile, and its story says where to look. */
   private String describe(int job) {
-    return "set by a job of type %d in %s, sent at %.3f s, saved in %.0f ms and due at %.3f s"
+    return "set by a job of type %d in %s, sent at %.3f s, saved in %.0f ms, due at %.3f s and free to start at %.3f s"
         .formatted(
             ledger.type[job],
             ledger.workload.groups().get(ledger.group(job)).name(),
             Ticks.toSeconds(ledger.plannedAt[job]),
             millis(ledger.enqueueTicks(job)),
-            Ticks.toSeconds(ledger.dueAt[job]));
+            Ticks.toSeconds(ledger.dueAt[job]),
+            Ticks.toSeconds(ledger.waitsFrom(job)));
   }
 
   private static int rank(int count, double percentile) {
