@@ -58,8 +58,7 @@ Two steps followed, which were not measured apart. They may have saved CPU, but 
 | dd46a41a | Read no status row for a job that ends before its first status is written |
 | 9a4c1985 | Keep only a bit, and no row, for a job that is spilled while blocked |
 
-A cold job that gets its turn still has a status row and a due row on each replica, and is then read by itself and not along its lane.
-The next thing to try is to make it plain again whenever the lane's cursor has not yet passed it, as it mostly has not behind a backlog.
+[A later entry](key-turns.md) has the steps that followed.
 
 ## Memory
 

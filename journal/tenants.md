@@ -44,7 +44,11 @@ One run each.
 | Cold drain of 2 million jobs of one type: no tenants; a million | 6 cores, the second under a profiler | 174,000; 110,000 a second (63%). 27; 45 µs a job |
 | The same, at 15afb07d | 32 cores | 449,800; 163,400 a second (**36%**). 45; 76 µs a job. Filling: 441,900; 291,700 a second |
 | Disk, 2 million jobs | 6 cores | 55 bytes more a job and replica, the name included |
-| `tenants-deep.json`, at 15afb07d | 32 cores | **No figure.** Its quota of 18 GB was full at 8.9 million jobs, and the refused jobs count as never started. It now has 30 GB, and has not been run again. The 9.4 million saved jobs all completed, through a killed node |
+| `tenants-deep.json`, at 15afb07d | 32 cores | **No figure.** Its quota of 18 GB was full at 8.9 million jobs, and the refused jobs count as never started. The 9.4 million saved jobs all completed, through a killed node |
+| The same with 30 GB and `--kill 2=57s`, on the code of 1168b817e | 32 cores | Passes. Small tenants wait **341 ms** at p99 behind 10 million jobs, and the big one gets 79% of the starts |
+
+The 18 GB were the workload's error. By [the manual](../docs/operations.md) such a job counts for 64 + 330 + 55 bytes, so ten million need 4.5 GB a node, and a quota of 1.5 times that and 4 GB: 32 GB in all.
+A node's 6 GB left 4.25 after its log and reserve, and it refused at about 480 bytes a job.
 
 ## What is missed, and what to try
 
@@ -54,4 +58,5 @@ One run each.
 - Jobs with a tenant cost more even in order: filling, which takes no turns, runs at 66%. Each has an extension to encode and decode, a hash, and a place in `Rounds`.
 
 In the profile on 6 cores, walks were 14% of the servers' samples over the whole run, and the compiler 37%. Reading a full row of slots for each single job was over a third of a walk.
-So first time the whole pull, then put the slot in the member's row, and then skip `Rounds` for pulled jobs, which come in turns already.
+767e95d02 closes the first gap. The walk now loads its own records, with no prefetch where a sample of them is cached, and the choice on the log's thread is timed too. On 12 cores at 0838cdca8, two alternating pairs gave 149,600 against 204,900 jobs a second, and 163,600 against 257,800: **73 and 63%**. Six cores had given 63% before, so that shows no gain by itself. It has yet to run on 32.
+If more is needed, put the slot in the member's row, and then skip `Rounds` for pulled jobs, which come in turns already.
