@@ -1,7 +1,7 @@
 package io.tidewater.relay;
 
 import io.tidewater.protocol.Clock;
-import java.util.ArrayDeque;
+import io.tidewater.relay.PullLine.Waiting;
 
 /** Keeps the jobs that a node pulls out of its backlog to a rate, while it has been given one. */
 public final class DrainMeter {
@@ -9,10 +9,8 @@ public final class DrainMeter {
 
   private static final double BURST_SECONDS = 0.02;
 
-  private record Waiting(int jobsMax, Runnable pull) {}
-
   private final Clock clock;
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final PullLine waiting = new PullLine();
   private long jobsPerSecond = UNLIMITED;
   private double allowance;
   private long filledAtNanos;
@@ -34,8 +32,8 @@ public final class DrainMeter {
   }
 
   /** Runs the pull in its turn. It is charged for all that it may take, until {@link #took}. */
-  void admit(int jobsMax, Runnable pull) {
-    waiting.add(new Waiting(jobsMax, pull));
+  void admit(int jobsMax, long ageMillis, Runnable pull) {
+    waiting.add(new Waiting(jobsMax, ageMillis, pull));
     serve();
   }
 

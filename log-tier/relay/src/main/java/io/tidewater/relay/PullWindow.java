@@ -1,6 +1,6 @@
 package io.tidewater.relay;
 
-import java.util.ArrayDeque;
+import io.tidewater.relay.PullLine.Waiting;
 
 /**
  * Bounds the pulls of a shard's backlog that are being read. A checkpoint waits twice for the reads
@@ -13,14 +13,12 @@ final class PullWindow {
   /** Finding a pull's jobs costs about as much as reading so many. */
   private static final int JOBS_PER_PULL = 8;
 
-  private record Waiting(int jobsMax, Runnable pull) {}
-
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final PullLine waiting = new PullLine();
   private int jobs;
 
   /** Runs the pull in its turn. It takes up room until {@link #leave}. */
-  void admit(int jobsMax, Runnable pull) {
-    waiting.add(new Waiting(jobsMax, pull));
+  void admit(int jobsMax, long ageMillis, Runnable pull) {
+    waiting.add(new Waiting(jobsMax, ageMillis, pull));
     serve();
   }
 

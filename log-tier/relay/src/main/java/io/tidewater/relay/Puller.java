@@ -84,6 +84,7 @@ final class Puller {
   private final Picks picks;
   private final List<JobRef> chosen;
   private final Runnable done;
+  private final long ageMillis;
   private final boolean prompt;
   private Map<Long, Job> loadedByWalk = new HashMap<>();
   private int nextBytes;
@@ -103,6 +104,8 @@ final class Puller {
     round = session == null ? 0 : session.round();
     long now = clock.wallMillis();
     long oldest = lane.oldestDueAtMillis(now);
+    // Only a read tells the age of a lane that a new leader has yet to look at.
+    ageMillis = oldest == 0 ? 0 : now - oldest;
     prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
     boolean leftByFailover = prompt && relay.sessions().lostJobsWithin(PROMPT_WAIT_MILLIS_MAX);
     metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN && !leftByFailover;
@@ -125,7 +128,7 @@ final class Puller {
   private void enter() {
     lane.awaitTurn(() -> {
       if (metered) {
-        relay.drainMeter().admit(jobsMax(), this::enterWindow);
+        relay.drainMeter().admit(jobsMax(), ageMillis, this::enterWindow);
       } else {
         enterWindow();
       }
@@ -134,7 +137,7 @@ final class Puller {
 
   private void enterWindow() {
     if (!prompt) {
-      relay.pullWindow().admit(jobsMax(), this::startReadingLater);
+      relay.pullWindow().admit(jobsMax(), ageMillis, this::startReadingLater);
     } else if (metered) {
       startReadingLater();
     } else {

@@ -13,7 +13,7 @@ class PullWindowTest {
   @Test
   void pullsPastTheWindowWaitInOrderForOthersToEnd() {
     for (String pull : List.of("a", "b", "c", "d")) {
-      window.admit(3_000, () -> started.add(pull));
+      window.admit(3_000, 0, () -> started.add(pull));
     }
     assertThat(started).containsExactly("a", "b");
 

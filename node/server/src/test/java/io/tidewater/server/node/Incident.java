@@ -77,7 +77,7 @@ final class Incident implements Time {
             workload, workload.groupOfType(), Downstreams.unshared(workload), this, new Records());
     arrivals = new Arrivals(workload);
     draws = new Catalog(workload);
-    IntStream.range(0, nodeCount).forEach(_ -> addNode());
+    IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(world.addHost(id, Incident::startNode)));
     LargeCluster.found(world, nodes, HostedNode::node);
     IntStream.range(0, workload.producers()).forEach(_ -> startClient());
     for (Roster.Step step : Roster.of(workload)) {
@@ -88,14 +88,8 @@ final class Incident implements Time {
     sendNext();
   }
 
-  /** It has yet to be started. */
-  Host<HostedNode> addNode() {
-    nodes.add(world.addHost(nodes.size() + 1, Incident::startNode));
-    return nodes.getLast();
-  }
-
-  List<Integer> zone(int number) {
-    return nodes.stream().map(Host::id).filter(id -> id % 3 == number).toList();
+  List<? extends Host<?>> workers() {
+    return clients.subList(workload.producers(), clients.size());
   }
 
   /** From the other nodes and from every client. */

@@ -33,6 +33,20 @@ class IncidentTest {
     assertWithin(1_000, "its end", incident.runFor(8_000));
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void healthyTypesThatFallBehindOvertakeAMeteredDrain(long seed) throws IOException {
+    var incident = new Incident(seed, NODES);
+    incident.runFor(40_000);
+    incident.nodes.forEach(host -> host.execute(life -> life.node().drainMeter().limit(600)));
+    incident.runFor(8_000);
+
+    incident.workers().forEach(Host::pause);
+    incident.runFor(1_000);
+    incident.workers().forEach(Host::resume);
+    assertWithin(1_500, "the workers' pause", incident.runFor(3_000));
+  }
+
   private static void assertWithin(long waitMillis, String event, Incident.Worst worst) {
     assertThat(worst.enqueue()).as("an enqueue after " + event).isLessThanOrEqualTo(600);
     assertThat(worst.healthyWait()).as("a wait after " + event).isLessThanOrEqualTo(waitMillis);
