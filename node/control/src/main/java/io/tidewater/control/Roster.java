@@ -227,9 +227,13 @@ final class Roster {
       }
     }
     queues.update(loads.values(), nowMillis);
+    Set<Integer> atWork = new TreeSet<>(responsive.keySet());
+    map.members().stream()
+        .filter(ClusterMap.Member::isSlow)
+        .forEach(member -> atWork.remove(member.id()));
     Set<Integer> shortHanded =
         map.shards().stream()
-            .filter(shard -> !responsive.keySet().containsAll(shard.replicas()))
+            .filter(shard -> !atWork.containsAll(shard.replicas()))
             .flatMap(shard -> shard.replicas().stream())
             .collect(Collectors.toSet());
     Set<Integer> slow =

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that has taken on another's work may be slow for that alone, and relieving it would
  * pass on still more. If it does worse than the other did, the other gets the work back. That shows
- * the cluster to have no room, so none is relieved for a while.
+ * the cluster to have no room, so none is relieved for a while, and for twice as long each time.
  */
 final class SlowNodes {
   /** Below these a node harms no one, however quick the others are. */
@@ -36,6 +36,12 @@ final class SlowNodes {
 
   /** A collection or a burst of compiling is over sooner. */
   private static final long PATIENCE_MILLIS = 3_500;
+
+  /** A relief gives two nodes half as much again to do, so it is hurried only for a grave harm. */
+  private static final long MILD_PATIENCE_MILLIS = 30_000;
+
+  private static final long GRAVE_MICROS_MIN = 25_000;
+  private static final int GRAVE_TIMES_THE_MEDIAN = 8;
 
   /** By then a relief that swamps other nodes has been taken back, so the next waits for it. */
   private static final long TRIAL_MILLIS = PATIENCE_MILLIS + 1_500;
@@ -52,6 +58,9 @@ final class SlowNodes {
   private static final class History {
     /** It runs down half as fast while the node keeps up, as a neighbour's load comes in bursts. */
     long behindMillis;
+
+    long gravelyBehindMillis;
+    long longBehindMillis;
 
     long keepsWorkUntilMillis = Long.MIN_VALUE;
     long harmMicros = Long.MAX_VALUE;
@@ -70,6 +79,8 @@ final class SlowNodes {
   private final long restMillis;
   private long updatedAtMillis;
   private long noReliefUntilMillis = Long.MIN_VALUE;
+  private long failedAtMillis;
+  private int failures;
 
   /** Nodes that the map shows as slow start their rest afresh. */
   SlowNodes(ClusterMap map, Pacing pacing, long nowMillis) {
@@ -83,7 +94,8 @@ final class SlowNodes {
   /**
    * Returns the nodes to relieve.
    *
-   * @param shortHanded nodes that share a shard with a silent one, whose work they do already
+   * @param shortHanded nodes that share a shard with a silent or relieved one, whose work they do
+   *     already
    * @param otherCure does what else would help a node that is behind, and says whether it did
    */
   Set<Integer> update(
@@ -110,8 +122,14 @@ final class SlowNodes {
               && (load.lagMicros() > limitFor(usualLag, LAG_MICROS_MIN)
                   || (usualCommit > 0
                       && load.commitMicros() > limitFor(usualCommit, COMMIT_MICROS_MIN)));
-      history.behindMillis =
-          Math.clamp(history.behindMillis + (behind ? elapsed : -elapsed / 2), 0, PATIENCE_MILLIS);
+      boolean grave =
+          behind
+              && (isGrave(load.lagMicros(), usualLag) || isGrave(load.commitMicros(), usualCommit));
+      history.behindMillis = tally(history.behindMillis, behind, elapsed, PATIENCE_MILLIS);
+      history.gravelyBehindMillis =
+          tally(history.gravelyBehindMillis, grave, elapsed, PATIENCE_MILLIS);
+      history.longBehindMillis =
+          tally(history.longBehindMillis, behind, elapsed, MILD_PATIENCE_MILLIS);
       if (slow.contains(node)) {
         if (Math.max(usualLag, usualCommit) > history.harmMicros) {
           // The others cannot bear its work, so the cure is worse than the ill.
@@ -133,6 +151,8 @@ final class SlowNodes {
           }
         } else if (nowMillis >= history.keepsWorkUntilMillis
             && mayRelieve
+            && (history.gravelyBehindMillis == PATIENCE_MILLIS
+                || history.longBehindMillis == MILD_PATIENCE_MILLIS)
             && !shortHanded.contains(node)
             && usualLag < FULL_LAG_MICROS
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
@@ -159,7 +179,9 @@ final class SlowNodes {
   private void giveBack(int node, long nowMillis) {
     History history = historyOf(node);
     history.keepsWorkUntilMillis = nowMillis + (restMillis << history.relapses);
-    noReliefUntilMillis = nowMillis + restMillis;
+    failures = nowMillis - failedAtMillis < 2 * (restMillis << DOUBLINGS_MAX) ? failures : 0;
+    failedAtMillis = nowMillis;
+    noReliefUntilMillis = nowMillis + (restMillis << Math.min(failures++, DOUBLINGS_MAX));
     slow.remove(node);
   }
 
@@ -177,6 +199,14 @@ final class SlowNodes {
   /** Nodes that are hard pressed themselves take work only from one that is far worse off. */
   private static long limitFor(long usual, long harmless) {
     return Math.max(harmless, TIMES_THE_MEDIAN * usual * (usual > harmless ? 2 : 1));
+  }
+
+  private static boolean isGrave(long micros, long usual) {
+    return micros > Math.max(GRAVE_MICROS_MIN, GRAVE_TIMES_THE_MEDIAN * usual);
+  }
+
+  private static long tally(long millis, boolean counts, long elapsed, long millisMax) {
+    return Math.clamp(millis + (counts ? elapsed : -elapsed / 2), 0, millisMax);
   }
 
   private static boolean isWarmAndAtWork(Load load, History history) {

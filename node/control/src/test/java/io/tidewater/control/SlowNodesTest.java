@@ -94,8 +94,8 @@ class SlowNodesTest {
   @Test
   void aNodeThatBearsAnothersWorkBetterKeepsItWhileOthersAreStillRelieved() {
     relieveTheFirstOfThirty();
-    report(2, 1_500, 10, 20);
-    report(4, 10, 20);
+    report(2, 1_500, 26, 30);
+    report(4, 26, 30);
     assertThat(after(20)).containsExactlyInAnyOrder(1, 4);
   }
 
@@ -106,6 +106,30 @@ class SlowNodesTest {
     assertThat(after(20)).isEmpty();
     shortHanded = Set.of();
     assertThat(after(1)).containsExactly(1);
+  }
+
+  @Test
+  void aMildHarmIsBorneForHalfAMinute() {
+    report(1, 5, 15);
+    assertThat(after(29)).isEmpty();
+    assertThat(after(1)).containsExactly(1);
+  }
+
+  @Test
+  void eachFailedReliefBarsTheNextForTwiceAsLong() {
+    List<Long> bars = new ArrayList<>();
+    for (int node = 1; node <= 4; node++) {
+      report(node, 30, 40);
+      long since = seconds;
+      while (after(1).isEmpty()) {
+        assertThat(seconds).isLessThan(1_000);
+      }
+      bars.add(seconds - since);
+      reports.keySet().forEach(each -> report(each, 100, 100));
+      assertThat(after(1)).isEmpty();
+      reports.keySet().forEach(each -> report(each, 1, 4));
+    }
+    assertThat(bars).containsExactly(4L, 30L, 60L, 120L);
   }
 
   @Test

@@ -111,7 +111,7 @@ final class EnqueueLine {
               ? "ID look-ups are slow"
               : group.majorityRoom() == Room.RECLAIMING
                   ? "a majority is spilling or reclaiming space"
-                  : "the log is being written as fast as it can be";
+                  : "too many entries await a majority's disks, links or processors";
       LOG.info(
           "shard {} is holding enqueues back: {}",
           waiting.element().arrival.request().shard(),

@@ -77,7 +77,8 @@ final class Incident implements Time {
             workload, workload.groupOfType(), Downstreams.unshared(workload), this, new Records());
     arrivals = new Arrivals(workload);
     draws = new Catalog(workload);
-    IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(world.addHost(id, Incident::startNode)));
+    IntStream.rangeClosed(1, nodeCount)
+        .forEach(id -> nodes.add(world.addHost(id, Incident::startNode)));
     LargeCluster.found(world, nodes, HostedNode::node);
     IntStream.range(0, workload.producers()).forEach(_ -> startClient());
     for (Roster.Step step : Roster.of(workload)) {

@@ -2,6 +2,7 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
