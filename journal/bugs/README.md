@@ -291,6 +291,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [SQS messages that timed out halved their queue's limit on messages in flight](sqs-timeouts-cap-in-flight.md)
 - [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
 - [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
+- [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
 - [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
 - [A job was charged though another of its poll was lost with it](unrecorded-lease-is-no-company.md)
 - [A shared concurrency was exceeded just after a split](evicted-type-frees-shared-slots.md)

@@ -161,7 +161,6 @@ final class Fronts {
   /** A keyed job has been added, or has a new state. */
   void changed(JobRef job) {
     if (!job.isInLine()) {
-      left(job);
       return;
     }
     Line line = Line.of(job);
@@ -185,6 +184,7 @@ final class Fronts {
     return job.sequence() < coldBelow() && isStrict(line) && !byLine.containsKey(line);
   }
 
+  /** The job is as it was in its line, since only that tells whether it had a turn to pass on. */
   void left(JobRef job) {
     Line line = Line.of(job);
     if (needsNoFront(job, line)) {

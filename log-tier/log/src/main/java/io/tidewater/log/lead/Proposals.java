@@ -281,7 +281,11 @@ public final class Proposals {
   }
 
   void setState(JobRef job, JobState state) {
-    addStatus(job.with(inClusterFormat(Status.of(state))));
+    JobRef after = job.with(inClusterFormat(Status.of(state)));
+    addStatus(after);
+    if (job.isInLine() && !after.isInLine()) {
+      fronts.left(job);
+    }
   }
 
   /** Brings a state that an earlier release stored into today's form. */
