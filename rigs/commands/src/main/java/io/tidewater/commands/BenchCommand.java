@@ -81,6 +81,13 @@ final class BenchCommand implements Callable<Integer> {
   private Map<Integer, Duration> restarts = new HashMap<>();
 
   @Option(
+      names = "--pause",
+      order = 32,
+      paramLabel = "NODE=TIME",
+      description = "Freeze a node for 5 s, as in 3=60s. To the others it seems cut off.")
+  private Map<Integer, Duration> pauses = new HashMap<>();
+
+  @Option(
       names = "--processes",
       order = 40,
       paramLabel = "N",
@@ -132,7 +139,7 @@ final class BenchCommand implements Callable<Integer> {
     if (file == null) {
       throw misuse("name a workload file, such as workloads/smoke.json");
     }
-    boolean ownCluster = Sandbox.startsOwnCluster(spec, "--kill", "--restart");
+    boolean ownCluster = Sandbox.startsOwnCluster(spec, "--kill", "--restart", "--pause");
     Trial trial = trialOf(file);
     Bench.Settings settings = settings(ownCluster);
     PrintWriter out = spec.commandLine().getOut();
@@ -147,6 +154,7 @@ final class BenchCommand implements Callable<Integer> {
       List<Bench.Interlude> interludes = new ArrayList<>();
       if (cluster != null) {
         kills.forEach((node, time) -> interludes.add(kill(cluster, node, time.toMillis() / 1e3)));
+        pauses.forEach((node, time) -> interludes.add(pause(cluster, node, time.toMillis() / 1e3)));
         restarts.forEach(
             (node, time) -> interludes.add(restart(cluster, node, time.toMillis() / 1e3)));
       }
@@ -201,6 +209,9 @@ final class BenchCommand implements Callable<Integer> {
     if (restarts.keySet().stream().anyMatch(node -> node < 1 || node > local.nodes)) {
       throw misuse("--restart must name a node from 1 to " + local.nodes);
     }
+    if (pauses.keySet().stream().anyMatch(node -> node < 1 || node > local.nodes)) {
+      throw misuse("--pause must name a node from 1 to " + local.nodes);
+    }
     if (ownCluster && pool.isGiven()) {
       throw misuse("--pooled needs --servers");
     }
@@ -251,6 +262,20 @@ final class BenchCommand implements Callable<Integer> {
             return "restart of node " + node;
           } catch (IOException | InterruptedException e) {
             return "node " + node + " could not be restarted: " + e;
+          }
+        });
+  }
+
+  private static Bench.Interlude pause(LocalCluster cluster, int node, double atSeconds) {
+    return new Bench.Interlude(
+        atSeconds,
+        _ -> {
+          String pid = Long.toString(cluster.processOf(node).pid());
+          try {
+            new ProcessBuilder("sh", "-c", "kill -STOP $0 && sleep 5; kill -CONT $0", pid).start();
+            return "pause of node " + node;
+          } catch (IOException e) {
+            return "node " + node + " could not be paused: " + e;
           }
         });
   }
