@@ -30,6 +30,7 @@ public final class Visitor {
     long before = serial;
     serial = enqueue.serials()[enqueue.serials().length - 1];
     jobsOutMax = Math.max(jobsOutMax * MEMORY, Math.max(1, serial - enqueue.floor() + 1.0));
-    return (serial - before) / jobsOutMax;
+    // With several out it may be waiting for none, so each further one counts twice.
+    return (serial - before) / (2 * jobsOutMax - 1);
   }
 }

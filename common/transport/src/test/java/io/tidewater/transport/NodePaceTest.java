@@ -1,5 +1,6 @@
 package io.tidewater.transport;
 
+import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.NewJob;
@@ -62,17 +63,48 @@ final class NodePaceTest {
       String who, int nodes, int millisApart, int othersOutMax, long beat) {
     var pace = new NodePace(3, () -> 0, () -> now);
     var random = new SplittableRandom(1);
-    var jobs = List.of(new NewJob("id", "queue", "type", 0, 0, Map.of(), new byte[0]));
     List<Visitor> visitors = Stream.generate(Visitor::new).limit(1_000).toList();
     for (long serial = nodes; serial <= 100L * nodes; serial += nodes) {
       for (Visitor visitor : visitors) {
         long floor = serial - random.nextInt(othersOutMax + 1);
-        pace.heard(visitor, new ShardRequest.Enqueue(1, 1, 7, floor, new long[] {serial}, jobs));
+        pace.heard(visitor, enqueue(floor, serial));
         now += 1_000_000L * nodes * millisApart / visitors.size();
         pace.nextBeat(now, 1, now);
       }
     }
     assertThat(pace.beatNanos()).isEqualTo(beat);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 2097152", "6, 4194304", "30, 4194304"})
+  void producersThatNeverWaitGetALongerBeatOnMoreNodes(int nodes, long beat) {
+    var pace = new NodePace(6, () -> 0, () -> now);
+    var random = new SplittableRandom(1);
+    List<Visitor> visitors = Stream.generate(Visitor::new).limit(300).toList();
+    long[] serials = new long[visitors.size()];
+    int[] out = new int[visitors.size()];
+    // 45,000 jobs a second, each answered after 4 ms.
+    var unanswered = new ArrayDeque<Integer>();
+    for (int i = 0; i < 1_000_000; i++) {
+      int sender = random.nextInt(visitors.size());
+      long serial = ++serials[sender];
+      long floor = serial - out[sender]++;
+      unanswered.add(sender);
+      if (unanswered.size() > 180) {
+        out[unanswered.remove()]--;
+      }
+      if (random.nextInt(nodes) == 0) {
+        pace.heard(visitors.get(sender), enqueue(floor, serial));
+      }
+      now += SECOND / 45_000;
+      pace.nextBeat(now, 1, now);
+    }
+    assertThat(pace.beatNanos()).isEqualTo(beat);
+  }
+
+  private static ShardRequest.Enqueue enqueue(long floor, long serial) {
+    var job = new NewJob("id", "queue", "type", 0, 0, Map.of(), new byte[0]);
+    return new ShardRequest.Enqueue(1, 1, 7, floor, new long[] {serial}, List.of(job));
   }
 
   @Test
