@@ -1,11 +1,11 @@
 package io.tidewater.transport;
 
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
