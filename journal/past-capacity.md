@@ -68,4 +68,3 @@ The first row is from before the compiler's flags, so these runs do not show tha
 - Thirty nodes were not measured at twice their capacity. The model of twelve holds its rate for a minute, but made 2,224 new connections in it, when relief still moved work.
 - Requests that a node passes on to another leader take no turn and need no credit.
 - A node that only keeps the log does not hold senders for its own lag.
-- Where some types are slow and the others quick, a lag that stands at 50 ms for other reasons still counts as a shortage, and holds senders until it ends.

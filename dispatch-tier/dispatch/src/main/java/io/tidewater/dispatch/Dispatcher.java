@@ -40,6 +40,7 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -291,6 +292,15 @@ public final class Dispatcher implements Component {
       }
     }
     return loads;
+  }
+
+  /** How long half of the running jobs have lasted, in the pool that runs the most. */
+  public long medianRunAgeNanos(long now) {
+    return catalog.queues().stream()
+        .flatMap(queue -> queue.pools().values().stream())
+        .max(Comparator.comparingInt(Pool::running))
+        .map(pool -> pool.controller().medianRunAge(now))
+        .orElse(0L);
   }
 
   private void typeChanged(JobType type, long now) {

@@ -130,6 +130,10 @@ final class RunningJobs<D extends Demand> {
     return count == 0 ? now : elder().startedAt();
   }
 
+  long medianAge(long now) {
+    return count == 0 ? 0 : now - median().startedAt();
+  }
+
   /** That of the type whose job is about as old as most; null if none runs. */
   @Nullable Conduct typicalConduct() {
     return count == 0 ? null : median().flow().conduct();

@@ -235,6 +235,11 @@ public final class SlotController<D extends Demand> {
     return running.count();
   }
 
+  /** How long half of those have lasted. */
+  public long medianRunAge(long now) {
+    return running.medianAge(now);
+  }
+
   /** How many slots the adopted runs hold. */
   public int adopted() {
     return adopted;

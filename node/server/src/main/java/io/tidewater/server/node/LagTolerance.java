@@ -20,6 +20,12 @@ final class LagTolerance {
   /** With more, its peaks make workers doubt the node, however many slots are spare. */
   private static final double SPARE_SLOTS_MILLIS_MAX = 50;
 
+  /**
+   * Where slow jobs hold most slots, few end, and senders must not be held to that rate. The quick
+   * ones beside them meet the lag several times, and must still start within a second.
+   */
+  private static final double SLOW_SLOTS_MILLIS_MAX = 250;
+
   private final Clock clock;
   private final Dispatcher dispatcher;
   private long reviewedAtMillis;
@@ -58,6 +64,7 @@ final class LagTolerance {
     double ofRuns = SLOT_TIME_SHARE * runMillis / ended;
     double ofSlots = SLOT_TIME_SHARE * slots * elapsedMillis / ended;
     double millis = Math.max(ofRuns, Math.clamp(ofSlots, MILLIS_MIN, SPARE_SLOTS_MILLIS_MAX));
-    nanos = (long) (millis * 1e6);
+    double ofRunning = SLOT_TIME_SHARE * dispatcher.medianRunAgeNanos(clock.monotonicNanos()) / 1e6;
+    nanos = (long) (Math.max(millis, Math.min(ofRunning, SLOW_SLOTS_MILLIS_MAX)) * 1e6);
   }
 }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose work takes time, under many producers that each send little. */
 class PastCapacityTest {
@@ -70,12 +69,30 @@ class PastCapacityTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lag-holds-slow-types-senders", withExceptions = AssertionError.class)
   void aLagSlowsNoEnqueueWhereOnlySomeTypesAreSlow() {
     World world = new World(1);
     Traffic traffic = start(world, 3);
     traffic.hungTenths = 7;
     assertLagSlowsNoEnqueue(world, traffic);
+  }
+
+  @Test
+  void twiceTheCapacityIsStillServedWhereHungJobsHoldMostSlots() {
+    World world = new World(1);
+    Traffic traffic = start(world, 3);
+    traffic.hungTenths = 10;
+    world.await("they hang", () -> traffic.hung >= 900, 60_000);
+    traffic.hungTenths = 0;
+    world.runFor(2_000);
+    traffic.unstarted.clear();
+    int capacity = highestRate(world, traffic, 100, 1_000);
+
+    traffic.setRate(2 * capacity);
+    traffic.resendsAfterTimeouts = true;
+    int completedBefore = traffic.completed;
+    world.runFor(30_000);
+    assertThat(traffic.completed - completedBefore - traffic.reruns)
+        .isGreaterThan(30 * capacity * 9 / 10);
   }
 
   private static void assertLagSlowsNoEnqueue(World world, Traffic traffic) {
