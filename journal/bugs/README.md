@@ -13,7 +13,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [On an ext4 with no free block, a node with a damaged log did not start](ballast-pays-for-no-folder.md)
 - [One sender's enqueues of an ID swapped at a split](batch-out-of-order-after-split.md)
 - [Slow senders' files took the descriptors that were kept for the log](body-files-use-descriptors.md)
-- [A good job waits behind the held jobs of a failing type](breaker-holds-good-jobs.md)
+- [A good job waits among the held jobs of a failing type](breaker-holds-good-jobs.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
 - [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)
 - [A good job was charged for a crash that a cancelled job caused](cancelled-culprit-kills-good-job.md)
@@ -106,7 +106,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A Java worker failed jobs that only waited for a thread](job-waiting-for-thread-is-charged.md)
 - [A purge of very many running limited jobs stalls or stops a node](kept-slots-outgrow-entry.md)
 - [A killed node waits for a peer that is down](killed-node-waits-for-peer.md)
-- [A standing lag holds senders back where only some types are slow](lag-holds-slow-types-senders.md)
+- [A standing lag held senders back where only some types are slow](lag-holds-slow-types-senders.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
 - [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)

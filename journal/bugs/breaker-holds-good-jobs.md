@@ -1,12 +1,16 @@
-# A good job waits behind the held jobs of a failing type
+# A good job waits among the held jobs of a failing type
 
-**Open.** **Found by** a model's comparison of promise 5 with the manual, and shown in the dispatcher's model.
+**Open** for a job amid bad ones, and fixed for one behind them. **Found by** a model's comparison of promise 5 with the manual.
 
-**How it shows.** 100 jobs in a row fail, and the next would succeed. It waits over a second beside idle workers. Behind 30 it does not.
+**How it showed.** A good job waited 73 s behind 200 bad ones, beside idle workers. At two probes a second, a bad batch of 10,000 would have stopped its type for over an hour.
 
-**Cause.** After 20 failed first attempts the type is only probed, in order. The jobs ahead are a backlog, but one that the dispatcher has made.
+**Cause.** After 20 failed first attempts the type was only probed, in order.
 
-**Why both cannot be kept.** A good job cannot be told from a bad one without running it. Starting each within a second means starting all of them, which is to have no breaker, and to spend every job's attempts on an outage.
-Probing the newest job would help only if the good job is the last, and only while it has not been left in the log.
+**Fix.** Every other probe is of the newest job. The dispatcher already asked each shard for a failing type's retries five times a second, and that pull now brings the shard's newest job too, if none is at hand.
+Each success lets at least 20 more of the oldest jobs fail, so the bad batch drains as well.
 
-**Test.** `BlindSpotsTest.aGoodJobBehindManyFailingOnesStartsWithinASecond`, which is expected to fail.
+**Not taken.** Letting fresh jobs flow to the dispatcher while the type fails. In an outage every job would then be sent twice.
+
+**Left.** A good job cannot be told from a bad one without running it. Starting each within a second means starting all of them, which is to have no breaker. The newest job is also found only while it is in the shard's memory, and was not delayed.
+
+**Tests.** `BadBatchTest`, and in `BlindSpotsTest` the good job behind many. The one amid many is expected to fail.

@@ -16,7 +16,6 @@ import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import java.util.LinkedHashSet;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -101,7 +100,7 @@ final class Scheduler {
         while (pool.freeSlots() > 0
             && type.canStart(now)
             && pool.controller().admits(claim.flow(), now)) {
-          startOldest(claim, now);
+          startNext(claim, now);
           if (limited) {
             return true;
           }
@@ -122,7 +121,7 @@ final class Scheduler {
       if (pool.key().polled() && !flow.isQuick(now) && sparesPoll(pool)) {
         continue;
       }
-      startOldest(flow.demand(), now);
+      startNext(flow.demand(), now);
       pool.controller().offer(flow, now);
       noteProbing(flow.demand().type(), now);
     }
@@ -154,8 +153,8 @@ final class Scheduler {
     return false;
   }
 
-  private void startOldest(Claim claim, long now) {
-    start(Objects.requireNonNull(claim.type().oldest()), claim, claim.pool().nextTaker(), now);
+  private void startNext(Claim claim, long now) {
+    start(claim.type().next(now), claim, claim.pool().nextTaker(), now);
   }
 
   private Lease startSuspect(BufferedJob job, Claim claim, Taker taker, long now) {
@@ -167,9 +166,13 @@ final class Scheduler {
 
   private Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type();
+    boolean isProbeOfNewest = type.breaker().isOpen() && job == job.lane().newest();
     Lease lease = leases.start(job, claim, taker, now);
     type.started(job, now);
     outbox.add(lease, job, now);
+    if (isProbeOfNewest) {
+      prefetcher.returnScouts(job.lane());
+    }
     prefetcher.consider(type, now);
     return lease;
   }

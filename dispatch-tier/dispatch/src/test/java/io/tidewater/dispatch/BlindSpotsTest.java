@@ -66,13 +66,18 @@ class BlindSpotsTest {
 
   @Test
   void aGoodJobBehindAFewFailingOnesStartsWithinASecond() {
-    assertThat(goodJobStartsBehind(30)).isTrue();
+    assertThat(goodJobStartsBetween(30, 0)).isTrue();
+  }
+
+  @Test
+  void aGoodJobBehindManyFailingOnesStartsWithinASecond() {
+    assertThat(goodJobStartsBetween(100, 0)).isTrue();
   }
 
   @Test
   @ExpectedToFail(value = "breaker-holds-good-jobs", withExceptions = AssertionError.class)
-  void aGoodJobBehindManyFailingOnesStartsWithinASecond() {
-    assertThat(goodJobStartsBehind(100)).isTrue();
+  void aGoodJobAmidManyFailingOnesStartsWithinASecond() {
+    assertThat(goodJobStartsBetween(100, 100)).isTrue();
   }
 
   @Test
@@ -117,13 +122,14 @@ class BlindSpotsTest {
     return jobs.stream().mapToInt(job -> job.attempts).sum();
   }
 
-  private boolean goodJobStartsBehind(int failingJobs) {
+  private boolean goodJobStartsBetween(int failingJobs, int laterFailingJobs) {
     new FakeWorker(rig, List.of(), 16, false, failing(job -> job.payloadBytes == 10));
     for (int i = 0; i < failingJobs; i++) {
       shard.enqueue("a", 10, 0);
       rig.runMillis(10);
     }
     FakeJob good = shard.enqueue("a", 20, 0);
+    IntStream.range(0, laterFailingJobs).forEach(_ -> shard.enqueue("a", 10, 0));
     rig.runMillis(1_000);
     return good.finished;
   }

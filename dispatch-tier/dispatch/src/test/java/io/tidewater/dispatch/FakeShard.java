@@ -304,7 +304,11 @@ final class FakeShard {
     int nextBytes = 0;
     PriorityQueue<FakeJob> wanted = pull.retriesOnly() ? new PriorityQueue<>(line.jobs) : line.jobs;
     if (pull.retriesOnly()) {
-      wanted.removeIf(job -> job.attempts == 0);
+      long newest =
+          pull.newestToo() == null
+              ? -1
+              : wanted.stream().mapToLong(job -> job.key.sequence()).max().orElse(-1);
+      wanted.removeIf(job -> job.attempts == 0 && job.key.sequence() != newest);
     }
     while (!wanted.isEmpty() && jobs.size() < pull.jobsMax() && nextBytes == 0) {
       Relayed relayed = wanted.element().relayed();

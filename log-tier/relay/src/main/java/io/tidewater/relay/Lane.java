@@ -192,6 +192,15 @@ final class Lane {
         : Objects.requireNonNull(store.resident(residentPlain.first()));
   }
 
+  @Nullable JobRef lastResidentPlain() {
+    while (turns != null
+        && !residentPlain.isEmpty()
+        && !turns.residents().hasPlain(store.resident(residentPlain.last()))) {
+      residentPlain.remove(residentPlain.last());
+    }
+    return residentPlain.isEmpty() ? null : store.resident(residentPlain.last());
+  }
+
   @Nullable JobRef firstResidentDelayed() {
     return residentDelayed.isEmpty() ? null : residentDelayed.first();
   }

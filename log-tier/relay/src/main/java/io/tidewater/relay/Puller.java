@@ -291,9 +291,17 @@ final class Puller {
             // A long stretch of finished jobs, as after a change of leader.
             read(Math.min(JOBS_PER_READ_MAX, count * 8));
           } else {
+            chooseNewestIfAsked();
             finish();
           }
         });
+  }
+
+  private void chooseNewestIfAsked() {
+    JobRef job = pull.newestToo() != null && isWanted() ? lane.lastResidentPlain() : null;
+    if (job != null && picks.offer(job, pull.jobsMax()) != Picks.Result.LEFT) {
+      lane.take(job);
+    }
   }
 
   private boolean isWanted() {

@@ -293,8 +293,18 @@ public sealed interface RelayMessage extends Message {
    * Gets exactly one {@link Pulled}. At most one is open for each type. It uses no credit.
    *
    * @param retriesOnly passes over the jobs that have had no attempt, however old they are
+   * @param newestToo asks for the newest of those all the same, if it is in memory
    */
-  record Pull(TypeName name, int jobsMax, int bytesMax, boolean retriesOnly) {}
+  record Pull(
+      TypeName name,
+      int jobsMax,
+      int bytesMax,
+      boolean retriesOnly,
+      @Extension(value = 833, advisory = true) @Nullable Boolean newestToo) {
+    public Pull(TypeName name, int jobsMax, int bytesMax, boolean retriesOnly) {
+      this(name, jobsMax, bytesMax, retriesOnly, null);
+    }
+  }
 
   /**
    * The oldest waiting jobs that fit the pull; possibly none.

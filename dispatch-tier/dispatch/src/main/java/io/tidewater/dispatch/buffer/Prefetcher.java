@@ -141,6 +141,11 @@ public final class Prefetcher {
     }
   }
 
+  /** Follows a probe of the newest job, so that the next is of one that is newest by then. */
+  public void returnScouts(Lane lane) {
+    lane.scouts().forEach(this::evict);
+  }
+
   /** Forgets a buffered job without telling its shard. */
   public void discard(BufferedJob job) {
     job.type().remove(job);
@@ -158,10 +163,7 @@ public final class Prefetcher {
     while (!lanes.isEmpty()) {
       Lane lane = lanes.getFirst();
       if (wantsPull(lane)) {
-        Pull pull =
-            lane.backlog()
-                .nextPull(
-                    lane.name(), lane.type().queue().usualJobBytes(), memory.bufferBytesMax());
+        Pull pull = lane.nextPull(memory.bufferBytesMax());
         boolean outsize = pull.bytesMax() > bufferBytesMax;
         if (pull.bytesMax() > (outsize ? memory.roomBytes() : roomBytes(bufferBytesMax))) {
           if (outsize) {
@@ -215,10 +217,7 @@ public final class Prefetcher {
       if (wantsPull(lane) && (hasIdleWorker(lane, now) || isUnsuspected(lane.type(), now))) {
         workersIdle |= hasIdleWorker(lane, now);
         urgent.addFirst(lane);
-        neededBytes +=
-            lane.backlog()
-                .nextPull(lane.name(), lane.type().queue().usualJobBytes(), memory.bufferBytesMax())
-                .bytesMax();
+        neededBytes += lane.nextPull(memory.bufferBytesMax()).bytesMax();
       }
     }
     // Those that a worker is idle for go first of all.

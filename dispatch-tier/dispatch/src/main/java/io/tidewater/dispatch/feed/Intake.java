@@ -11,6 +11,7 @@ import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.Backlog;
 import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.BufferedJob.Way;
 import io.tidewater.dispatch.state.HeldJob;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
@@ -231,7 +232,7 @@ public final class Intake {
     memory.free(Use.CREDIT, bytes);
     memory.take(Use.BUFFER, bytes);
     JobType type = catalog.type(session, nameOf(relayed), Victims.ANY, now);
-    BufferedJob job = buffer(session, type, relayed, bytes, false, now, now);
+    BufferedJob job = buffer(session, type, relayed, bytes, Way.PUSHED, now, now);
     if (job != null) {
       fresh.add(job);
     }
@@ -265,7 +266,8 @@ public final class Intake {
       }
       memory.take(Use.BUFFER, bytes);
       long waitedMillis = Math.clamp(wallMillis - relayed.dueAtMillis(), 0, Integer.MAX_VALUE);
-      buffer(session, type, relayed, bytes, true, now - waitedMillis * Nanos.MILLI, now);
+      Way way = pull.newestToo() != null && relayed.attempts() == 0 ? Way.AS_SCOUT : Way.PULLED;
+      buffer(session, type, relayed, bytes, way, now - waitedMillis * Nanos.MILLI, now);
     }
     prefetcher.consider(type, now);
     return true;
@@ -287,7 +289,7 @@ public final class Intake {
       @Nullable JobType type,
       Relayed relayed,
       int bytes,
-      boolean pulled,
+      Way way,
       long dueAt,
       long now) {
     long sequence = relayed.key().sequence();
@@ -303,7 +305,7 @@ public final class Intake {
       session.giveBack(sequence);
       return null;
     }
-    var job = new BufferedJob(session, type, relayed, bytes, pulled, now, dueAt);
+    var job = new BufferedJob(session, type, relayed, bytes, way, now, dueAt);
     session.jobs().put(sequence, job);
     type.add(job);
     type.queue().noteJob(bytes);

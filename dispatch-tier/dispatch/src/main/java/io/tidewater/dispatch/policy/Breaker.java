@@ -14,6 +14,7 @@ public final class Breaker {
   private int failuresInRow;
   private int deathsInRow;
   private long openedAt;
+  private boolean probesNewest;
   private long probedAt = NEVER;
 
   public boolean isOpen() {
@@ -31,6 +32,12 @@ public final class Breaker {
 
   public void firstAttemptStarted(long now) {
     probedAt = now;
+    probesNewest = isOpen() && !probesNewest;
+  }
+
+  /** Every other probe is of the newest job, in case the older ones fail for their own reasons. */
+  public boolean probesNewest(long now) {
+    return probesNewest && isOpen() && admitsFirstAttempt(now);
   }
 
   public void firstAttemptFailed(long now) {

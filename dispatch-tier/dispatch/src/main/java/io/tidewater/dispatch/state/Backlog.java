@@ -176,7 +176,7 @@ public final class Backlog {
    * {@code usualJobBytes} is that of its queue, since a pull holds memory for all that it may
    * bring.
    */
-  public Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
+  Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax, boolean lacksScout) {
     int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
     int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
     if (hasTenants && retryPullsLeft == 0) {
@@ -193,7 +193,12 @@ public final class Backlog {
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
     long bytes = Math.min(bytesMax, jobs * (jobBytes + jobBytes / 4L));
     long oneJobBytes = Math.max(nextJobBytes, Math.min(jobBytes, bufferBytesMax / 2));
-    return new Pull(type, jobs, (int) Math.max(bytes, oneJobBytes), retryPullsLeft > 0);
+    return new Pull(
+        type,
+        jobs,
+        (int) Math.max(bytes, oneJobBytes),
+        retryPullsLeft > 0,
+        (retryPullsLeft > 0 && lacksScout) ? true : null);
   }
 
   /** Returns the index of the session to send it to. Shards take turns. */

@@ -7,10 +7,17 @@ import org.jspecify.annotations.Nullable;
 public final class BufferedJob extends HeldJob {
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** How it came here. A scout was pulled from the end of a failing type's line, for a probe. */
+  public enum Way {
+    PUSHED,
+    PULLED,
+    AS_SCOUT
+  }
+
   private final Relayed relayed;
   private final @Nullable String tenant;
   private final int weightBytes;
-  private final boolean pulled;
+  private final Way way;
   private final long arrivedAt;
 
   /** When its wait began, which for a pulled job was in the log. */
@@ -27,14 +34,14 @@ public final class BufferedJob extends HeldJob {
       JobType type,
       Relayed relayed,
       int weightBytes,
-      boolean pulled,
+      Way way,
       long arrivedAt,
       long dueAt) {
     super(session, type.lane(relayed.job().priority()), relayed.key());
     this.relayed = relayed;
     tenant = relayed.job().tenant();
     this.weightBytes = weightBytes;
-    this.pulled = pulled;
+    this.way = way;
     this.arrivedAt = arrivedAt;
     this.dueAt = dueAt;
   }
@@ -60,7 +67,11 @@ public final class BufferedJob extends HeldJob {
   }
 
   boolean pulled() {
-    return pulled;
+    return way == Way.PULLED;
+  }
+
+  public boolean isScout() {
+    return way == Way.AS_SCOUT;
   }
 
   public long arrivedAt() {

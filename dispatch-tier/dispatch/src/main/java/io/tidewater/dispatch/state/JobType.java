@@ -11,6 +11,7 @@ import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -330,7 +331,9 @@ public final class JobType implements Throttle.Owner {
     // An older job in the log cannot be fetched until this one makes room.
     Backlog backlog = job.lane().backlog();
     long olderBy =
-        backlog.isEmpty() ? 0 : job.relayed().dueAtMillis() - backlog.oldestDueAtMillis();
+        backlog.isEmpty() || job.isScout()
+            ? 0
+            : job.relayed().dueAtMillis() - backlog.oldestDueAtMillis();
     long heldMillis = (now - job.dueAt()) / Nanos.MILLI + Math.max(0, olderBy);
     return heldMillis >= policy.retryMillis().stream().mapToLong(wait -> wait).sum();
   }
@@ -370,7 +373,15 @@ public final class JobType implements Throttle.Owner {
         || throttle.hasJustStarted(now);
   }
 
-  /** The job that is to start next. */
+  /** Only if it {@link #canStart}. */
+  public BufferedJob next(long now) {
+    Lane lane = nextLane();
+    boolean probesNewest =
+        breaker.probesNewest(now) && lane.mayHaveRetriesWaiting() && lane.isLong();
+    return Objects.requireNonNull(probesNewest ? lane.newest() : lane.oldest());
+  }
+
+  /** The first in line. */
   public @Nullable BufferedJob oldest() {
     return nextLane().oldest();
   }

@@ -3,6 +3,9 @@ package io.tidewater.dispatch.state;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ public final class Lane {
   private final TypeName name;
   private final Backlog backlog = new Backlog();
   private int buffered;
+  private int scouts;
   private @Nullable BufferedJob oldest;
   private @Nullable BufferedJob newest;
 
@@ -81,6 +85,25 @@ public final class Lane {
     return type.breaker().isOpen() && oldest != null && !oldest.isRetry();
   }
 
+  /** In a short line, the first job must not lose its probe to the last. */
+  boolean isLong() {
+    return scouts > 0 || buffered > backlog.windowJobs();
+  }
+
+  public List<BufferedJob> scouts() {
+    List<BufferedJob> found = new ArrayList<>(scouts);
+    for (BufferedJob job = newest; job != null && found.size() < scouts; job = job.older()) {
+      if (job.isScout()) {
+        found.add(job);
+      }
+    }
+    return found;
+  }
+
+  public Pull nextPull(long bufferBytesMax) {
+    return backlog.nextPull(name, type.queue().usualJobBytes(), bufferBytesMax, scouts == 0);
+  }
+
   /** For an empty lane: whether a lower one should leave the next slot for jobs on their way. */
   boolean isAwaited(long now) {
     if (!backlog.isBeingPulled()) {
@@ -93,6 +116,7 @@ public final class Lane {
 
   void add(BufferedJob job) {
     buffered++;
+    scouts += job.isScout() ? 1 : 0;
     awaitedSince = Nanos.NEVER;
     if (rounds == null && oldest != null && !Objects.equals(oldest.tenant(), job.tenant())) {
       rounds = new Rounds(oldest);
@@ -139,6 +163,7 @@ public final class Lane {
     lastReturned = job == lastReturned ? job.older() : lastReturned;
     job.unlink();
     buffered--;
+    scouts -= job.isScout() ? 1 : 0;
     rounds = buffered == 0 ? null : rounds;
     Invariant.check(
         (buffered == 0) == (oldest == null), "a lane counts the jobs in its line", name);

@@ -27,6 +27,10 @@ public class SortedLongs {
     return values[Objects.checkIndex(start, end)];
   }
 
+  public long last() {
+    return values[start + Objects.checkIndex(size() - 1, size())];
+  }
+
   public void forEach(LongConsumer visitor) {
     Arrays.stream(values, start, end).forEach(visitor);
   }
