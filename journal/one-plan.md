@@ -60,7 +60,7 @@ Among 300 other seeds, one event cost twice the least: zones let a replica go on
 - **Splitting for room at 30% of a disk,** as before, cost up to three times the least when one node took a second replica. That early it is worth it only while the backlog grows. Otherwise it waits for 60%.
 - **Evening out to 1.15** paid four more moves after a drain of six. A costly move now needs 1.5, unless its node lags or needs room.
 - **Balancing beside a repair** moved a shard off the repair's new node. The repair was then undone, and the shard had to be replaced. Balance now waits for repairs to end.
-- **Calling a backlog still unless it had gone one way for a minute.** That is also true of the first minute of every recovery. On 27 real machines, three newcomers rightly got nothing during the brownout, and then 16 moves and 4 splits in the recovery, where healthy jobs waited up to 23 s.
+- **Calling a backlog still unless it had gone one way for a minute.** That is also true of the first minute of every recovery. On 27 real machines, three newcomers rightly got nothing during the brownout, and then 18 moves and 4 splits in the recovery, where healthy jobs waited up to 23 s.
   The replay of those times made 21. Now one turn is allowed, and no shard counts as cheap while the backlog drains, so it makes none until afterwards.
 
 ## Teams
