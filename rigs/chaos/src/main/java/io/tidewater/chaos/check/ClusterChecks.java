@@ -62,11 +62,19 @@ record ClusterChecks(History history, Verdict verdict) {
                 || (send.via() != Via.JAVA && send.end() - send.start() < GATEWAY_GAVE_UP);
         verdict.expect(
             AVAILABLE,
-            answered || mayHaveLostMajority(send),
+            answered || mayHaveLostMajority(send) || wentToFrozenNode(send),
             "an enqueue failed with at most one node faulty",
             () -> List.of(send));
       }
     }
+  }
+
+  /** On waking it must refuse a change that its caller may have repeated elsewhere. */
+  private boolean wentToFrozenNode(Send send) {
+    return send.via() != Via.JAVA
+        && send.message().contains("this node has stood still")
+        && history.faults.during(send.start(), send.end()).stream()
+            .anyMatch(fault -> fault.kind().equals(Fault.DEPOSED));
   }
 
   private boolean mayHaveLostMajority(Send send) {

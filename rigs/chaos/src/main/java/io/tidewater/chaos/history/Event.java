@@ -199,6 +199,7 @@ public sealed interface Event {
     public static final String STALL = "stall";
 
     public static final String GRACEFUL = "restart";
+    public static final String DEPOSED = "deposed";
     public static final String UNREACHABLE = "unreachable";
     public static final String RESET = "reset";
     public static final String POWER = "power";

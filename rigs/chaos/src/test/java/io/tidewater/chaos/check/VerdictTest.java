@@ -288,7 +288,27 @@ final class VerdictTest {
             }),
         new Case(
             AVAILABLE,
+            "a node stands still though nothing froze it",
+            s -> {
+              s.fault(s.pick(Fault.DEPOSED, "kill"), 0, 30_000);
+              s.add(givenUp("this node has stood still"));
+            }),
+        new Case(
+            AVAILABLE,
+            "a gateway gives up while another node is frozen",
+            s -> {
+              s.fault(Fault.DEPOSED, 0, 30_000);
+              s.add(givenUp(s.pick("this node has stood still", "no leader")));
+            }),
+        new Case(
+            AVAILABLE,
             "a node crashes",
             s -> s.add(s.pick(new Outage(0, 0), new Breach(AVAILABLE, "node 1 exited", 0)))));
+  }
+
+  private static Event givenUp(String message) {
+    return new Event.Send(
+        99, "a", "q", Kind.PLAIN, Via.HTTP, 0, 1, 99, Story.at(1_000), Story.at(17_000),
+        Answer.UNKNOWN, message);
   }
 }
