@@ -64,9 +64,13 @@ public sealed interface DispatchMessage extends Message {
     }
   }
 
-  /** All the types that have {@link Strikes}, for a dispatcher that has not run them lately. */
+  /**
+   * All the types that have {@link Strikes}, for a dispatcher that has not run them lately. Those
+   * {@code withoutHabit} were never seen to be quicker, and may only be long.
+   */
   @Tag(812)
-  record Briefing(String queue, Map<String, Integer> strikes) implements DispatchMessage {
+  record Briefing(String queue, Map<String, Integer> strikes, List<String> withoutHabit)
+      implements DispatchMessage {
     @Override
     public boolean isAdvisory() {
       return true;

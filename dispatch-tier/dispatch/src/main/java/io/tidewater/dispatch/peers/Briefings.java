@@ -10,8 +10,10 @@ import io.tidewater.protocol.message.DispatchMessage.Briefing;
 import io.tidewater.protocol.message.DispatchMessage.BriefingOffered;
 import io.tidewater.protocol.message.DispatchMessage.BriefingWanted;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps a dispatcher that has no jobs, such as a standby or a node that has just started, ready to
@@ -86,14 +88,18 @@ public final class Briefings {
       return;
     }
     Map<String, Integer> strikes = new LinkedHashMap<>();
+    Set<String> withoutHabit = new LinkedHashSet<>();
     for (JobType type : queue.types().values()) {
       for (Claim claim : type.claims()) {
         if (claim.flow().strikes(now) > 0 && strikes.size() < TYPES_MAX) {
           strikes.merge(type.name(), claim.flow().strikes(now), Math::max);
+          if (!claim.flow().hasHabitAnywhere()) {
+            withoutHabit.add(type.name());
+          }
         }
       }
     }
-    network.send(from, new Briefing(queue.name(), strikes));
+    network.send(from, new Briefing(queue.name(), strikes, List.copyOf(withoutHabit)));
   }
 
   public void receive(Briefing briefing, long now) {
@@ -101,11 +107,15 @@ public final class Briefings {
     if (queue == null) {
       return;
     }
+    Set<String> withoutHabit = new LinkedHashSet<>(briefing.withoutHabit());
     briefing.strikes().keySet().forEach(name -> catalog.spareType(queue, name, now));
     for (JobType type : queue.types().values()) {
       int strikes = briefing.strikes().getOrDefault(type.name(), 0);
       if (strikes > 0) {
         type.markActive(now);
+        if (!withoutHabit.contains(type.name())) {
+          type.claims().forEach(claim -> claim.flow().markHabitElsewhere());
+        }
       }
       if (strikes > 0 || type.running() == 0) {
         type.claims().forEach(claim -> claim.pool().controller().hear(claim.flow(), strikes, now));

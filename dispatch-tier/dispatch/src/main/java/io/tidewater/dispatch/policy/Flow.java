@@ -19,6 +19,8 @@ public final class Flow<D extends Demand> {
   /** The strikes that the queue's other dispatchers know of. */
   private int strikesShared;
 
+  private boolean hasHabitElsewhere;
+
   Flow(D demand, long id) {
     this.demand = demand;
     this.id = id;
@@ -63,6 +65,15 @@ public final class Flow<D extends Demand> {
     // One that has yet to run here must get its first try, or it would be evicted untried.
     int strikesMax = conduct.startedAt() == Times.NEVER ? Conduct.STRIKES_MAX - 1 : 0;
     return strikes(now) <= strikesMax && !sluggish;
+  }
+
+  /** Only then can its late jobs be called slow. */
+  public boolean hasHabitAnywhere() {
+    return hasHabitElsewhere || conduct.hasHabit();
+  }
+
+  public void markHabitElsewhere() {
+    hasHabitElsewhere = true;
   }
 
   boolean isSluggish() {

@@ -293,8 +293,8 @@ public final class SlotController<D extends Demand> {
     if (tier == Tier.LIMITED) {
       return search.hasFoundOverload()
           ? Reason.BACKED_OFF
-          : conduct.hasHabit() ? Reason.SLOW : Reason.SLOTS_BUSY;
-    } else if (conduct.isOverdue(now) && conduct.hasHabit()) {
+          : flow.hasHabitAnywhere() ? Reason.SLOW : Reason.SLOTS_BUSY;
+    } else if (conduct.isOverdue(now) && flow.hasHabitAnywhere()) {
       return conduct.isHung(now - BEHIND)
           ? Reason.HUNG
           : tier.isShared() ? Reason.SLOW : Reason.ON_TRIAL;

@@ -2,6 +2,7 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.List;
@@ -27,6 +28,7 @@ class IncidentTest {
     assertWithin(1_000, "a kill", incident.runFor(2_000));
     incident.nodes.get(1).start();
     assertWithin(1_000, "its return", incident.runFor(9_000));
+    assertThat(slowTypesAt(incident, 1)).isGreaterThan(slowTypesAt(incident, 2) * 3 / 4);
 
     incident.cutOff(List.of(3));
     assertWithin(1_500, "a cut", incident.runFor(3_000));
@@ -46,6 +48,12 @@ class IncidentTest {
     incident.runFor(1_000);
     incident.workers().forEach(Host::resume);
     assertWithin(1_500, "the workers' pause", incident.runFor(3_000));
+  }
+
+  private static long slowTypesAt(Incident incident, int index) {
+    return incident.nodes.get(index).program().node().stats(true).dispatchTypes().stream()
+        .filter(type -> type.cause() == Cause.SLOW_HANDLERS)
+        .count();
   }
 
   private static void assertWithin(long waitMillis, String event, Incident.Worst worst) {

@@ -308,7 +308,17 @@ final class VerdictTest {
 
   private static Event givenUp(String message) {
     return new Event.Send(
-        99, "a", "q", Kind.PLAIN, Via.HTTP, 0, 1, 99, Story.at(1_000), Story.at(17_000),
-        Answer.UNKNOWN, message);
+        99,
+        "a",
+        "q",
+        Kind.PLAIN,
+        Via.HTTP,
+        0,
+        1,
+        99,
+        Story.at(1_000),
+        Story.at(17_000),
+        Answer.UNKNOWN,
+        message);
   }
 }
