@@ -22,7 +22,7 @@ final class ClientPace implements Pace {
   }
 
   static ClientPace ofApplication() {
-    return new ClientPace(1_500_000, 8_000);
+    return new ClientPace(400_000, 8_000);
   }
 
   static ClientPace ofCrowd() {
