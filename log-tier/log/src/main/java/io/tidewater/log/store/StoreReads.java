@@ -345,7 +345,11 @@ public final class StoreReads {
   }
 
   private <T> void run(Background.Task<T> task, Consumer<T> done) {
-    store.gate().runInBatch(pool, task, done);
+    if (pool == Pool.READ) {
+      store.gate().runInBatch(task, done);
+    } else {
+      store.gate().run(pool, task, done);
+    }
   }
 
   private static long[] sorted(LongArrayList sequences) {

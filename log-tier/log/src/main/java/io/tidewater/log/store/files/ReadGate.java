@@ -3,9 +3,7 @@ package io.tidewater.log.store.files;
 import io.tidewater.platform.Background;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -21,8 +19,7 @@ public final class ReadGate {
   private final Background background;
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private final Map<Background.Pool, List<Background.Task<Runnable>>> batches =
-      new EnumMap<>(Background.Pool.class);
+  private final List<Background.Task<Runnable>> batch = new ArrayList<>();
   private long nextTicket;
 
   public ReadGate(Background background) {
@@ -37,26 +34,26 @@ public final class ReadGate {
   }
 
   /**
-   * Like {@link #run}, as one task with the reads that are asked for at about the same time. Most
-   * of a drain's reads take less than waking a thread does.
+   * Like {@link #run} in {@link Background.Pool#READ}, as one task with the reads that are asked
+   * for at about the same time. Most of a drain's reads take less than waking a thread does.
    */
-  public <T> void runInBatch(Background.Pool pool, Background.Task<T> task, Consumer<T> done) {
-    List<Background.Task<Runnable>> batch = batches.computeIfAbsent(pool, _ -> new ArrayList<>());
+  public <T> void runInBatch(Background.Task<T> task, Consumer<T> done) {
     batch.add(enter(task, done));
     if (batch.size() == BATCH_READS_MAX) {
-      startBatch(pool);
+      startBatch();
     } else if (batch.size() == 1) {
-      background.later(() -> startBatch(pool));
+      background.later(this::startBatch);
     }
   }
 
-  private void startBatch(Background.Pool pool) {
-    List<Background.Task<Runnable>> reads = batches.remove(pool);
-    if (reads == null) {
+  private void startBatch() {
+    if (batch.isEmpty()) {
       return;
     }
+    List<Background.Task<Runnable>> reads = List.copyOf(batch);
+    batch.clear();
     background.run(
-        pool,
+        Background.Pool.READ,
         () -> {
           List<Runnable> endings = new ArrayList<>(reads.size());
           for (Background.Task<Runnable> read : reads) {
