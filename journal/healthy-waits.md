@@ -26,6 +26,8 @@ The first 22 s of `hot-type.json` at scale 0.25, in the model with beats of 8 ms
 | The wait for a late job alone | 2,264 | 2,284 | 2,266 |
 | Both | 11 | 52 | 57 |
 
+On three real nodes at scale 0.7, in one run of each build, the p99 fell from 506 to 33 ms, and the worst type's from 571 to 97.
+
 ## Wrong guesses
 
 - That the second cause was the only one, as it has the only timer of 500 ms. With it mended, real nodes at scale 0.7 went from 506 to 481 ms.

@@ -233,6 +233,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`retry-now` ended the snooze of a job that had once failed](retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)
 - [A due retry waited behind a delayed job that the breaker held](retry-waits-behind-held-job.md)
+- [A job that was given back or lost waited through the backlog again](returned-job-goes-last.md)
 - [A disk that turned up deleted the last whole copies of jobs that a split had moved](returning-disk-after-split-loses-jobs.md)
 - [A lost disk that turned up was erased if its replicas had moved](returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)

@@ -12,8 +12,18 @@ With the same stop, the two larger groups of healthy types were under a second a
 
 **Wrong guesses.** Releasing a type at its next quick job did nothing, as its debt of slot time got it no start. Releasing it by the clock was undone by its first job, since its average still held the stall's runs.
 
-**Left.** A type that is caught in a slowdown's first two seconds has had no time to keep up, and is not released. No fix was tried.
-`IsolationTest.healthyTypesRecoverFromAStallAsASlowdownBegins` is expected to fail. On the second of its seeds, healthy jobs wait 54 s at the 99th percentile, long after a stall of 4 s. The first seed recovers, and so do all three if the stall comes 25 s later.
+**Left.** A type that is caught in a slowdown's first two seconds has had no time to keep up, and is not released.
+`IsolationTest.healthyTypesRecoverFromAStallAsASlowdownBegins` is expected to fail. On about two seeds in three, healthy jobs wait some 54 s at the 99th percentile, long after a stall of 4 s.
+
+| Tried for that | The scenario passes | Why it was dropped |
+|---|---|---|
+| Nothing | 6 of 20 seeds | |
+| Parole after eight jobs in a row that took under half of the limited jobs' mean | 12 of 20 | The mean lags as the limit falls, so guilty types get out. `collapse-patient` fell from 82% of its best to 67%, and a collapse with jobs of two lengths from 77% to 11% |
+| Parole for a job that overtakes those that clog the pool ([patch](stall-limits-healthy-types-overtaking.patch)) | 13 of 20 | A short job overtakes long ones at the same downstream. That collapse fell to 25% |
+| Ignoring runs that span a pause of the dispatcher ([patch](stall-limits-healthy-types-pauses.patch)) | With such a pause in place of the downstream's, 4 of 12, as without it | No effect |
+
+The last shows that the stall's own runs are not what marks most healthy types. The stall only puts them behind. Then 16 jobs at once average 1.5 times a habit that rests on a few, such as 3 ms against 2, or a type with no habit has one job of over 50 ms.
+So what is needed is a way out by experiment: give one type at a time more slots, and see whether its jobs slow down. That would also separate [two collapses](collapses-share-a-limit.md).
 
 **Cost.** On ten seeds of the 54 small scenarios, one more run misses: `rare-and-long`, 8 of 10 against 9.
 
