@@ -20,6 +20,8 @@ A dispatcher may hold thousands of a burst's jobs, and pulls only as those drain
 | Let failed jobs keep their places too | In a brownout they would use up their attempts while the downstream is still slow |
 | Let an SQS message keep its place for ever | It returns without end, so a few bad ones could starve the queue |
 
+**What it broke.** An edit with a delay, just before the lease was recorded, made the place a time in the future, and the job then waited until it. The reference model found that in one script of 3,000. A place is now never later than the due time (`LifecycleTest`).
+
 **Left.** Below cluster format 5, and after a restore, a job has no place on record.
 
 **Test.** `ReturnedJobTest`: three kinds of end, in five kinds of backlog.

@@ -62,8 +62,10 @@ public sealed interface JobState {
 
     /** Back in its place, if it has one and is due. */
     Waiting placedAt(long nowMillis) {
-      return awaitsItsPlace() && dueAtMillis <= nowMillis
-          ? new Waiting(dueAtMillis, hold, past, payload, true)
+      Long place = past.placeMillis();
+      return place != null && dueAtMillis <= nowMillis
+          ? new Waiting(
+              dueAtMillis, hold, past.withPlace(Math.min(place, dueAtMillis)), payload, true)
           : this;
     }
 

@@ -152,6 +152,15 @@ class LifecycleTest {
     }
   }
 
+  /** A lease may be recorded only after an edit has given the job a delay. */
+  @Test
+  void itsPlaceNeverKeepsAJobWaitingPastItsDueTime() {
+    for (Step step : steps(step -> step.before() instanceof Waiting)) {
+      assertThat(Status.of(step.before()).atMillis())
+          .isLessThanOrEqualTo(((Waiting) step.before()).dueAtMillis());
+    }
+  }
+
   /** {@code Settlement.tryComplete} counts on this. */
   @Test
   void theUsualCompletionAlwaysHasTheSameDecision() {
