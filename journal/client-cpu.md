@@ -47,3 +47,32 @@ Garbage fell from 27 KB a job to 21, by the compression buffer. Of the rest, 5 K
 
 The kernel takes about 30 µs, for a write and a read of each enqueue and nearly as many for each run. LZ4 takes 3, and the generator's own work 15. So this load cannot cost less than about 48 µs, and two thirds is 59.
 The 26 µs above that floor are Netty's pipeline, the codec and the core, in pieces of 1 or 2 µs. A client with a thread of its own also pays a wake-up to hand each call to that thread. Letting a caller write to the socket itself would save that, and was not tried.
+
+## A second attempt
+
+**Two thirds is still missed.** By itself the client takes 0.87 of 18101d19's CPU. The 0.80 above included the servers' help.
+
+Runs in turn differ by more than these gains, so the variants ran at the same time against one cluster, on 12 cores of a busy machine. Each played `steady.json` at 8,000 to 11,000 jobs/s. Compare only within a row.
+
+| Change | Measure, µs a job | Without | With |
+|---|---|---|---|
+| Today's client, under 18101d19's generator | The client's threads | 93, 102, 106 | 79, 89, 93 |
+| Today's client and generator | All | 95, 104, 104 | 77, 86, 86 |
+| Handlers' timers on the workers' own threads, with a beat of 1 ms; one run | All | 103 | 91 |
+| A busy client's rounds last 0.4 ms at most, and not 1.5 | The client's threads | 78, 68, 74 | 75, 69, 74 |
+| The same | Enqueue median, ms | 10.4, 4.6, 6.5 | 9.9, 4.2, 6.2 |
+
+A thread of timers had woken an I/O thread for nearly every job that ended. The generator's new beat adds up to 1 ms to a measured wait, and to a handler, so it makes no limit easier to meet.
+Its sends stay on a thread of their own: on the client's thread, a slow client would make a run void where it should fail.
+
+| Tried and dropped | Finding |
+|---|---|
+| [A waiting caller stands in for the sleeping I/O thread](client-cpu-stand-in.patch), and writes to the socket itself | We expected a quarter, as it saves one wake-up of three. In one run of `scripts/callers`, 32 callers took 4 to 11% less CPU and a lone one 10% more. None was more than 3% quicker. It adds a lock to the transport, and does nothing under TLS |
+| Callbacks in a linked list, and a larger cache of lanes | 62, 70, 70 µs both with and without |
+| Huge pages for the generator's heap | 5% in one run, for 4 s more to start and a dependency on the servers' platform |
+| Generational Shenandoah for the generator | Its threads gained what its collector cost: 91 µs with either |
+| A beat for producers' threads from 2,000 events a second | No gain |
+| Rounds of 0.15 ms | Medians of 9.2, 4.1 and 6.1, and a little more CPU |
+
+Now sending and receiving are a quarter of the generator, sleeping and waking a tenth, and its own work a fifth. No other method has 3%.
+A producer that sends each node 50 jobs a second has nothing to batch, so the next real gain would have to come from fewer messages.

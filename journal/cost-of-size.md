@@ -100,7 +100,7 @@ Each caller here is a client of its own. These are all the runs, of 4 s each, on
 | 6 nodes, 32 callers | 4.4 | 3.6 | 7.8 |
 | 6 nodes, 128 callers | 17.6 | 12.1 | 20.6 |
 
-It removes the worst case, and six nodes are now quicker than they were. **Three are still up to a third slower for such callers,** and the rule did nothing for 32 of them. The cause was not found, and it needs a quiet machine.
+It removes the worst case, and six nodes are now quicker than they were. **Three are still up to a third slower for such callers,** and the rule did nothing for 32 of them. The cause was not found, and it needs a quiet machine. [waiting-callers.md](waiting-callers.md) took it up.
 
 ## Designs that lost
 

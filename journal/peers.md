@@ -44,3 +44,16 @@ the bar for "twice the best peer" from about 150,000 jobs/s to about 195,000, ag
 Large batches are bad for latency, so Kafka gets a second configuration for its fixed-rate steps: the survey's 6 topics with 1 ms of linger. At 45,000 jobs/s no
 setting tried met the limits; CPU was 190 to 280 us a job. With deletion switched on, p99 was 400 to 600 ms even at 20,000 jobs/s, where the survey had met 25 ms. We
 did not separate deletion from other load on the machine as the cause, and gave Kafka the benefit: its fixed-rate steps delete nothing.
+
+## With the new fast path
+
+One sitting on an idle 32-core machine, at 9ae42abfd, in steps of 30 s. Kafka did 61,100 jobs/s flat out, at 70 µs a job. In its warm-up of 5 s it had done 102,700.
+
+| Times Kafka | Jobs/s | Enqueue p99, delivery p99, ms | µs a job |
+|---|---|---|---|
+| 1.5 | 91,700 | 8.1, 14.9 | 54 |
+| 2 | 122,300 | 17.6, 24.2 | 45 |
+| 2.5 | **Fell behind,** at 127,900 | | 39 |
+
+The servers then used five cores, so the limit is probably the disk. Two synced copies of 153,000 payloads a second are 1.56 GB/s. Another such machine rewrote a small ring at 1.4 to 1.7 GB/s, and wrote new blocks at 1.0 or less.
+Flat out on a third, busy one, Tidewater wrote 2.5 to 2.9 bytes a payload byte, or 1.5 to 2.0 GB/s. Keeping that at two when the disk is full is the only gain left, and is worth a quarter or more.

@@ -77,3 +77,32 @@ That profile had been of code that was not yet compiled. Ours was taken out agai
 An SQS send needs a read and a write of a socket, an MD5, a SHA-256, the parse and LZ4: by estimate 35 µs. The gateway takes 160, and no part of its profile has more than a tenth.
 The likely cause is that eight loops of 1,000 requests a second each wake for every one, with cold caches. With one loop it took 83 µs, and the servers 190 in all, at a p99 of 42 ms. In three runs that other work disturbed, two loops took 90, four 117 and eight 111.
 Fewer loops would also halve what a large node can take in handshakes. The next thing to try is to fill the loops in order, and use a further one only when the others are busy.
+
+## Filling the loops in order
+
+Three nodes of one run had one, two and eight loops, at 6,000 HTTP requests a second each on a busy machine. A request cost their gateways 65, 74 and 115 µs.
+
+So connections now stay on as few loops as have room (`LoopsInUse`). A kept connection opens before its load comes, so it has to move. It does that between requests, and takes no input meanwhile, which keeps pipelined jobs in order (`Seat`).
+All loops are taken up within 0.1 s of one being full, so a burst of handshakes still gets them all.
+
+| One run, 10,500 requests a second a node | Gateway, µs | Wake-ups |
+|---|---|---|
+| Always eight loops | 98 | 1.35 |
+| Filled in order | 94 | 0.84 |
+| And gathering on a loop without connections | 88 | 0.69 |
+
+**That is a tenth, where the first run promised 40%.** A loop is cheap only once it is so busy that it seldom sleeps, and we keep each under two thirds full for the sake of the tail. The floor of 35 µs is far off. With one loop, writing the reply is a quarter of the work and parsing a fifth.
+
+Two first guesses were wrong:
+
+- The first loop also accepted and gathered. It was 84% busy at 45,000 jobs/s, which kept all eight in use.
+- A loop's CPU time does not show that it waits for a core or a disk. On a starved machine the busiest had 32% while enqueues took seconds. A review that comes late now counts as a full loop.
+
+`HttpLoad` flat out, one run each, with all loops and then with filling: 192 connections of single jobs did 23,000 and 21,300 a second, 24 did 6,200 and 7,300, and batches of a hundred 94,000 and 154,000.
+
+The whole of `web-tier.json --door http` passed on an idle 32-core machine at 9ae42abfd, with every job checked and an enqueue p99 of 9.4 ms.
+
+### New connections
+
+At 13,400 a second without TLS, one run on a busy machine had a p99 of 24 ms, and the earlier 73 did not return. No listen queue overflowed. The generator spent 18% of its time in `connect`, and its ports were being taken back from `TIME_WAIT`.
+With TLS a third of the node's time on its sockets is inside BoringSSL, and the generator pays as much as the gateway, about 1.1 ms a job.

@@ -50,3 +50,14 @@ Two constants then changed, each in a commit of its own:
 
 A lone caller's round trip is 1.1 to 1.2 ms, which is one sync and about ten wake-ups. With 32 callers there is no beat, and it is 2.4: a job waits for its shard's last entry, and then for the sync under way.
 Only a second sync in flight could shorten that.
+
+## On a quiet machine
+
+32 cores, one run each. The three commits were not timed one by one.
+
+| Jobs a second | 128 clients, twice | 32 | 32, generated IDs | 16 of 4 threads | 1 |
+|---|---|---|---|---|---|
+| 18101d19 | 18,900, 29,600 | 12,900 | 13,000 | 20,700 | 720 |
+| 2993bca88 | 30,700, 35,900 | **12,300** | 13,400 | 24,900 | 802 |
+
+There `steady.json` had an enqueue median of 4.9 ms and a p99 of 10.6, at 88 µs a job.
