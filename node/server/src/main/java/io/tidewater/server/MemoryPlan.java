@@ -21,19 +21,6 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   private static final long JVM_BYTES = 144 * MIB;
 
   /**
-   * A node's loops are short and wait for memory, so copies of their bodies only cost the compiler
-   * time. See journal/compiler-time.md.
-   */
-  private static final List<String> LOOP_FLAGS =
-      List.of(
-          "-XX:LoopUnrollLimit=0",
-          "-XX:-UseSuperWord",
-          "-XX:-LoopUnswitching",
-          "-XX:-PartialPeelLoop",
-          "-XX:-RangeCheckElimination",
-          "-XX:-UseProfiledLoopPredicate");
-
-  /**
    * Zero leaves a size to its default.
    *
    * @param nodesOnMachine how many nodes share the default, which is half the machine's memory
@@ -103,7 +90,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   public List<String> jvmFlags(int cores) {
     return Stream.of(
             collectorFlags(cores),
-            LOOP_FLAGS,
+            
             compilerFlags(cores),
             nativeFlags(cores),
             commonFlags(cores))
@@ -139,6 +126,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
             "-XX:InlineSmallCode=500",
             "-XX:FreqInlineSize=100",
             "-XX:MaxInlineLevel=9",
+            "-XX:LoopUnrollLimit=0",
             // Or it leaves out branches not yet taken, and starts again when an overload takes
             // them.
             "-XX:PerMethodTrapLimit=0",
