@@ -60,7 +60,7 @@ Without it a loop cannot run well while its peers go unheard, so the probe for t
 ## Does Netty stay?
 
 We built [reads that go round its channel and pipeline](loops-and-beats-around-netty.patch). Writes already did. By profile, with the second run scaled by its other costs, the way from epoll to the decoder fell from 3.0 to 2.0 µs a job, or 1% of the whole.
-All that is left of Netty's loop, with our own, is 2.3 µs. So a transport without Netty could gain about 3 µs, and would need its own TLS and its own fallback for other systems. We did not build that one. Netty stays.
+All that is left of Netty's loop, with our own, is 2.3 µs. So a transport without Netty could gain about 3 µs, and would need its own TLS and its own fallback for other systems. We did not build that one. Netty stays. Those reads were [taken up later](packets-of-a-job.md#fewer-objects-on-the-way).
 
 ## Wrong guesses
 

@@ -89,11 +89,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   /** The options for a JVM that is to run a node within this plan, on so many cores. */
   public List<String> jvmFlags(int cores) {
     return Stream.of(
-            collectorFlags(cores),
-            
-            compilerFlags(cores),
-            nativeFlags(cores),
-            commonFlags(cores))
+            collectorFlags(cores), compilerFlags(cores), nativeFlags(cores), commonFlags(cores))
         .flatMap(List::stream)
         .toList();
   }
