@@ -27,6 +27,6 @@ The first row was landed on its first two figures, and taken out again. Three al
 
 | Change | Result | Kept |
 |---|---|---|
-| [G1 with a fixed young generation](compiler-time-g1.patch) of 1.2 GB | Without compilers, one node took 9% less when calm, and 5 to 7% less in a stall and its recovery. It paused for 10 to 26 ms every 5 to 13 s, at scale 0.6 | No. At scale 2 that would be a pause of the whole budget every second or two. That was not run |
+| [G1 with a fixed young generation](compiler-time-g1.patch) of 1.2 GB | Without compilers, one node took 8% less when calm, and 6 to 7% less in a stall and its recovery. It paused for 10 to 26 ms every 5 to 13 s, at scale 0.6 | No. At scale 2 that would be a pause of the whole budget every second or two. That was not run |
 | ZGC promotes after one collection, and makes none unasked | The same 0.6 µs for its young collections | No |
 | Trim the native heap once in a millisecond for each MiB of the node, not each second | Its thread fell from 1.0 µs a job to under 0.4, in one run each | Yes |

@@ -48,7 +48,7 @@ Run times cannot tell the two cases apart. So `DownstreamLine` tries the other a
 | Calls a second | 8,550 | 7,330 | 8,260 |
 
 So such a fleet still loses 3%, and 14% for up to 8 s at first. A loss under 6% goes unnoticed. Behind a downstream that collapses, the rate was the same with and without.
-There, three of six runs, of old and new code, stayed at 22% of its capacity. Each was overloaded from its first second, so we suppose that the collapsed time became the type's habit.
+There, three of six runs, of old and new code, stayed at 22% of its capacity. Each was overloaded from its first second, so we suppose that [the collapsed time became the type's habit](bugs/mild-overload-passes-for-normal.md). That overload was not mild: 2,000 slots, against a knee of 400.
 
 ## Fewer objects on the way
 
