@@ -49,3 +49,59 @@ New seeds, with every job checked off. None was lost.
 The failure on B was not traced. The old code failed there too, with little CPU withheld, so that machine's disk is a suspect. Each machine's memory was touched once before its runs, since the first run on an untouched one had often lost CPU to its host.
 
 An earlier run, of 4d49e256, was cut off at 300 s on a host that withheld 2,688 s.
+
+## Later steps, one at a time
+
+A brownout of 29 s at 45,000 jobs/s, with a total stall from 16 s to 21 s. Ten commits ran three times over. To save time the data was in memory and **the two commits of a pair ran at once**, so every figure is higher than it would be alone.
+The machine drifted by about 10% within a pass, so only a pair compares well. A star marks a run in which the host was slow or withheld CPU.
+
+| Commit | What it adds | Measure | Before | After | Paired |
+|---|---|---|---|---|---|
+| 18f3bbd2 | Workers group their reports | Workers' sockets in the recovery, µs a job | 31.9\*, 30.8, 29.9 | 30.0\*, 23.1, 25.2 | Yes |
+| 0372c282 | The load tool's handlers on their workers' threads, and other work since 18f3bbd2 | Load tool when calm, µs | 95\*, 91, 91 | 101\*, 81, 81 | No |
+| a7023c23 | Reads without Netty's pipeline | Clients' sockets when calm, µs | 42.3\*, 35.7, 34.9 | 37.4\*, 34.8, 33.4 | Yes |
+| 00fae9c6 | Open requests without hash tables | The same | 37.4\*, 34.8, 33.4 | 39.7\*, 33.2, 30.8 | No |
+| 8f1fed24 | The balancer rests while no worker is wanted | Dispatcher in the stall, µs | 13.1\*, 10.8, 9.9 | 11.7\*, 9.1, 8.9 | Yes |
+| 91ace69c | Less compiling of loops | Compiler in the stall, µs | 93\*, 40, 54 | 47, 62, 36 | No |
+| 8d0ce4c9 | The log's loop serves enqueues first | Enqueue p99 in the recovery, ms | 240, 146, 72 | 60, 53, 39 | Yes |
+| b9632633 | Three savings in the log's loop | That loop in the recovery, µs | 40.6, 41.3, 39.6 | 39.5, 40.1, 39.5 | No |
+| 9ae42abf | The drain's first hiccup is not taken for usual | Enqueue p99 in the recovery, ms | 74, 48, 45 | 56, 52, 42 | Yes |
+
+Serving enqueues first and grouping reports are clear gains. The reads and the balancer gained about 1 µs or more in each pair. The other server steps are within the drift.
+
+## Scale 2 and the disk
+
+Twice, scale 2 held until 11 s into the total stall, and then collapsed. On another machine e64a5264, a trial build, held 90,000 jobs/s through a stall of 20 s while it wrote 820 to 860 MB/s, and then drained 165,000 a second.
+A third machine's disk was timed alone, once, with three writers of 1 MiB direct, synced writes. Its host was busy.
+
+| Writes go to | MiB/s |
+|---|---|
+| New blocks, the first 15 GB | 840 to 1,010 |
+| New blocks, after that | 200 to 880, mostly about 320 |
+| The same 25 GB again | 300 to 1,450, mostly about 330 |
+| A ring of 1.5 GB, after its first 2 s | 1,360 to 1,940 |
+
+So the likely cause is the host's cache filling, as all three nodes share one disk. The disk was not watched in the runs that collapsed. Reusing blocks does not help a large backlog: only fewer bytes would.
+
+One run each of a trial build at scale 2, with a stall of 8 s and the data in memory:
+
+| Threads for peers' sockets | Producers' beat | Calm p50, ms | Recovery p99, ms | Log's loop busy in the recovery |
+|---|---|---|---|---|
+| 0 | 4 ms | 7.1 | 38.5 | 77% |
+| 0 | 2 ms | 5.2 | 37.2 | 81% |
+| 1 | 2 ms | 4.8 | 29.5 | 71% |
+| 2 | 2 ms | 5.5 | 23.6 | 65% |
+
+## Other workloads
+
+Single runs on new seeds, at scale 1 unless it says otherwise. None lost a job.
+
+| Workload | Commit | Verdict |
+|---|---|---|
+| hot-type | b2579235 | Passed: enqueue p99 11.9 ms, healthy wait 22 ms. An earlier build failed with a wait of 511 |
+| many-types | b2579235 | Passed: enqueue p99 16.9 ms. An earlier build failed with 29.6 |
+| tails, with a kill and a restart | b2579235 | Passed: enqueue p99.9 231 ms at the kill, 51 at the return |
+| web-tier, over HTTP | 9ae42abf | Passed on its usual seed: enqueue p99 9.4 ms |
+| brownout-keyed-short | 9ae42abf | **Failed**: enqueue p99 38.6 ms, and one type's wait 7.5 s. 186 µs a job |
+| brownout-keyed-short | A trial build | Void: the host withheld 40% of the CPU |
+| brownout-short, scale 2 | 0abf8117 | Void, and far behind: the host withheld 5 to 14% |
