@@ -5,6 +5,8 @@
 **How it shows.** A database does best with 50 calls at once, and a backlog gives it 80 from the type's first job. It stays at 62% of its best. After a calm minute the same backlog gets 91%, and an overload of four times is found even from the first job.
 A hundred calm jobs were too few: the backlog's first half second outweighed them in the habit.
 
+On a cold node, a severe overload in a type's first second has also gone unfound, in three runs of six, and left the downstream at 22% of its best. That was not traced.
+
 **Cause.** The search runs only for types whose jobs take longer than their habit, and here the habit is learnt under the overload.
 
 **Considered, not built.** Searching for every backlog. Each healthy one would then pay the search's 2%, and leave slots idle, against the promise that a lone type gets every slot.
