@@ -48,3 +48,7 @@ These are readings of the logs beside the timeline, not experiments.
 | Relieving a slow node did more harm than the node | In the calm of the third run, one relief came with the p99's rise from 68 to 1,449 ms, and was taken back 3 s later. The second run had 29 |
 | The planner took a recovery's start for calm | [It moved and split shards](one-plan.md#wrong-guesses), and cold newcomers led them |
 | A node took shards before it gave any up | After the third run's repair, one led four for a while |
+
+## Do the remedies work?
+
+Each was shown only in simulation, which has no neighbours and no tunnel. So the second run is repeated at 4f5bd4a1, on a new seed. Fewer than 27 servers would not have its zone's worth of teams.
