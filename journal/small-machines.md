@@ -52,3 +52,26 @@ These are readings of the logs beside the timeline, not experiments.
 ## Do the remedies work?
 
 Each was shown only in simulation, which has no neighbours and no tunnel. So the second run is repeated at 4f5bd4a1, on a new seed. Fewer than 27 servers would not have its zone's worth of teams.
+
+| One run each, on different machines | 5c7f0391 | 4f5bd4a1 | Limit |
+|---|---|---|---|
+| The bare program's p99 by team, ms | 13 to 45 | 12 to 33 | |
+| Enqueue p99; p99.9 | 753; 2,226 | 170; 791 | 25; 100 |
+| Healthy wait p99; the worst type's | 1,079; 3,551 | 239; 2,017 | 100; 1,000 |
+| Worst healthy wait | 23,468 | 9,521 | |
+| Reliefs | 29 | 4 | |
+| Moves; splits in the recovery | 18; 4 | 5; 0 | |
+| Jobs saved; lost; extra runs | 20,892,508; 0; 49 | 20,889,981; 0; 25 | |
+
+The remedies went in together, so this does not say what each gained. **It still fails.** The run lasts 470 s, and the hour was not run. Nor were 48 servers, as six missed the limits at their load.
+
+| What remains | Enqueue p99 | Worst healthy wait |
+|---|---|---|
+| No fault, and no leader moves | 31 to 76 | 1,018 |
+| Two teammates were relieved at once | 544 | 8,803 |
+| The server was destroyed | 161, and the slowest 837 | 3,302 |
+| The zone was cut off; while it was; when it came back | 636; 109 to 196; 1,393 | 6,690; 1,059; 3,572 |
+| Shards moved in the recovery, which the planner allows for a node that lags | 174 | 9,521 |
+| The newcomers got their share after it | 65 | 6,690 |
+
+So seconds of waiting now come only where shards change leader or place. Why a change takes so long here, and not in simulation, is the next question.
