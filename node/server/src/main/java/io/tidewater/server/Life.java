@@ -90,7 +90,7 @@ final class Life implements AutoCloseable {
           new Peers(
               log,
               dispatch,
-              loops.peers(),
+              loops,
               dialling,
               book,
               clock,

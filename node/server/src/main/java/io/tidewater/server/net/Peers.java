@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.tidewater.server.runtime.Loops;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.platform.Network;
@@ -40,7 +41,7 @@ public final class Peers implements Network {
 
   private final Strand log;
   private final Strand dispatch;
-  private final Transport transport;
+  private final Loops loops;
   private final Settings settings;
   private final AddressBook book;
   private final Clock clock;
@@ -55,7 +56,7 @@ public final class Peers implements Network {
   public Peers(
       Strand log,
       Strand dispatch,
-      Transport transport,
+      Loops loops,
       Settings settings,
       AddressBook book,
       Clock clock,
@@ -63,7 +64,7 @@ public final class Peers implements Network {
       NetLimits limits) {
     this.log = log;
     this.dispatch = dispatch;
-    this.transport = transport;
+    this.loops = loops;
     this.settings = settings;
     this.book = book;
     this.clock = clock;
@@ -137,7 +138,7 @@ public final class Peers implements Network {
 
       @Override
       public void opened(Connection connection) {
-        transport.adoptPeer(connection);
+        loops.fromPeers().adoptPeer(connection);
       }
 
       @Override
@@ -195,7 +196,7 @@ public final class Peers implements Network {
             Math.max(node, 0),
             traffic,
             secret);
-    Connection connection = transport.connect(address, hello, settings, receiver);
+    Connection connection = loops.toPeers().connect(address, hello, settings, receiver);
     connection.send(new Introduction(book.ownAddress(), 0));
     return connection;
   }
@@ -204,7 +205,7 @@ public final class Peers implements Network {
   @Nullable Connection connectAsClient(int node, String token, Receiver receiver) {
     String address = node > 0 && node != book.self() ? book.addressOf(node) : null;
     var hello = Handshake.Hello.ofClient(book.clusterId(), node, token);
-    return address == null ? null : transport.connect(address, hello, settings, receiver);
+    return address == null ? null : loops.toPeers().connect(address, hello, settings, receiver);
   }
 
   boolean hasRoomBehind(long queuedBytes) {

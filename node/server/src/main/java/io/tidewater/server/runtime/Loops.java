@@ -13,10 +13,14 @@ import java.util.function.Supplier;
 /**
  * A node's threads, which its cores fix at the start. The log's loop owns the sockets of peers and
  * producers, and the dispatcher's those of everyone else. With cores to spare, clients' sockets get
- * threads of their own, which pass a loop one batch a beat.
+ * threads of their own, which pass a loop one batch a beat. With more, so do peers'.
  */
 public final class Loops implements AutoCloseable {
   private static final int CORES_FOR_CLIENTS_THREADS = 4;
+
+  /** They take a fifth off the log's loop, and add a twentieth to a light load's CPU. */
+  private static final int CORES_FOR_PEERS_THREADS = 12;
+
   private static final int BEATS_PER_PRODUCERS_VISIT = 6;
 
   /** A slot stands idle until its worker is read. */
@@ -32,7 +36,8 @@ public final class Loops implements AutoCloseable {
   private final List<Transport> transports = new ArrayList<>();
   private final WorkerSlack slack = new WorkerSlack();
 
-  private final Transport peers;
+  private final Transport fromPeers;
+  private final Transport toPeers;
   private final Transport producers;
   private final Transport front;
   private final NodeLoop main;
@@ -41,14 +46,17 @@ public final class Loops implements AutoCloseable {
   public Loops(int cores) {
     Supplier<Pace> ofProducers = () -> new NodePace(BEATS_PER_PRODUCERS_VISIT, () -> 0);
     Supplier<Pace> ofWorkers = () -> new NodePace(BEATS_PER_WORKERS_VISIT, slack::harmlessNanos);
-    peers = open("log", 1, ofProducers);
+    Transport log = open("log", 1, ofProducers);
+    boolean large = cores >= CORES_FOR_PEERS_THREADS;
+    fromPeers = large ? open("from-peers", 1, ofProducers) : log;
+    toPeers = large ? open("to-peers", 1, ofProducers) : log;
     boolean roomy = cores >= CORES_FOR_CLIENTS_THREADS;
-    producers = roomy ? open("producers", 1, ofProducers) : peers;
+    producers = roomy ? open("producers", 1, ofProducers) : log;
     Transport own = open("dispatch", 1, ofWorkers);
     front = roomy ? open("workers", Math.min(cores / 4, 3), ofWorkers) : own;
     main =
         new NodeLoop(
-            peers.threads().getFirst(), producers.threads(), LOG_TURN_NANOS, LOG_PUT_OFF_NANOS);
+            log.threads().getFirst(), producers.threads(), LOG_TURN_NANOS, LOG_PUT_OFF_NANOS);
     dispatch = new NodeLoop(own.threads().getFirst(), front.threads(), DISPATCH_TURN_NANOS, 0);
   }
 
@@ -69,9 +77,9 @@ public final class Loops implements AutoCloseable {
     return slack;
   }
 
-  public Transport peers() {
-    return peers;
-  }
+  public Transport fromPeers() { return fromPeers; }
+
+  public Transport toPeers() { return toPeers; }
 
   public Transport producers() {
     return producers;
