@@ -1,6 +1,5 @@
 package io.tidewater.server.net;
 
-import io.tidewater.server.runtime.Loops;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.platform.Network;
@@ -8,12 +7,12 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.server.node.DispatchSide;
+import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.Settings;
-import io.tidewater.transport.Transport;
 import io.tidewater.transport.TransportException;
 import java.util.Collection;
 import java.util.EnumMap;

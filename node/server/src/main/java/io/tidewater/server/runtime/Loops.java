@@ -77,9 +77,13 @@ public final class Loops implements AutoCloseable {
     return slack;
   }
 
-  public Transport fromPeers() { return fromPeers; }
+  public Transport fromPeers() {
+    return fromPeers;
+  }
 
-  public Transport toPeers() { return toPeers; }
+  public Transport toPeers() {
+    return toPeers;
+  }
 
   public Transport producers() {
     return producers;
