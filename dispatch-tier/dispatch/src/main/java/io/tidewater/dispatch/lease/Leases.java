@@ -274,7 +274,12 @@ public final class Leases {
       answer.set(index, Status.UNKNOWN);
       return;
     }
+    PendingReport renewal = lease == null ? null : lease.unsettledRenewal();
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
+    if (renewal != null && report != null && outcome.action() == Action.RELEASE) {
+      // The release tells the shard of the renewal, and may be judged first.
+      report.answerFor(renewal);
+    }
     if (report == null) {
       answer.set(index, Status.ELSEWHERE);
     } else if (report.lease().session().isOutOfTouch(now)) {

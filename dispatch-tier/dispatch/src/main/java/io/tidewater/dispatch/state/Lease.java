@@ -205,6 +205,10 @@ public final class Lease extends HeldJob {
     renewed |= token.epoch() == null || recorded;
   }
 
+  public @Nullable PendingReport unsettledRenewal() {
+    return renewed && running() ? extension() : null;
+  }
+
   public void presumeBegun(boolean begun) {
     presumedBegun = begun;
   }

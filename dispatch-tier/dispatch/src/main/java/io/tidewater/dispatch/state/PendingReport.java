@@ -93,6 +93,11 @@ public final class PendingReport {
   /** Takes over its waiters and its memory. */
   public void standInFor(PendingReport earlier) {
     extraBytes = earlier.extraBytes;
+    answerFor(earlier);
+  }
+
+  /** Takes over its waiters, before this has any. */
+  public void answerFor(PendingReport earlier) {
     waiters = earlier.waiters;
     earlier.waiters = null;
   }
