@@ -104,4 +104,28 @@ class ElectionTest {
     cluster.host(1).pause();
     cluster.await("another leads", () -> cluster.leader(1) != 1, 1_000);
   }
+
+  @Seeds
+  void aFollowerThatAskedTooSoonAsksAgainOnceOneThatCannotWinHasLostTheLeaderToo(long seed) {
+    Cluster cluster = new Cluster(seed, 3, 1 << 20);
+    cluster.found(1, List.of(1, 2, 3));
+    cluster.aim(1, List.of(1, 2, 3), 1);
+    cluster.startLoad(1, 5_000);
+    cluster.world.runFor(500);
+    cluster.world.network().cut(1, 3);
+    cluster.world.runFor(200);
+    boolean[] asked = new boolean[4];
+    cluster
+        .world
+        .network()
+        .tap((from, to, message) -> {
+          boolean passes = asked[3] || (from == 3 && asked[2]);
+          asked[from] |= to != 1 && (from == 2 || passes) && message.toString().contains("VoteRequest");
+          return passes;
+        });
+    cluster.host(1).crash();
+
+    cluster.await("both have asked", () -> asked[3], 2_000);
+    cluster.await("the one that can win leads", () -> cluster.leader(1) == 2, 40);
+  }
 }

@@ -148,6 +148,10 @@ final class Election {
       return;
     }
     replica.send(from, vote);
+    if (request.preVote() && phase == Phase.PRE_VOTE && request.last().isBefore(store.log().end())) {
+      // It cannot win, but has lost the leader too, and so will now grant what it may have refused.
+      standAtMillis = Math.min(standAtMillis, host.now() + handicapMillis());
+    }
     // Of two that try at once, one gives way, or they would split the real vote.
     if (grant
         && phase != Phase.CANDIDATE
