@@ -1,5 +1,6 @@
 package io.tidewater.chaos.check;
 
+import io.tidewater.chaos.history.Kind;
 import static io.tidewater.chaos.history.Promise.AVAILABLE;
 import static io.tidewater.chaos.history.Promise.BOUNDS;
 import static io.tidewater.chaos.history.Promise.OLD_DISK;
@@ -72,6 +73,7 @@ record ClusterChecks(History history, Verdict verdict) {
   /** On waking it must refuse a change that its caller may have repeated elsewhere. */
   private boolean wentToFrozenNode(Send send) {
     return send.via() != Via.JAVA
+        && send.kind() == Kind.EDITED
         && send.message().contains("this node has stood still")
         && history.faults.during(send.start(), send.end()).stream()
             .anyMatch(fault -> fault.kind().equals(Fault.DEPOSED));

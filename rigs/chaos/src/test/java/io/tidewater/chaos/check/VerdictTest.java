@@ -291,14 +291,21 @@ final class VerdictTest {
             "a node stands still though nothing froze it",
             s -> {
               s.fault(s.pick(Fault.DEPOSED, "kill"), 0, 30_000);
-              s.add(givenUp("this node has stood still"));
+              s.add(givenUp(Kind.EDITED, "this node has stood still"));
+            }),
+        new Case(
+            AVAILABLE,
+            "a frozen node refuses a plain enqueue",
+            s -> {
+              s.fault(Fault.DEPOSED, 0, 30_000);
+              s.add(givenUp(s.pick(Kind.EDITED, Kind.PLAIN), "this node has stood still"));
             }),
         new Case(
             AVAILABLE,
             "a gateway gives up while another node is frozen",
             s -> {
               s.fault(Fault.DEPOSED, 0, 30_000);
-              s.add(givenUp(s.pick("this node has stood still", "no leader")));
+              s.add(givenUp(Kind.EDITED, s.pick("this node has stood still", "no leader")));
             }),
         new Case(
             AVAILABLE,
@@ -306,12 +313,12 @@ final class VerdictTest {
             s -> s.add(s.pick(new Outage(0, 0), new Breach(AVAILABLE, "node 1 exited", 0)))));
   }
 
-  private static Event givenUp(String message) {
+  private static Event givenUp(Kind kind, String message) {
     return new Event.Send(
         99,
         "a",
         "q",
-        Kind.PLAIN,
+        kind,
         Via.HTTP,
         0,
         1,
