@@ -72,3 +72,11 @@ It now times a round trip to up to four peers, twenty times a second, and report
 | Probes | 0 | 2 ms |
 
 Probes do not touch the disk, and were not tried on a link that loses packets. A node that is slow only at work is still found by a trial.
+
+## Small machines have no room for it
+
+On 27 two-core servers at 45,000 jobs a second, whose neighbours stole up to half their cores, 29 nodes were relieved in eight minutes, and 15 got their work back within 6 s. Seconds of delay came with each bout, though the stolen cores may have caused some of them.
+A relief gives two nodes half as much again to do, and the thresholds above came from machines that had that to spare.
+
+A node is now relieved within four seconds only at eight times the median and over 25 ms. A milder harm must last 30 s. Each failed relief doubles the time for which the next is barred, and no node is relieved beside a silent or relieved neighbour: that once left one node with all six shards of its team.
+These numbers were chosen by judgement, and have not been compared on real machines.

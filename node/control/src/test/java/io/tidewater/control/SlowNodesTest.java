@@ -133,6 +133,15 @@ class SlowNodesTest {
   }
 
   @Test
+  void aMildHarmIsRelievedBesideAnEarlierReliefUnlessThatCausedIt() {
+    relieveTheFirstOfThirty();
+    report(1, 0, 30, 0);
+    report(2, 1_500, 10, 20);
+    report(4, 10, 20);
+    assertThat(after(40)).containsExactlyInAnyOrder(1, 4);
+  }
+
+  @Test
   void oneReliefShowsItsEffectBeforeTheNext() {
     report(1, 30, 40);
     after(1);
