@@ -120,7 +120,8 @@ class ElectionTest {
         .network()
         .tap((from, to, message) -> {
           boolean passes = asked[3] || (from == 3 && asked[2]);
-          asked[from] |= to != 1 && (from == 2 || passes) && message.toString().contains("VoteRequest");
+          asked[from] |=
+              to != 1 && (from == 2 || passes) && message.toString().contains("VoteRequest");
           return passes;
         });
     cluster.host(1).crash();

@@ -4,6 +4,7 @@ import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Led;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -227,15 +229,14 @@ final class Roster {
       }
     }
     queues.update(loads.values(), nowMillis);
-    Set<Integer> atWork = new TreeSet<>(responsive.keySet());
-    map.members().stream()
-        .filter(ClusterMap.Member::isSlow)
-        .forEach(member -> atWork.remove(member.id()));
-    Set<Integer> shortHanded =
-        map.shards().stream()
-            .filter(shard -> !atWork.containsAll(shard.replicas()))
-            .flatMap(shard -> shard.replicas().stream())
-            .collect(Collectors.toSet());
+    UnaryOperator<Set<Integer>> shortHanded =
+        relieved ->
+            map.shards().stream()
+                .map(ClusterMap.Shard::replicas)
+                .filter(team ->
+                    !responsive.keySet().containsAll(team) || !Collections.disjoint(team, relieved))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
     Set<Integer> slow =
         slowNodes.update(
             loads, shortHanded, load -> queues.relieve(load, topology, nowMillis), nowMillis);

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,13 +95,13 @@ final class SlowNodes {
   /**
    * Returns the nodes to relieve.
    *
-   * @param shortHanded nodes that share a shard with a silent or relieved one, whose work they do
-   *     already
+   * @param shortHanded given the relieved nodes, those that share a shard with one of them or with
+   *     a silent one
    * @param otherCure does what else would help a node that is behind, and says whether it did
    */
   Set<Integer> update(
       Map<Integer, Load> reports,
-      Set<Integer> shortHanded,
+      UnaryOperator<Set<Integer>> shortHanded,
       Predicate<Load> otherCure,
       long nowMillis) {
     histories.keySet().retainAll(reports.keySet());
@@ -153,7 +154,7 @@ final class SlowNodes {
             && mayRelieve
             && (history.gravelyBehindMillis == PATIENCE_MILLIS
                 || history.longBehindMillis == MILD_PATIENCE_MILLIS)
-            && !shortHanded.contains(node)
+            && !shortHanded.apply(slow).contains(node)
             && usualLag < FULL_LAG_MICROS
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
           history.harmMicros = harmMicros;

@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowNodesTest {
   private final SlowNodes slowNodes = new SlowNodes(ClusterMap.NONE, Pacing.DEFAULT, 0);
   private final Map<Integer, Load> reports = new TreeMap<>();
-  private Set<Integer> shortHanded = Set.of();
+  private UnaryOperator<Set<Integer>> shortHanded = _ -> Set.of();
   private long seconds;
 
   SlowNodesTest() {
@@ -101,10 +102,10 @@ class SlowNodesTest {
 
   @Test
   void aNodeThatStandsInForASilentOneKeepsItsWorkUntilThatIsReplaced() {
-    shortHanded = Set.of(1, 2);
+    shortHanded = _ -> Set.of(1, 2);
     report(1, 30, 40);
     assertThat(after(20)).isEmpty();
-    shortHanded = Set.of();
+    shortHanded = _ -> Set.of();
     assertThat(after(1)).containsExactly(1);
   }
 
@@ -139,6 +140,14 @@ class SlowNodesTest {
     report(2, 1_500, 10, 20);
     report(4, 10, 20);
     assertThat(after(40)).containsExactlyInAnyOrder(1, 4);
+  }
+
+  @Test
+  void ofTwoNeighboursThatFallBehindTogetherOnlyOneIsRelieved() {
+    shortHanded = relieved -> relieved.isEmpty() ? Set.of() : Set.of(1, 2, 3);
+    report(1, 30, 40);
+    report(2, 30, 40);
+    assertThat(after(20)).containsExactly(1);
   }
 
   @Test

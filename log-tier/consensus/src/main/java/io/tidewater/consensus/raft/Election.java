@@ -148,7 +148,9 @@ final class Election {
       return;
     }
     replica.send(from, vote);
-    if (request.preVote() && phase == Phase.PRE_VOTE && request.last().isBefore(store.log().end())) {
+    if (request.preVote()
+        && phase == Phase.PRE_VOTE
+        && request.last().isBefore(store.log().end())) {
       // It cannot win, but has lost the leader too, and so will now grant what it may have refused.
       standAtMillis = Math.min(standAtMillis, host.now() + handicapMillis());
     }

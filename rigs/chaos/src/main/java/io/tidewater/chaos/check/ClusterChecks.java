@@ -1,6 +1,5 @@
 package io.tidewater.chaos.check;
 
-import io.tidewater.chaos.history.Kind;
 import static io.tidewater.chaos.history.Promise.AVAILABLE;
 import static io.tidewater.chaos.history.Promise.BOUNDS;
 import static io.tidewater.chaos.history.Promise.OLD_DISK;
@@ -19,6 +18,7 @@ import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Usage;
 import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
