@@ -84,7 +84,11 @@ public final class Load implements AutoCloseable {
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
     redrives.setPolicy();
-    ordered.setPolicies();
+    // An upgrade begins on a cluster that has no order keys.
+    boolean hasOrderKeys = ports.java(0).client().admin().topology().map().hasFormat(5);
+    if (hasOrderKeys) {
+      ordered.setPolicies();
+    }
     consumers.start(queues);
     ticks.start();
     Thread.sleep(1_000); // A policy applies within a second.
@@ -110,7 +114,9 @@ public final class Load implements AutoCloseable {
       chores.repeat(5_000, () -> operator.listParked(queue));
     }
     redrives.start();
-    ordered.start();
+    if (hasOrderKeys) {
+      ordered.start();
+    }
     producers.start();
   }
 
