@@ -33,6 +33,10 @@ A send does not wait for the label, or it would need the control group. `GetQueu
 
 A producer has no right to change policies, so that exact change is allowed to it. It must not use up the operators' room, hence the bound of 5,000. Sends to 6,000 new queues left 5,004 labels, since the bound is checked against the last committed map, and `CreateQueue` still worked.
 
+At first every mark committed a map, even a repeated or conflicting one, as the leader logs writes that change nothing in case it is deposed. So 100 calls by a producer made 100 versions.
+Now a change counts as a mark only if the policy that it expects has none, and the leader refuses a mark without the log. A deposed leader's refusal does no harm, since the next use tries again.
+Answering from each node's own map was not built: a stale map would confirm a mark that had been deleted.
+
 An empty receive is no use: a worker that starts first would otherwise keep the framework from creating its queue. A queue that only other interfaces have used is missing once it is empty.
 
 A known queue is found in 5 to 14 ms. Finding none takes 37 to 85 ms, and 1.2 to 1.4 s beside 300,000 types.

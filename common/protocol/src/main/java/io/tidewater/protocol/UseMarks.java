@@ -31,6 +31,7 @@ public final class UseMarks {
   public static boolean isOnlyAddedBy(PolicyChange change, TypeName name) {
     return name.type().equals(TypeName.ANY)
         && change.expected() != null
+        && !isOn(change.expected())
         && change.equals(addingTo(change.expected()));
   }
 

@@ -152,7 +152,11 @@ final class Controller {
           && draft.policyBytes() < POLICY_BYTES_PER_DELTA) {
         Asked asked = queued.remove();
         ControlRequest.ForLeader request = asked.forward().request();
-        if (request instanceof ControlRequest.Edit edit && !recentEdits.admit(edit, draft)) {
+        Refusal.Rejected refusedMark = operations.objectionToMark(request, draft);
+        if (refusedMark != null) {
+          // Any producer may send these, so they stay out of the log and make no edit stale.
+          answer(new Decided(asked, _ -> refusedMark));
+        } else if (request instanceof ControlRequest.Edit edit && !recentEdits.admit(edit, draft)) {
           answer(new Decided(asked, _ -> stale(edit)));
         } else {
           decided.add(new Decided(asked, operations.decide(request, draft)));

@@ -37,6 +37,16 @@ final class Operations {
   /** A node holds a few copies of them. */
   private static final long POLICY_HEAP_BYTES_MAX = 12 << 20;
 
+  /** The size of a changed policy, and what the change adds to the map and to the heap. */
+  private record Cost(long bytes, long growth, long heapGrowth) {
+    static Cost of(TypeName name, Policy before, Policy after) {
+      long bytes = bytesOf(name, after);
+      long bytesBefore = bytesOf(name, before);
+      return new Cost(
+          bytes, bytes - bytesBefore, heapBytesOf(after, bytes) - heapBytesOf(before, bytesBefore));
+    }
+  }
+
   private final int self;
   private final Clock clock;
   private final Roster roster;
@@ -124,8 +134,29 @@ final class Operations {
     return DefinitionOperations.reply(requestId, topology.map(), name, clock.wallMillis());
   }
 
+  /** Null unless the request is a mark of use that cannot be made. */
+  Refusal.@Nullable Rejected objectionToMark(ControlRequest.ForLeader request, Draft draft) {
+    return request instanceof ControlRequest.ChangePolicy change
+            && UseMarks.isOnlyAddedBy(change.change(), change.name())
+        ? objectionTo(change, draft)
+        : null;
+  }
+
   private Refusal.@Nullable Rejected changePolicy(
       ControlRequest.ChangePolicy request, Draft draft) {
+    Refusal.Rejected objection = objectionTo(request, draft);
+    if (objection == null) {
+      Policy before = draft.policy(request.name());
+      Policy after = request.change().applyTo(before);
+      Cost cost = Cost.of(request.name(), before, after);
+      count(request.name(), cost.growth());
+      policyHeapBytes += cost.heapGrowth();
+      draft.putPolicy(request.name(), after, cost.bytes());
+    }
+    return objection;
+  }
+
+  private Refusal.@Nullable Rejected objectionTo(ControlRequest.ChangePolicy request, Draft draft) {
     String setting = request.change().newSetting();
     if (setting != null && !draft.base().hasFormat(5)) {
       String lack = Objects.requireNonNull(new Topology(draft.base()).lacksFormat(setting));
@@ -149,10 +180,9 @@ final class Operations {
     if (objection != null) {
       return objection;
     }
-    long bytes = bytesOf(request.name(), after);
-    long bytesBefore = bytesOf(request.name(), before);
-    long growth = bytes - bytesBefore;
-    long heapGrowth = heapBytesOf(after, bytes) - heapBytesOf(before, bytesBefore);
+    Cost cost = Cost.of(request.name(), before, after);
+    long growth = cost.growth();
+    long heapGrowth = cost.heapGrowth();
     // Whatever a backup holds must come back, and earlier versions had no limit on the heap.
     boolean restored = Boolean.TRUE.equals(request.change().restored());
     if ((growth > 0 && growth > roomFor(request.name()))
@@ -166,9 +196,6 @@ final class Operations {
               + POLICY_HEAP_BYTES_MAX
               + " in memory; delete some, or set a queue's default");
     }
-    count(request.name(), growth);
-    policyHeapBytes += heapGrowth;
-    draft.putPolicy(request.name(), after, bytes);
     return null;
   }
 

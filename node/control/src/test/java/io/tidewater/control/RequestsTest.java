@@ -67,9 +67,27 @@ class RequestsTest {
       }
     }
     assertThat(cluster.map().policies()).hasSize(UseMarks.COUNT_MAX);
+    long version = cluster.map().version();
     assertThat(cluster.ask(1, id -> new ChangePolicy(id, new TypeName("more", "*"), mark)))
         .isInstanceOf(Refusal.Rejected.class);
+    assertThat(cluster.map().version()).isEqualTo(version);
     assertThat(cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy(5_000L, null)))))
+        .isInstanceOf(ControlReply.PolicyFound.class);
+  }
+
+  @Test
+  void aRefusedMarkOfUseCommitsNothingAndHoldsUpNoEdit() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    TypeName queue = new TypeName("mail", "*");
+    cluster.ask(1, id -> new ChangePolicy(id, queue, set(policy(5_000L, null))));
+    long version = cluster.node(1).map().version();
+
+    PolicyChange mark = UseMarks.addingTo(Policy.EMPTY);
+    var refusal = (Refusal.Rejected) cluster.ask(1, id -> new ChangePolicy(id, queue, mark));
+
+    assertThat(refusal.code()).isEqualTo(PolicyChange.CONFLICT);
+    assertThat(cluster.node(1).map().version()).isEqualTo(version);
+    assertThat(cluster.ask(1, id -> new ChangePolicy(id, queue, PolicyChange.DELETE, version)))
         .isInstanceOf(ControlReply.PolicyFound.class);
   }
 

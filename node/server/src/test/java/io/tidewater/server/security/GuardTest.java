@@ -215,7 +215,8 @@ class GuardTest {
             new ControlRequest.ChangePolicy(2, new TypeName("pay", "*"), mark),
             new ControlRequest.ChangePolicy(3, new TypeName("mail", "t"), mark),
             new ControlRequest.ChangePolicy(4, mail, pausing),
-            new ControlRequest.ChangePolicy(5, mail, resuming))
+            new ControlRequest.ChangePolicy(5, mail, resuming),
+            new ControlRequest.ChangePolicy(6, mail, UseMarks.addingTo(mark.set())))
         .forEach(producer.guard::receive);
     assertThat(producer.passed).containsExactly(allowed);
 
