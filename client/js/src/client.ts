@@ -83,11 +83,17 @@ export class Tidewater {
     return worker;
   }
 
-  /** The queue's unfinished job with this ID, or else its latest dead one. */
-  async lookUp(id: string, { queue = 'default', orderKey, ...unknown }: Scope = {}): Promise<StoredJob | undefined> {
+  /**
+   * The queue's unfinished job with this ID, or else its latest that is dead or has finished under `keep_finished_ms`.
+   * It waits up to `waitMs` for an unfinished one to finish or die.
+   */
+  async lookUp(
+    id: string,
+    { queue = 'default', orderKey, waitMs = 0, ...unknown }: Scope & { waitMs?: number } = {},
+  ): Promise<StoredJob | undefined> {
     this.#checkOpen();
     refuseUnknown(unknown);
-    return await this.#removals.lookUp(id, scopeOf(queue, orderKey));
+    return await this.#removals.awaitEnd(id, scopeOf(queue, orderKey), waitMs);
   }
 
   /** Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none. */

@@ -34,6 +34,8 @@ export interface Outcome {
   retry_in_ms?: number;
   permanent?: boolean;
   lease_ms?: number;
+  result?: string;
+  result_base64?: string;
 }
 
 /** Thrown by a handler to say what becomes of its job. Anything else that it throws is retried by the policy. */

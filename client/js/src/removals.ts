@@ -4,6 +4,7 @@ import { mayPass, type Nodes, pauseMs } from './nodes.js';
 
 /** Well within the time for which a reply is awaited. */
 const RUN_MS = 2000;
+const WAIT_MS = 10_000;
 
 /** A job as `GET /v1/jobs/{id}` gives it. */
 export interface StoredJob {
@@ -13,6 +14,8 @@ export interface StoredJob {
   queue: string;
   type: string;
   state: string;
+  /** Of a completed job. `result_base64` stands in its place for bytes that are not UTF-8. */
+  result?: string;
   [field: string]: unknown;
 }
 
@@ -39,12 +42,22 @@ export class Removals {
     return this.#ask<StoredJob>('GET', pathOf(id, scope), undefined, 'key', false).catch(ifNotFound);
   }
 
+  async awaitEnd(id: string, scope: Record<string, string>, waitMs: number): Promise<StoredJob | undefined> {
+    if (!(waitMs >= 0)) throw new NotDone('invalid', `waitMs must be a number from 0, got ${waitMs}`);
+    const deadline = performance.now() + waitMs;
+    let job = await this.lookUp(id, scope);
+    for (let left = waitMs; job && !hasEnded(job) && left > 0; left = deadline - performance.now()) {
+      job = await this.lookUp(id, { ...scope, key: job.key, wait_ms: `${Math.ceil(Math.min(left, WAIT_MS))}` });
+    }
+    return job;
+  }
+
   async cancel(id: string, scope: Record<string, string>, key: string | undefined): Promise<boolean> {
     if (key !== undefined)
       return Boolean(await this.#ask('DELETE', pathOf(id, { ...scope, key }), undefined, 'key', true).catch(ifNotFound));
     for (;;) {
       const job = await this.lookUp(id, scope);
-      if (!job || job.state === 'dead' || job.key === key) return false;
+      if (!job || hasEnded(job) || job.key === key) return false;
       ({ key } = job);
       if (await this.cancel(id, scope, key)) return true;
     }
@@ -100,6 +113,8 @@ export class Removals {
     }
   }
 }
+
+const hasEnded = ({ state }: StoredJob): boolean => ['dead', 'completed', 'cancelled'].includes(state);
 
 /** A misspelt field would widen a removal. */
 export function refuseUnknown(fields: object): void {

@@ -12,6 +12,8 @@ const EXTENSION_MS_MAX = 12 * 3_600_000;
 /** More than a node keeps of an error's two ends. */
 const ERROR_END_CHARS = 2000;
 
+const RESULT_BYTES_MAX = 64 << 10;
+
 /** Higher ones go first within a type and within a shared limit. */
 export type Priority = 'high' | 'normal' | 'low';
 
@@ -35,6 +37,8 @@ export interface Job {
    * Returning after that does not complete the job.
    */
   readonly signal: AbortSignal;
+  /** Sets what a look-up shows under `keep_finished_ms` once the job is complete. Over 64 KiB, it throws a permanent failure. */
+  setResult(result: string | Uint8Array): void;
 }
 
 export type Handler = (job: Job) => unknown;
@@ -68,6 +72,7 @@ export class Run {
   #stale = false;
   #watched = false;
   #renewing = false;
+  #completion: Outcome = { action: 'complete' };
   /** Only a renewal keeps a job from expiring half done. */
   owesStart: boolean;
 
@@ -118,9 +123,10 @@ export class Run {
     if (this.#ended) return endTurn(this.delivery.lease);
     this.#overrun = timer(() => this.#overran(), this.delivery.max_run_ms);
     this.#watchLeaseEnd();
-    let outcome: Outcome = { action: 'complete' };
+    let outcome: Outcome;
     try {
       if (types.isGeneratorObject(await handler(this.#job()))) throw new TypeError('a handler must not be a generator');
+      outcome = this.#completion;
     } catch (thrown) {
       outcome = outcomeOf(thrown);
     }
@@ -159,6 +165,9 @@ export class Run {
       headers,
       orderKey: this.delivery.order_key,
       sequence: this.delivery.sequence,
+      setResult: (result) => {
+        this.#completion = completionWith(result);
+      },
       // Node.js makes a signal when it is first asked for, which costs more than the rest of a run.
       get signal() {
         return watch();
@@ -227,6 +236,15 @@ export class Run {
 }
 
 const timer = (action: () => void, ms: number) => setTimeout(action, Math.min(Math.max(ms, 1), TIMER_MS_MAX));
+
+function completionWith(result: string | Uint8Array): Outcome {
+  const isText = typeof result === 'string';
+  if (!isText && !(result instanceof Uint8Array)) throw JobFailure.permanent('result must be a string or a Uint8Array');
+  const bytes = Buffer.byteLength(result);
+  if (bytes > RESULT_BYTES_MAX) throw JobFailure.permanent(`result must be at most ${RESULT_BYTES_MAX} bytes, got ${bytes}`);
+  if (isText && /\p{Surrogate}/u.test(result)) throw JobFailure.permanent('result must be valid Unicode');
+  return { action: 'complete', ...(isText ? { result } : { result_base64: Buffer.from(result).toString('base64') }) };
+}
 
 function outcomeOf(thrown: unknown): Outcome {
   try {

@@ -13,7 +13,7 @@ const selection = ({ queue, type, tenant, from_ms = 0, to_ms }) => ({
 const verbs = {
   enqueue: async ({ delay_ms, expires_in_ms, if_running, order_key, ...job }) =>
     (await client.enqueue({ ...job, delayMs: delay_ms, expiresInMs: expires_in_ms, ifRunning: if_running, orderKey: order_key })).status,
-  look: ({ id, queue, order_key }) => client.lookUp(id, { queue, orderKey: order_key }),
+  look: ({ id, queue, order_key, wait_ms }) => client.lookUp(id, { queue, orderKey: order_key, waitMs: wait_ms }),
   cancel: async ({ id, queue, key, order_key }) => Number(await client.cancel(id, { queue, key, orderKey: order_key })),
   purge: (form) => client.purge(selection(form)),
   delete: (form) => client.deleteDead(selection(form)),

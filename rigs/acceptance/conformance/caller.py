@@ -22,7 +22,7 @@ def call(verb: str, form: dict[str, Any]) -> object:
             times = {name: form.pop(f"{name}_ms") / 1000 for name in ("delay", "expires_in") if f"{name}_ms" in form}
             return client.enqueue(**form, **times).status
         case "look":
-            return client.look_up(**form)
+            return client.look_up(wait=form.pop("wait_ms") / 1000, **form)
         case "cancel":
             return int(client.cancel(**form))
         case _:

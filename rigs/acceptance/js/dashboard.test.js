@@ -48,6 +48,19 @@ test('it finds one type among 4,000, says why it waits, and pauses it', async ()
   assert.equal((await call('GET', `policies/${queue}/board.type3999`)).paused, true);
 });
 
+test('a finished job shows its result as text, and cannot be cancelled', async () => {
+  await call('PUT', 'policies/kept/*', { keep_finished_ms: 600_000 });
+  await call('POST', 'jobs', { jobs: [{ id: 'kept-job', queue: 'kept', type: 't' }] });
+  const { jobs } = await call('POST', 'leases', { queue: 'kept' });
+  await call('POST', 'outcomes', { outcomes: [{ lease: jobs[0].lease, action: 'complete', result: markup }] });
+  await page.getByLabel('Job ID').fill('kept-job');
+  await page.keyboard.press('Enter');
+  await page.locator('#job[open]').getByText('completed').waitFor();
+  assert.equal(await page.locator('#job pre').textContent(), markup);
+  assert.ok(await page.locator('#job-action').isHidden());
+  await page.keyboard.press('Escape');
+});
+
 test('a job is looked up, and its text stays text', async () => {
   await page.getByLabel('Job ID').fill(markup);
   await page.keyboard.press('Enter');

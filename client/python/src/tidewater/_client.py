@@ -168,9 +168,12 @@ class Tidewater:
         parts.workers.append(worker)
         return worker
 
-    def look_up(self, id: str, *, queue: str = "default", order_key: str | None = None) -> Json | None:
-        """The queue's unfinished job with this ID, or else its latest dead one, as the HTTP API gives it."""
-        return self._own_parts().removals.look_up(id, _scope(queue, order_key))
+    def look_up(self, id: str, *, queue: str = "default", order_key: str | None = None, wait: float = 0) -> Json | None:
+        """The queue's unfinished job with this ID, or else its latest dead or finished one, as the HTTP API gives it.
+
+        It waits up to `wait` seconds for the job to finish or die. A finished one needs `keep_finished_ms`.
+        """
+        return self._own_parts().removals.await_end(id, _scope(queue, order_key), wait)
 
     def cancel(self, id: str, *, queue: str = "default", order_key: str | None = None, key: str | None = None) -> bool:
         """Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none."""

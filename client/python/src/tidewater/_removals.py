@@ -10,6 +10,9 @@ from ._nodes import Nodes, pause_s
 
 # Well within the time for which a reply is awaited.
 RUN_MS = 2000
+WAIT_S = 10
+
+ENDED = ("dead", "completed", "cancelled")
 
 AFTER_EVERY_JOB_MS = 2**53 - 1
 
@@ -24,10 +27,20 @@ class Removals:
     def look_up(self, job_id: str, scope: dict[str, str]) -> Json | None:
         return self._ask_about("GET", job_id, scope)
 
+    def await_end(self, job_id: str, scope: dict[str, str], wait: float) -> Json | None:
+        if not wait >= 0:
+            raise NotDone("invalid", f"wait must be a number from 0, got {wait}")
+        deadline, left = time.monotonic() + wait, wait
+        job = self.look_up(job_id, scope)
+        while job and job["state"] not in ENDED and left > 0:
+            job = self.look_up(job_id, {**scope, "key": job["key"], "wait_ms": str(millis(min(left, WAIT_S)))})
+            left = deadline - time.monotonic()
+        return job
+
     def cancel(self, job_id: str, scope: dict[str, str], key: str | None) -> bool:
         if key is not None:
             return self._ask_about("DELETE", job_id, {**scope, "key": key}) is not None
-        while (job := self.look_up(job_id, scope)) and job["state"] != "dead" and job["key"] != key:
+        while (job := self.look_up(job_id, scope)) and job["state"] not in ENDED and job["key"] != key:
             key = job["key"]
             if self.cancel(job_id, scope, key):
                 return True

@@ -10,7 +10,7 @@ import time
 import traceback
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Literal
 
@@ -26,6 +26,8 @@ ERROR_END_CHARS = 2000
 
 # A policy may grant more at first than an extension can.
 EXTENSION_MS_MAX = 12 * 3_600_000
+
+RESULT_BYTES_MAX = 64 << 10
 
 Priority = Literal["high", "normal", "low"]
 
@@ -48,10 +50,21 @@ class Job:
     priority: Priority = "normal"
     order_key: str | None = None
     sequence: int | None = None
+    _result: Json = field(default_factory=dict, init=False, repr=False, compare=False)
 
     @property
     def text(self) -> str:
         return self.payload.decode()
+
+    def set_result(self, result: str | bytes) -> None:
+        """Sets what a look-up shows under `keep_finished_ms`. Over 64 KiB, it raises a permanent failure."""
+        try:
+            data = result.encode() if isinstance(result, str) else bytes(memoryview(result))
+        except (TypeError, UnicodeError):
+            raise JobFailure.permanent("result must be bytes or valid Unicode") from None
+        if len(data) > RESULT_BYTES_MAX:
+            raise JobFailure.permanent(f"result must be at most {RESULT_BYTES_MAX} bytes, got {len(data)}")
+        self._result["result_base64"] = base64.b64encode(data).decode()
 
 
 Handler = Callable[[Job], object]
@@ -113,13 +126,13 @@ class Run:
             return
         self._overrun_at = time.monotonic() + self._max_run_s
         watch(self)
-        outcome: Json = {"action": "complete"}
         try:
             result = handler(self.job)
             if inspect.isawaitable(result):
                 raise TypeError("a handler must not be async; call asyncio.run inside it")
             if inspect.isgenerator(result) or inspect.isasyncgen(result):
                 raise TypeError("a handler must not be a generator")
+            outcome = {"action": "complete", **self.job._result}
         except BaseException as raised:
             outcome = _outcome_of(raised)
         end_turn(self._lease)

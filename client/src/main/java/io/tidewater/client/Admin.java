@@ -16,6 +16,7 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +44,26 @@ public final class Admin {
     return lookUp(null, id);
   }
 
-  /** The queue's unfinished job with this ID, or else its latest dead one. Null is any queue. */
+  /**
+   * The queue's unfinished job with this ID, or else its latest that is dead, or has finished under
+   * {@code keep_finished_ms}. Null is any queue.
+   */
   public Optional<JobView> lookUp(@Nullable String queue, String id) {
     return engine.await(() -> async.lookUp(queue, id));
+  }
+
+  /**
+   * Likewise, but it waits for an unfinished job to finish or die. After the wait it gives the job
+   * as it then is. One that finishes without {@code keep_finished_ms} gives nothing.
+   */
+  public Optional<JobView> lookUp(@Nullable String queue, String id, Duration wait) {
+    return engine.await(() -> async.lookUp(queue, id, wait));
+  }
+
+  /** Likewise, for the job with this key, even if a later one has its ID. Null is any key. */
+  public Optional<JobView> lookUp(
+      @Nullable String queue, String id, @Nullable JobKey key, Duration wait) {
+    return engine.await(() -> async.lookUp(queue, id, key, wait));
   }
 
   /** Fails as {@code ambiguous}, and removes nothing, if several queues have such a job. */

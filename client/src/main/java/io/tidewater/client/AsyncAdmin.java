@@ -26,6 +26,7 @@ import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.Done;
 import io.tidewater.protocol.message.ControlRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,19 @@ public final class AsyncAdmin {
     Objects.requireNonNull(id, "id");
     return engine.call(
         core -> core.lookUp(queue, id).thenApply(job -> job.map(Compression::expand)));
+  }
+
+  public CompletableFuture<Optional<JobView>> lookUp(
+      @Nullable String queue, String id, Duration wait) {
+    return lookUp(queue, id, null, wait);
+  }
+
+  public CompletableFuture<Optional<JobView>> lookUp(
+      @Nullable String queue, String id, @Nullable JobKey key, Duration wait) {
+    Objects.requireNonNull(id, "id");
+    long millis = wait.toMillis();
+    return engine.call(core ->
+        core.lookUp(queue, id, key, millis, caller).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<Optional<JobView>> cancel(String id) {

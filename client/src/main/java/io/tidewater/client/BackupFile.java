@@ -64,7 +64,8 @@ final class BackupFile {
       @Extension(123) @Nullable Long heldUntilMillis,
       @Extension(204) @Nullable Long expiresFromMillis,
       @Extension(263) @Nullable Boolean snoozed,
-      @Extension(423) JobView.@Nullable Cause cause) {
+      @Extension(423) JobView.@Nullable Cause cause,
+      @Extension(859) JobView.@Nullable End end) {
     static Kept of(JobView view) {
       return new Kept(
           view.job(),
@@ -75,7 +76,8 @@ final class BackupFile {
           view.heldUntilMillis(),
           view.expiresFromMillis(),
           view.snoozed(),
-          view.cause());
+          view.cause(),
+          view.end());
     }
 
     JobView toView() {
@@ -93,7 +95,8 @@ final class BackupFile {
           expiresFromMillis,
           snoozed,
           cause,
-          null);
+          null,
+          end);
     }
   }
 

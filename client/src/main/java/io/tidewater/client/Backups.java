@@ -44,7 +44,7 @@ public final class Backups {
   /**
    * What a backup holds.
    *
-   * @param jobs unfinished jobs, dead letters and remembered IDs
+   * @param jobs unfinished jobs, dead letters, remembered IDs and the records of finished jobs
    * @param damaged jobs that were left out, as their only copy cannot be read
    */
   public record Summary(long jobs, long damaged) {}
@@ -93,9 +93,21 @@ public final class Backups {
         new BackupFile.Start(
             map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()));
 
-    Sweep sweep = new Sweep(Operation.EXPORT, Selections.all(), false);
-    long written = 0;
-    long damaged = 0;
+    Summary all = export(Operation.EXPORT, new Summary(0, 0), out, progress);
+    // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
+    if (map.hasFormat(5)) {
+      all = export(Operation.EXPORT_FINISHED, all, out, progress);
+    }
+    BackupFile.write(out, new BackupFile.End(all.jobs()));
+    return all;
+  }
+
+  private Summary export(
+      Operation operation, Summary before, OutputStream out, LongConsumer progress)
+      throws IOException {
+    Sweep sweep = new Sweep(operation, Selections.all(), false);
+    long written = before.jobs();
+    long damaged = before.damaged();
     for (String next = ""; next != null; ) {
       String cursor = next;
       JobPage page =
@@ -111,7 +123,7 @@ public final class Backups {
       progress.accept(written);
       next = page.cursor();
     }
-    BackupFile.write(out, new BackupFile.End(written));
+
     return new Summary(written, damaged);
   }
 

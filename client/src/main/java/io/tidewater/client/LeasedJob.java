@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.core.Lease;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeasedJob {
   private final Lease lease;
   private volatile @Nullable Job expanded;
+  private volatile byte @Nullable [] result;
 
   LeasedJob(Lease lease) {
     this.lease = lease;
@@ -89,6 +91,33 @@ public final class LeasedJob {
    */
   public boolean isLeaseLost() {
     return lease.isLost();
+  }
+
+  /**
+   * Sets what a look-up will show once the job is complete. It is kept only under {@code
+   * keep_finished_ms}.
+   *
+   * @throws JobFailure a permanent one, if it is over 64 KiB
+   */
+  public void setResult(byte[] bytes) {
+    String problem = Limits.checkResult(bytes.length);
+    if (problem != null) {
+      throw JobFailure.permanent(problem);
+    }
+    result = bytes.clone();
+  }
+
+  /** Likewise, as UTF-8. */
+  public void setResult(String text) {
+    String problem = Limits.checkUnicode("result", text);
+    if (problem != null) {
+      throw JobFailure.permanent(problem);
+    }
+    setResult(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  byte @Nullable [] result() {
+    return result;
   }
 
   boolean wasToldLost() {

@@ -96,6 +96,14 @@ public final class PolicyEdit {
     return this;
   }
 
+  /**
+   * A look-up shows a job, and its result, for so long after it has finished. Zero for not at all.
+   */
+  public PolicyEdit keepFinished(Duration time) {
+    set = set.withKeepFinished(time.toMillis());
+    return this;
+  }
+
   /** Makes these fields inherit again. */
   public PolicyEdit clear(PolicyChange.Field... fields) {
     cleared.addAll(List.of(fields));

@@ -253,7 +253,7 @@ final class Runs implements Subscription.Listener {
         stuck.remove(run);
       }
       if (failure == null) {
-        subscription().finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY);
+        subscription().complete(lease, run.job.result());
       } else {
         String error = String.valueOf(failure.getMessage());
         subscription().finish(lease, failure.action(), error, failure.retryInMillis());

@@ -273,6 +273,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
     private boolean hasRoom() {
       return inFlight.isEmpty()
+          || kind == Call.Kind.PATIENT
           || (!route.isInDoubt()
               && inFlightBytes < WINDOW_BYTES
               && window.room() > 0

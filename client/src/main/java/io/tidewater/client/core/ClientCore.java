@@ -6,6 +6,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
@@ -55,6 +56,7 @@ public final class ClientCore {
   private final Settlements workerOutcomes;
   private final Settlements timedOutcomes;
   private final ShardCalls shardCalls;
+  private final ShardCalls endWaits;
   private final ControlCalls controlCalls;
   private final MapWatch mapWatch;
   private final Polls polls;
@@ -84,7 +86,8 @@ public final class ClientCore {
     enqueues = new Enqueues(cluster, timeoutMillis);
     workerOutcomes = new Settlements(cluster, Scheduler.NEVER);
     timedOutcomes = new Settlements(cluster, timeoutMillis);
-    shardCalls = new ShardCalls(cluster, timeoutMillis);
+    shardCalls = new ShardCalls(cluster, timeoutMillis, Call.Kind.PROMPT);
+    endWaits = new ShardCalls(cluster, EndWait.PATIENCE_MILLIS, Call.Kind.PATIENT);
     controlCalls = new ControlCalls(cluster, timeoutMillis);
     mapWatch = new MapWatch(cluster, timeoutMillis);
     polls = new Polls(cluster, timedOutcomes);
@@ -92,7 +95,14 @@ public final class ClientCore {
     sweeps = new Sweeps(cluster, shardCalls, bounds);
     parts.addAll(
         List.of(
-            polls, enqueues, workerOutcomes, timedOutcomes, shardCalls, controlCalls, mapWatch));
+            polls,
+            enqueues,
+            workerOutcomes,
+            timedOutcomes,
+            shardCalls,
+            endWaits,
+            controlCalls,
+            mapWatch));
   }
 
   /** What a job counts for in batches and buffers: no less than its size on the wire. */
@@ -176,6 +186,27 @@ public final class ClientCore {
   /** With no queue, it fails as {@code ambiguous} if several have the ID. */
   public CompletableFuture<Optional<JobView>> lookUp(@Nullable String queue, String id) {
     return shardCalls.lookUp(queue, id, true);
+  }
+
+  /**
+   * Likewise, but an unfinished job is shown only once it has finished or died, or after the wait.
+   */
+  public CompletableFuture<Optional<JobView>> lookUp(
+      @Nullable String queue, String id, @Nullable JobKey only, long waitMillis, Caller caller) {
+    if (waitMillis == 0 && only == null) {
+      return lookUp(queue, id);
+    }
+    return (cluster.topology().map().hasFormat(5) ? topology() : refreshTopology())
+        .thenCompose(map -> {
+          String problem = Limits.checkRange("wait_ms", waitMillis, 0, Limits.DELAY_MILLIS_MAX);
+          problem = problem != null ? problem : map.lacksFormat("a look-up with wait_ms or a key");
+          if (problem != null) {
+            return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
+          }
+          var wait = new EndWait(scheduler, shardCalls, endWaits, id, waitMillis, caller);
+          wait.start(queue, only);
+          return wait.result;
+        });
   }
 
   /** Gives the job that was removed, or nothing if no unfinished job has the ID. */

@@ -50,7 +50,9 @@ final class HeldOutcomes {
     for (Held each : held) {
       long millis = scheduler.now() - each.sinceMillis;
       report.accept(
-          each.lease, new Outcome(each.outcome.lease(), Outcome.Action.COMPLETE, "", millis));
+          each.lease,
+          new Outcome(each.outcome.lease(), Outcome.Action.COMPLETE, "", millis)
+              .withResult(each.outcome.result()));
     }
     held.clear();
   }

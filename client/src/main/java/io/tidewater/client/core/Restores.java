@@ -84,6 +84,7 @@ public final class Restores {
     for (long bytes = 0; count < jobs.size() && bytes < REQUEST_BYTES; count++) {
       JobView view = jobs.get(count).view;
       bytes += view.job().weightBytes() + 3L * view.lastError().length();
+      bytes += view.end() == null || view.end().result() == null ? 0 : view.end().result().length;
     }
     long[] serials = jobs.stream().limit(count).mapToLong(Numbered::serial).toArray();
     List<JobView> views = jobs.stream().limit(count).map(Numbered::view).toList();

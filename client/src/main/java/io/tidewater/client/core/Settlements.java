@@ -152,7 +152,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
   @Override
   int bytesOf(Pending pending) {
-    return 256 + 3 * pending.outcome.error().length();
+    return 256 + 3 * pending.outcome.error().length() + pending.outcome.resultBytes();
   }
 
   @Override

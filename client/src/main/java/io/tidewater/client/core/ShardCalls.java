@@ -40,8 +40,8 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
     }
   }
 
-  ShardCalls(Cluster cluster, long timeoutMillis) {
-    super(cluster, new InFlight<>(cluster, timeoutMillis), Call.Kind.PROMPT, SEARCH_ROUND_MILLIS);
+  ShardCalls(Cluster cluster, long timeoutMillis, Call.Kind kind) {
+    super(cluster, new InFlight<>(cluster, timeoutMillis), kind, SEARCH_ROUND_MILLIS);
   }
 
   /** Asks the shard that owns the hash, as often as it takes. */
@@ -62,7 +62,13 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
   }
 
   /** With no queue, it looks in all that the caller may see. */
-  CompletableFuture<Optional<JobView>> lookUp(@Nullable String queue, String id, boolean withDead) {
+  CompletableFuture<Optional<JobView>> lookUp(
+      @Nullable String queue, String id, boolean withEnded) {
+    return lookUp(queue, id, withEnded, null);
+  }
+
+  CompletableFuture<Optional<JobView>> lookUp(
+      @Nullable String queue, String id, boolean withEnded, @Nullable JobKey only) {
     String problem = Limits.checkId(id);
     if (problem == null && queue != null) {
       problem = Limits.checkName("queue", queue);
@@ -72,7 +78,9 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
         ? CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false))
         : ask(
                 JobKey.hashOf(id),
-                (request, shard) -> new ShardRequest.Lookup(request, shard, queues, id, withDead))
+                (request, shard) ->
+                    new ShardRequest.Lookup(
+                        request, shard, queues, id, withEnded, withEnded ? true : null, only))
             .thenApply(ShardCalls::firstJob);
   }
 

@@ -117,9 +117,18 @@ public final class Subscription implements Part {
 
   /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
   public void finish(Lease lease, Outcome.Action action, String error, long millis) {
+    finish(lease, new Outcome(lease.delivery().lease(), action, error, millis));
+  }
+
+  /** Likewise, for a completion. */
+  public void complete(Lease lease, byte @Nullable [] result) {
+    finish(lease, Outcome.of(lease.delivery().lease(), Outcome.Action.COMPLETE).withResult(result));
+  }
+
+  private void finish(Lease lease, Outcome outcome) {
     if (running.remove(lease)) {
       suspects.ended(lease);
-      held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
+      held.add(lease, outcome, running);
       startExcess();
       feeds.slotFreed(lease);
     }

@@ -25,6 +25,14 @@ public record ClusterStats(
     return salvaged == null ? 0 : salvaged;
   }
 
+  /** One copy of each, as the leaders have them. */
+  public NodeStats.Finished finished() {
+    return NodeStats.Finished.sum(
+        nodes.stream()
+            .flatMap(node -> node.replicas().stream())
+            .filter(NodeStats.Replica::leading));
+  }
+
   /** Cluster time, by which the jobs' times are to be read. */
   public long timeMillis() {
     return nodes.stream().mapToLong(NodeStats::timeMillis).max().orElse(0);

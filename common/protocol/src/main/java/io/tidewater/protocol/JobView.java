@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A job and where it stands.
  *
  * @param attempts how many have been charged, a recorded lease included
- * @param atMillis when it is due, its recorded lease ends, it died, or its ID is forgotten
+ * @param atMillis when it is due, its recorded lease ends, it died or finished, or its ID is
+ *     forgotten
  * @param heldUntilMillis only for a restore: the end of a snooze or a backoff, which the delay of a
  *     later payload may outlast; or when a salvaged dead letter was due
  * @param expiresFromMillis only for a restore: what its expiry counts from, if not {@code atMillis}
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause why a dead letter died. Earlier releases and their backups do not say
  * @param behind set if other jobs of its order key come first. In a look-up it is the ID of the
  *     first of them, and elsewhere empty
+ * @param end set if it has finished. Its payload and headers are then gone
  */
 public record JobView(
     JobKey key,
@@ -27,9 +29,25 @@ public record JobView(
     @Extension(value = 203, advisory = true) @Nullable Long expiresFromMillis,
     @Extension(value = 262, advisory = true) @Nullable Boolean snoozed,
     @Extension(value = 422, advisory = true) @Nullable Cause cause,
-    @Extension(value = 707, advisory = true) @Nullable String behind) {
+    @Extension(value = 707, advisory = true) @Nullable String behind,
+    @Extension(853) @Nullable End end) {
+  /**
+   * What is known of a finished job's end, besides its time.
+   *
+   * @param run null if it was cancelled, or its outcome went straight to its shard, as when its
+   *     dispatcher was lost
+   */
+  public record End(long keptUntilMillis, @Nullable LastRun run, byte @Nullable [] result) {}
+
+  /** A job that is {@code COMPLETED} or {@code CANCELLED}. */
+  public static JobView finished(
+      JobKey key, Job job, State state, int attempts, long atMillis, String lastError, End end) {
+    return new JobView(
+        key, job, state, attempts, atMillis, lastError, null, null, null, null, null, end);
+  }
+
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
-    this(key, job, state, attempts, atMillis, lastError, null, null, null, null, null);
+    this(key, job, state, attempts, atMillis, lastError, null, null, null, null, null, null);
   }
 
   public JobView(
@@ -40,7 +58,19 @@ public record JobView(
       long atMillis,
       String lastError,
       @Nullable Long heldUntilMillis) {
-    this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null, null, null, null);
+    this(
+        key,
+        job,
+        state,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   public JobView withJob(Job changed) {
@@ -55,7 +85,8 @@ public record JobView(
         expiresFromMillis,
         snoozed,
         cause,
-        behind);
+        behind,
+        end);
   }
 
   public JobView withState(State shown) {
@@ -70,7 +101,8 @@ public record JobView(
         expiresFromMillis,
         snoozed,
         cause,
-        behind);
+        behind,
+        end);
   }
 
   public JobView withLastError(String error) {
@@ -85,7 +117,8 @@ public record JobView(
         expiresFromMillis,
         snoozed,
         cause,
-        behind);
+        behind,
+        end);
   }
 
   public JobView withCause(Cause why) {
@@ -100,7 +133,8 @@ public record JobView(
         expiresFromMillis,
         snoozed,
         why,
-        behind);
+        behind,
+        end);
   }
 
   public JobView blockedBehind(String id) {
@@ -115,7 +149,8 @@ public record JobView(
         expiresFromMillis,
         snoozed,
         cause,
-        id);
+        id,
+        end);
   }
 
   /** Whether it waits for its turn among the jobs of its order key, whatever its state says. */
@@ -142,6 +177,8 @@ public record JobView(
     DISPATCHED,
     LEASED,
     DEAD,
-    REMEMBERED
+    REMEMBERED,
+    COMPLETED,
+    CANCELLED
   }
 }

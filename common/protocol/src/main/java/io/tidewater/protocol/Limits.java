@@ -11,6 +11,7 @@ public final class Limits {
   public static final int ID_BYTES_MAX = 256;
   public static final int NAME_BYTES_MAX = 128;
   public static final int PAYLOAD_BYTES_MAX = 1 << 20;
+  public static final int RESULT_BYTES_MAX = 64 << 10;
   public static final int HEADERS_MAX = 16;
 
   /** What headers may take beside any payload. They may also take what a payload leaves. */
@@ -157,12 +158,24 @@ public final class Limits {
     if (outcome.action() == Outcome.Action.EXPIRE) {
       return "action must not be EXPIRE, which only the server decides";
     }
+    if (outcome.result() != null && outcome.action() != Outcome.Action.COMPLETE) {
+      return "result goes only with the action complete";
+    }
+    if (outcome.resultBytes() > RESULT_BYTES_MAX) {
+      return checkResult(outcome.resultBytes());
+    }
     if (outcome.millis() == Outcome.BY_POLICY) {
       return null;
     }
     return outcome.action() == Outcome.Action.EXTEND
         ? checkRange("lease_ms", outcome.millis(), 0, LEASE_MILLIS_MAX)
         : checkRange("retry_in_ms", outcome.millis(), 0, DELAY_MILLIS_MAX);
+  }
+
+  public static @Nullable String checkResult(int bytes) {
+    return bytes > RESULT_BYTES_MAX
+        ? "result must be at most " + RESULT_BYTES_MAX + " bytes, got " + bytes
+        : null;
   }
 
   /** Whether these headers may go with any payload, in any cluster format. */

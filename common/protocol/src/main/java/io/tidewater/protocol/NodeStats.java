@@ -2,6 +2,8 @@ package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,28 @@ public record NodeStats(
   }
 
   /**
+   * What is kept of finished jobs.
+   *
+   * @param dropped how many records went early for want of room, since the node started
+   */
+  public record Finished(long records, long bytes, long dropped) {
+    /** Over these replicas. */
+    public static Finished sum(Stream<Replica> replicas) {
+      return replicas
+          .map(Replica::finished)
+          .filter(Objects::nonNull)
+          .reduce(
+              new Finished(0, 0, 0),
+              (a, b) ->
+                  new Finished(a.records + b.records, a.bytes + b.bytes, a.dropped + b.dropped));
+    }
+  }
+
+  public Finished finished() {
+    return Finished.sum(replicas.stream());
+  }
+
+  /**
    * A replica here; shard 0 is the control group. {@code trouble} says for whom it waits and why.
    *
    * @param lastHash where the range of a leader ends, which a split changes before the map does
@@ -75,7 +99,8 @@ public record NodeStats(
       long dead,
       String trouble,
       @Extension(value = 453, advisory = true) @Nullable Long salvaged,
-      @Extension(value = 541, advisory = true) @Nullable Long lastHash) {
+      @Extension(value = 541, advisory = true) @Nullable Long lastHash,
+      @Extension(value = 857, advisory = true) @Nullable Finished finished) {
     public Replica(
         int shard,
         boolean leading,
@@ -84,7 +109,7 @@ public record NodeStats(
         long unfinished,
         long dead,
         String trouble) {
-      this(shard, leading, leader, term, unfinished, dead, trouble, null, null);
+      this(shard, leading, leader, term, unfinished, dead, trouble, null, null, null);
     }
 
     /** Those of the dead letters that a salvage has made. */

@@ -1,6 +1,6 @@
 package io.tidewater.protocol;
 
-/** The first three apply to dead jobs, and the others but {@code EXPORT} to unfinished ones. */
+/** The first three apply to dead jobs, and the others but the exports to unfinished ones. */
 public enum Operation {
   LIST_DEAD,
   REDRIVE,
@@ -9,10 +9,12 @@ public enum Operation {
   RETRY_NOW,
   /** Lists every job, whatever its state. */
   EXPORT,
-  LIST_WAITING;
+  LIST_WAITING,
+  /** Lists what is kept of finished jobs, whatever the selection. From cluster format 5. */
+  EXPORT_FINISHED;
 
   /** Whether it returns the jobs, and changes nothing. */
   public boolean lists() {
-    return this == LIST_DEAD || this == EXPORT || this == LIST_WAITING;
+    return this == LIST_DEAD || this == EXPORT || this == LIST_WAITING || this == EXPORT_FINISHED;
   }
 }

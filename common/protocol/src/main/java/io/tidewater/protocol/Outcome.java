@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     it would pass for a renewal, and on the release of a job that no handler has seen
  * @param onlyLengthens set on an extension whose worker may have given up on it, and made a later
  *     one. If it would shorten the lease it gets {@code UNKNOWN}. From cluster format 5
+ * @param result what a completion leaves for look-ups. It is kept only under {@code
+ *     keep_finished_ms}
  */
 public record Outcome(
     LeaseToken lease,
@@ -21,7 +23,8 @@ public record Outcome(
     String error,
     long millis,
     @Extension(value = 279, advisory = true) @Nullable Boolean precedesStart,
-    @Extension(475) @Nullable Boolean onlyLengthens) {
+    @Extension(475) @Nullable Boolean onlyLengthens,
+    @Extension(value = 852, advisory = true) byte @Nullable [] result) {
   public static final long BY_POLICY = -1;
 
   public Outcome {
@@ -34,15 +37,25 @@ public record Outcome(
 
   public Outcome(
       LeaseToken lease, Action action, String error, long millis, @Nullable Boolean precedesStart) {
-    this(lease, action, error, millis, precedesStart, null);
+    this(lease, action, error, millis, precedesStart, null, null);
   }
 
   public Outcome with(LeaseToken other) {
-    return new Outcome(other, action, error, millis, precedesStart, onlyLengthens);
+    return new Outcome(other, action, error, millis, precedesStart, onlyLengthens, result);
   }
 
   public Outcome onlyLengthening() {
-    return new Outcome(lease, action, error, millis, precedesStart, true);
+    return new Outcome(lease, action, error, millis, precedesStart, true, result);
+  }
+
+  public Outcome withResult(byte @Nullable [] bytes) {
+    return bytes == null && result == null
+        ? this
+        : new Outcome(lease, action, error, millis, precedesStart, onlyLengthens, bytes);
+  }
+
+  public int resultBytes() {
+    return result == null ? 0 : result.length;
   }
 
   /** {@code EXPIRE} comes only from a dispatcher. */

@@ -25,10 +25,11 @@ public record Policy(
     @Extension(83) @Nullable String limit,
     @Extension(84) @Nullable Long expiresInMillis,
     @Extension(value = 702, advisory = true) @Nullable Integer keyConcurrency,
-    @Extension(value = 750, advisory = true) @Nullable Long keepDeadMillis) {
+    @Extension(value = 750, advisory = true) @Nullable Long keepDeadMillis,
+    @Extension(value = 850, advisory = true) @Nullable Long keepFinishedMillis) {
   public static final Policy EMPTY =
       new Policy(
-          null, null, null, null, null, null, null, null, null, null, null, null, null, null);
+          null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
 
   /** The label of a queue's policy that holds its SQS retention period, in seconds. */
   private static final String RETENTION_LABEL = "sqs:MessageRetentionPeriod";
@@ -100,6 +101,10 @@ public record Policy(
     return Records.with(Policy.class, this, "keepDeadMillis", millis);
   }
 
+  public Policy withKeepFinished(@Nullable Long millis) {
+    return Records.with(Policy.class, this, "keepFinishedMillis", millis);
+  }
+
   /** This policy, with its gaps filled from another. */
   public Policy over(Policy base) {
     return new Policy(
@@ -116,6 +121,7 @@ public record Policy(
         limit != null ? limit : base.limit,
         expiresInMillis != null ? expiresInMillis : base.expiresInMillis,
         keyConcurrency != null ? keyConcurrency : base.keyConcurrency,
-        keepDeadMillis != null ? keepDeadMillis : base.keepDeadMillis);
+        keepDeadMillis != null ? keepDeadMillis : base.keepDeadMillis,
+        keepFinishedMillis != null ? keepFinishedMillis : base.keepFinishedMillis);
   }
 }

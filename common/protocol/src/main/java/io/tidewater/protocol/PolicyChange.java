@@ -58,7 +58,8 @@ public record PolicyChange(
     LIMIT,
     EXPIRES_IN_MS,
     KEY_CONCURRENCY,
-    KEEP_DEAD_MS
+    KEEP_DEAD_MS,
+    KEEP_FINISHED_MS
   }
 
   public PolicyChange(Policy set, List<Field> clear) {
@@ -107,7 +108,8 @@ public record PolicyChange(
             clear.contains(Field.LIMIT) ? null : old.limit(),
             clear.contains(Field.EXPIRES_IN_MS) ? null : old.expiresInMillis(),
             clearsLater(Field.KEY_CONCURRENCY) ? null : old.keyConcurrency(),
-            clearsLater(Field.KEEP_DEAD_MS) ? null : old.keepDeadMillis()));
+            clearsLater(Field.KEEP_DEAD_MS) ? null : old.keepDeadMillis(),
+            clearsLater(Field.KEEP_FINISHED_MS) ? null : old.keepFinishedMillis()));
   }
 
   private boolean clearsLater(Field field) {
@@ -116,6 +118,9 @@ public record PolicyChange(
 
   /** A setting that it names and that needs cluster format 5, if there is one. */
   public @Nullable String newSetting() {
+    if (set.keepFinishedMillis() != null || clear.contains(Field.KEEP_FINISHED_MS)) {
+      return "keep_finished_ms";
+    }
     if (set.keepDeadMillis() != null || clear.contains(Field.KEEP_DEAD_MS)) {
       return "keep_dead_ms";
     }
@@ -145,6 +150,8 @@ public record PolicyChange(
     problems.add(checkRange("remember_ms", set.rememberMillis(), 0, Limits.DELAY_MILLIS_MAX));
     problems.add(checkRange("expires_in_ms", set.expiresInMillis(), 1, Limits.DELAY_MILLIS_MAX));
     problems.add(checkRange("keep_dead_ms", set.keepDeadMillis(), 1, Limits.DELAY_MILLIS_MAX));
+    problems.add(
+        checkRange("keep_finished_ms", set.keepFinishedMillis(), 0, Limits.DELAY_MILLIS_MAX));
     problems.add(checkPositive("rate_per_s", set.ratePerSecond()));
     problems.add(checkRange("concurrency", set.concurrency(), 1, Integer.MAX_VALUE));
     problems.add(checkPositive("weight", set.weight()));

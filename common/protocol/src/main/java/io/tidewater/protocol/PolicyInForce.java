@@ -21,7 +21,8 @@ public record PolicyInForce(
     @Nullable String limit,
     long expiresInMillis,
     @Extension(value = 703, advisory = true) @Nullable Integer keyConcurrencyIfSet,
-    @Extension(value = 751, advisory = true) @Nullable Long keepDeadMillis) {
+    @Extension(value = 751, advisory = true) @Nullable Long keepDeadMillis,
+    @Extension(value = 851, advisory = true) @Nullable Long keepFinishedMillisIfSet) {
   /** From a second to twelve hours: about 27 hours in all. */
   private static final List<Long> DEFAULT_RETRY_MILLIS =
       List.of(
@@ -50,7 +51,13 @@ public record PolicyInForce(
         policy.limit(),
         Objects.requireNonNullElse(policy.expiresInMillis(), 0L),
         policy.keyConcurrency(),
-        policy.keepDeadMillis());
+        policy.keepDeadMillis(),
+        policy.keepFinishedMillis());
+  }
+
+  /** How long a look-up shows a job after it has finished. */
+  public long keepFinishedMillis() {
+    return Objects.requireNonNullElse(keepFinishedMillisIfSet, 0L);
   }
 
   /** How many jobs of one order key may be leased at once. */

@@ -24,7 +24,8 @@ class PolicyTest {
             .withLimit("db")
             .withExpiry(9L)
             .withKeyConcurrency(10)
-            .withKeepDead(11L);
+            .withKeepDead(11L)
+            .withKeepFinished(12L);
 
     assertThat(policy)
         .isEqualTo(
@@ -42,6 +43,7 @@ class PolicyTest {
                 "db",
                 9L,
                 10,
-                11L));
+                11L,
+                12L));
   }
 }

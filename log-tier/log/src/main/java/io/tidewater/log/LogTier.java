@@ -20,6 +20,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.files.ScrubPace;
+import io.tidewater.log.store.finished.FinishedBudget;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.kept.KeptSegments;
@@ -62,6 +63,7 @@ public final class LogTier implements Component {
   private final Sizes sizes;
   private final Quota quota;
   private final KeptSegments kept;
+  private final FinishedBudget finished = new FinishedBudget();
   private final Storage storage;
   private final Salvage salvage;
   private final Departures departures;
@@ -106,7 +108,8 @@ public final class LogTier implements Component {
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
 
     departures = new Departures(platform);
-    quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
+    quota =
+        new Quota(platform, sizes, this::usage, finished::diskBytes, consensus, ballast, salvage);
     kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
     storage =
         new Storage(
@@ -120,6 +123,7 @@ public final class LogTier implements Component {
             kept,
             new CheckpointPace(platform.clock()),
             new ScrubPace(platform.clock()),
+            finished,
             salvage);
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover(salvage.neededCheckpoints());
@@ -337,6 +341,7 @@ public final class LogTier implements Component {
   public void tick() {
     kept.tick();
     quota.tick();
+    finished.trimTo(quota.finishedBytesMax());
     salvage.tick(groups, quota.room() == Room.EXHAUSTED);
     departures.tick(policies.topology());
     if (quota.isFull()) {

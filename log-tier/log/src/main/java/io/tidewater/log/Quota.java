@@ -12,6 +12,7 @@ import io.tidewater.log.store.files.Space;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,7 @@ final class Quota implements Space, SpaceAdmission {
   private final Platform platform;
   private final Sizes sizes;
   private final Supplier<Usage> usage;
+  private final LongSupplier finishedBytes;
   private final Consensus consensus;
   private final Ballast ballast;
   private final StatusRoom statusRoom;
@@ -47,6 +49,11 @@ final class Quota implements Space, SpaceAdmission {
   private long walBytesAtMeasure;
   private long setAsideBytesAtMeasure;
   private long statusBytes;
+
+  /**
+   * The records of finished jobs in the measured index. They make way for jobs, and count as room.
+   */
+  private long finishedBytesAtMeasure = -1;
 
   /** All that {@link Usage#statusBytes} has ever fallen, which the index may have gained. */
   private long flushedBytes;
@@ -77,6 +84,7 @@ final class Quota implements Space, SpaceAdmission {
       Platform platform,
       Sizes sizes,
       Supplier<Usage> usage,
+      LongSupplier finishedBytes,
       Consensus consensus,
       Ballast ballast,
       Salvage salvage)
@@ -84,6 +92,7 @@ final class Quota implements Space, SpaceAdmission {
     this.platform = platform;
     this.sizes = sizes;
     this.usage = usage;
+    this.finishedBytes = finishedBytes;
     this.consensus = consensus;
     this.ballast = ballast;
     this.salvage = salvage;
@@ -105,6 +114,10 @@ final class Quota implements Space, SpaceAdmission {
   }
 
   void tick() {
+    if (finishedBytesAtMeasure < 0) {
+      // The first measurement came before the shards were read.
+      finishedBytesAtMeasure = finishedBytes.getAsLong();
+    }
     // A write that draws on the ballast has found the disk full.
     boolean stale = !pinched && ballast.heldBytes() < measured.ballastBytes();
     if (!measuring && (stale || platform.clock().monotonicMillis() >= measureAtMillis)) {
@@ -113,6 +126,7 @@ final class Quota implements Space, SpaceAdmission {
       long walBytes = consensus.walBytes();
       long flushedSoFar = flushedBytes;
       long setAsideBytes = salvage.diskBytes();
+      long finishedBefore = finishedBytes.getAsLong();
       platform
           .background()
           .run(
@@ -126,6 +140,7 @@ final class Quota implements Space, SpaceAdmission {
                 walBytesAtMeasure = Math.min(walBytes, consensus.walBytes());
                 flushedBytesAtMeasure = flushedSoFar;
                 setAsideBytesAtMeasure = setAsideBytes;
+                finishedBytesAtMeasure = Math.max(finishedBefore, finishedBytes.getAsLong());
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
                 levelBallast();
               });
@@ -223,7 +238,10 @@ final class Quota implements Space, SpaceAdmission {
     long spareBytes = statusRoomBytes(used);
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
     long usualBytes = usualIndexBytes(used);
-    long swollenBytes = Math.max(0, measured.indexBytes() - sizes.reserveBytes() / 4 - usualBytes);
+    long swollenBytes =
+        Math.max(
+            0,
+            measured.indexBytes() - finishedBytesAtMeasure - sizes.reserveBytes() / 4 - usualBytes);
     // An index that errors have swollen shrinks only if it has room for a copy of them.
     spareBytes += swollenBytes;
     long indexBytes = usualBytes + swollenBytes + spareBytes;
@@ -236,6 +254,7 @@ final class Quota implements Space, SpaceAdmission {
             - indexBytes;
     long marginBytes = Math.min(sizes.reserveBytes() / 3, FILE_SYSTEM_RESERVE_BYTES_MAX);
     long onFileSystem = usableBytes(used) - ballastBytes() - spareBytes - marginBytes;
+    onFileSystem += Math.max(0, finishedBytesAtMeasure - sizes.finishedBytesMin());
     cramped |= Math.min(withinQuota - sizes.walBytes(), onFileSystem) <= used.hotBytes();
     cramped &= salvage.diskBytes() > 0;
     withinQuota -= walRoomBytes();
@@ -311,6 +330,15 @@ final class Quota implements Space, SpaceAdmission {
     return room == Room.EXHAUSTED
         ? 0
         : Math.max(1, freeBytes + (worthCompacting ? usage.get().garbageBytes() : 0));
+  }
+
+  /** What jobs leave free, less enough for records to be gone before jobs want their room. */
+  long finishedBytesMax() {
+    long least = sizes.finishedBytesMin();
+    return Math.clamp(
+        least + freeBytes - sizes.reserveBytes() / 2,
+        pinched ? 0 : least,
+        sizes.finishedBytesMax());
   }
 
   Room room() {

@@ -138,6 +138,7 @@ final class Replica implements StateMachine {
       return false;
     }
     return store.isBehindOnErrors()
+        || store.finished().isBehind()
         || (!context.quota().hasMemory() && isLargeShare(checkpointer.freeableBytes()));
   }
 
@@ -261,6 +262,7 @@ final class Replica implements StateMachine {
     checkpointer.tick();
     repair.tick();
     Changes.Range range = store.range();
+    store.finished().tick(range == null || range.strays() ? Long.MAX_VALUE : range.lastHash());
     if (range != null && range.damagedInEpoch() != null) {
       group.lacksStateFromBefore(range.damagedInEpoch());
     }
@@ -348,7 +350,8 @@ final class Replica implements StateMachine {
         store.deadCount(),
         trouble,
         salvaged == 0 ? null : salvaged,
-        openLeader().map(open -> open.hashRange().served().last()).orElse(null));
+        openLeader().map(open -> open.hashRange().served().last()).orElse(null),
+        store.finished().stats());
   }
 
   long ownedBytes() {

@@ -21,6 +21,16 @@ record Sizes(
     return Math.min(quotaBytes / 8, 2_000_000_000L);
   }
 
+  /** The part of the reserve that records of finished jobs have when jobs fill the quota. */
+  long finishedBytesMin() {
+    return reserveBytes / 8;
+  }
+
+  /** A look-up may have to try each of their tables, so they are bounded on a large disk too. */
+  long finishedBytesMax() {
+    return Math.min(quotaBytes / 8, 8_000_000_000L);
+  }
+
   /** How many senders a shard remembers before it spares the room. Each takes some 150 bytes. */
   int senders() {
     return Math.clamp(memoryBytes / 8_192, 1_024, 65_536);

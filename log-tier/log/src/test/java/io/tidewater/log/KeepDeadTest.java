@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.world.Host;
@@ -30,11 +31,20 @@ class KeepDeadTest {
 
     cluster.world.runFor(30_000);
     assertDead(1_500);
+    assertThat(agedOut()).isEqualTo(2_500);
     cluster.world.runFor(40_000);
     assertDead(0);
+    assertThat(agedOut()).isEqualTo(4_000);
     assertThat(cluster.enqueue("old-7"))
         .isEqualTo(
             rememberMillis > 0 ? EnqueueResult.Status.DUPLICATE : EnqueueResult.Status.SAVED);
+  }
+
+  private long agedOut() {
+    return cluster.hosts.stream()
+        .flatMap(host -> host.program().log.typeStats().stream())
+        .mapToLong(NodeStats.LogType::agedOut)
+        .sum();
   }
 
   private void assertDead(long letters) {

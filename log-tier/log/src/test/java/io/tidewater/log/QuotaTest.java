@@ -59,6 +59,7 @@ class QuotaTest {
                       platform,
                       Sizes.of(QUOTA_BYTES, 200_000),
                       () -> used,
+                      () -> 0,
                       node.consensus,
                       node.ballast,
                       new Salvage(

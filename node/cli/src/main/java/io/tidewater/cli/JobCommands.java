@@ -10,7 +10,9 @@ import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,7 +53,8 @@ final class JobCommands {
   @Command(
       name = "show",
       aliases = "get",
-      header = "Show the unfinished job with this ID, or else its latest dead one.")
+      header = "Show the unfinished job with this ID, or else its latest dead or finished one.",
+      description = "A finished job is shown only under the policy --keep-finished.")
   static final class Show extends ClientCommand {
     private static final int PAYLOAD_CHARS = 200;
 
@@ -60,21 +63,71 @@ final class JobCommands {
     @Option(names = "--payload", description = "Write just the payload's bytes.")
     private boolean payloadOnly;
 
+    @Option(
+        names = "--result",
+        description = "Write just the result's bytes. Fails unless the job has completed.")
+    private boolean resultOnly;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        description = "Wait so long for the job to finish or die.")
+    private Duration wait = Duration.ZERO;
+
     @Override
     boolean run(Tidewater client) throws IOException {
+      if (payloadOnly && resultOnly) {
+        throw UserError.misuse("give --payload or --result, not both");
+      }
       JobView view =
           client
               .admin()
-              .lookUp(target.queue, target.wholeId())
+              .lookUp(target.queue, target.wholeId(), wait)
               .orElseThrow(() ->
                   new UserError(
-                      "no unfinished or dead job has the ID " + Text.printable(target.id)));
-      if (payloadOnly) {
-        System.out.write(view.job().payload());
+                      "no unfinished or dead job has the ID "
+                          + Text.printable(target.id)
+                          + ", and no finished one is kept"));
+      if (payloadOnly || resultOnly) {
+        System.out.write(bytesOf(view));
         return !System.out.checkError();
       }
       output.print(JobForms.of(view), describe(view));
       return true;
+    }
+
+    private byte[] bytesOf(JobView view) {
+      JobView.End end = view.end();
+      if (payloadOnly ? end != null : view.state() != JobView.State.COMPLETED) {
+        throw new UserError(
+            "the job is "
+                + JobForms.stateOf(view)
+                + ", so it has no "
+                + (payloadOnly ? "payload" : "result"));
+      }
+      return end == null
+          ? view.job().payload()
+          : Objects.requireNonNullElse(end.result(), new byte[0]);
+    }
+
+    private static void addBytes(Table table, String name, byte[] bytes) {
+      boolean fits = bytes.length <= PAYLOAD_CHARS && JobForms.isUtf8(bytes);
+      table.add(
+          name,
+          fits
+              ? new String(bytes, StandardCharsets.UTF_8)
+              : "(" + Units.showBytes(bytes.length) + "; see --" + name + ")");
+    }
+
+    private static void addEnd(Table table, JobView.End end) {
+      if (end.run() != null) {
+        table.add("ran for", Units.showMillis(end.run().millis()));
+        table.add("worker", end.run().worker());
+      }
+      table.add("kept until", Instant.ofEpochMilli(end.keptUntilMillis()));
+      if (end.result() != null) {
+        addBytes(table, "result", end.result());
+      }
     }
 
     private static String describe(JobView view) {
@@ -102,6 +155,7 @@ final class JobCommands {
               case WAITING, DELAYED, DISPATCHED -> "due";
               case LEASED -> "lease ends";
               case DEAD -> "died";
+              case COMPLETED, CANCELLED -> "finished";
               case REMEMBERED -> "forgotten";
             };
         table.add(event, Instant.ofEpochMilli(view.atMillis()));
@@ -110,12 +164,11 @@ final class JobCommands {
         table.add("error", view.lastError());
       }
       job.headers().forEach((name, value) -> table.add("header", name + ": " + value));
-      boolean fits = job.payload().length <= PAYLOAD_CHARS && JobForms.isUtf8(job.payload());
-      table.add(
-          "payload",
-          fits
-              ? new String(job.payload(), StandardCharsets.UTF_8)
-              : "(" + Units.showBytes(job.payload().length) + "; see --payload)");
+      if (view.end() == null) {
+        addBytes(table, "payload", job.payload());
+      } else {
+        addEnd(table, view.end());
+      }
       return table.toString();
     }
   }

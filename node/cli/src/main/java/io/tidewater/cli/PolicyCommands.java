@@ -96,6 +96,9 @@ final class PolicyCommands {
       table.add(
           "keep-dead",
           policy.keepDeadMillis() == null ? "for ever" : Units.showMillis(policy.keepDeadMillis()));
+      table.add(
+          "keep-finished",
+          policy.keepFinishedMillis() == 0 ? "no" : Units.showMillis(policy.keepFinishedMillis()));
       table.add("key-concurrency", policy.keyConcurrency());
       table.add("weight", policy.weight());
       table.add("paused", policy.paused());
@@ -138,6 +141,7 @@ final class PolicyCommands {
             Map.entry("remember", PolicyChange.Field.REMEMBER_MS),
             Map.entry("expires-in", PolicyChange.Field.EXPIRES_IN_MS),
             Map.entry("keep-dead", PolicyChange.Field.KEEP_DEAD_MS),
+            Map.entry("keep-finished", PolicyChange.Field.KEEP_FINISHED_MS),
             Map.entry("rate", PolicyChange.Field.RATE_PER_S),
             Map.entry("concurrency", PolicyChange.Field.CONCURRENCY),
             Map.entry("key-concurrency", PolicyChange.Field.KEY_CONCURRENCY),
@@ -220,6 +224,12 @@ final class PolicyCommands {
     private @Nullable Duration keepDead;
 
     @Option(
+        names = "--keep-finished",
+        paramLabel = "DURATION",
+        description = "Let look-ups show a job and its result for so long after it finished.")
+    private @Nullable Duration keepFinished;
+
+    @Option(
         names = "--clear",
         split = ",",
         paramLabel = "SETTING",
@@ -243,7 +253,8 @@ final class PolicyCommands {
               limit,
               millis(expiresIn),
               keyConcurrency,
-              millis(keepDead));
+              millis(keepDead),
+              millis(keepFinished));
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
         throw UserError.misuse("say what to change, such as --retry 1s,1m or --rate 100");
       }

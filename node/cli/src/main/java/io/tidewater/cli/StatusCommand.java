@@ -108,6 +108,13 @@ final class StatusCommand extends ClientCommand {
               "Salvaged jobs that wait as dead letters, to be redriven or deleted: %,d",
               stats.salvagedCount()));
     }
+    if (stats.finished().dropped() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Records of finished jobs that went early for want of room: %,d",
+              stats.finished().dropped()));
+    }
     if (!stats.shardsMissing().isEmpty()) {
       lines.add(
           "The types leave out shards "

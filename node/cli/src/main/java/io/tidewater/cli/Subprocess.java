@@ -1,7 +1,9 @@
 package io.tidewater.cli;
 
+import io.tidewater.client.JobFailure;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.protocol.Limits;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,20 +32,29 @@ final class Subprocess {
   /** These empty two full pipes. Any more are a child's. */
   private static final int WRITES_AFTER_EXIT_MAX = 20;
 
+  /** Where the command's standard output goes. */
+  enum Output {
+    SHARED,
+    TO_ERRORS,
+    RESULT
+  }
+
   private final Process process;
+  private final ByteArrayOutputStream result = new ByteArrayOutputStream(0);
   private final AtomicLong writesBegun = new AtomicLong();
   private final AtomicLong writesEnded = new AtomicLong();
   private final List<Thread> pumps = new ArrayList<>();
   private volatile byte[] errorEnds = {};
 
   /**
-   * @param keepsOutput whether the command shares standard output, or else writes to standard error
+   * Starts the command.
+   *
    * @throws IOException if the command cannot be started
    */
-  Subprocess(List<String> command, LeasedJob job, boolean keepsOutput) throws IOException {
+  Subprocess(List<String> command, LeasedJob job, Output output) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.redirectOutput(
-        keepsOutput ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.PIPE);
+        output == Output.SHARED ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.PIPE);
     Map<String, String> environment = builder.environment();
     Map.of(
             "TIDEWATER_JOB_ID", job.id(),
@@ -69,7 +80,9 @@ final class Subprocess {
       }
     });
     pump(() -> copy(process.getErrorStream(), true));
-    if (!keepsOutput) {
+    if (output == Output.RESULT) {
+      pump(() -> keepResult(process.getInputStream()));
+    } else if (output == Output.TO_ERRORS) {
       pump(() -> copy(process.getInputStream(), false));
     }
   }
@@ -107,6 +120,25 @@ final class Subprocess {
       }
       errorEnds = Arrays.copyOf(all, Math.min(all.length, 2 * ERROR_END_BYTES));
     }
+  }
+
+  private void keepResult(InputStream pipe) throws IOException {
+    byte[] buffer = new byte[8 << 10];
+    for (int read; (read = pipe.read(buffer)) > 0; ) {
+      result.write(buffer, 0, result.size() > Limits.RESULT_BYTES_MAX ? 0 : read);
+    }
+  }
+
+  /** Throws a permanent failure if it is too long. */
+  byte[] result() throws InterruptedException {
+    drain();
+    if (result.size() > Limits.RESULT_BYTES_MAX) {
+      throw JobFailure.permanent(
+          "result must be at most "
+              + Limits.RESULT_BYTES_MAX
+              + " bytes, and the command wrote more");
+    }
+    return result.toByteArray();
   }
 
   /** Returns the exit code. An interrupt kills the command and whatever it has started. */

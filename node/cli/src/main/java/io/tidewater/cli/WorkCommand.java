@@ -92,6 +92,12 @@ final class WorkCommand extends ClientCommand {
       description = "How long running jobs get after SIGTERM (default: 30s).")
   private Duration grace = Duration.ofSeconds(30);
 
+  @Option(
+      names = "--result",
+      description =
+          "Its standard output is the job's result. More than 64 KiB makes a dead letter.")
+  private boolean hasResult;
+
   private final AtomicLong started = new AtomicLong();
   private final AtomicInteger running = new AtomicInteger();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -170,7 +176,13 @@ final class WorkCommand extends ClientCommand {
     }
     running.incrementAndGet();
     try {
-      Subprocess run = new Subprocess(command, job, !output.isJson());
+      Subprocess run =
+          new Subprocess(
+              command,
+              job,
+              hasResult
+                  ? Subprocess.Output.RESULT
+                  : output.isJson() ? Subprocess.Output.TO_ERRORS : Subprocess.Output.SHARED);
       int code = run.await();
       // The wait for its last output is no part of the run, which may have a time limit.
       var _ =
@@ -213,6 +225,9 @@ final class WorkCommand extends ClientCommand {
 
   private void settle(LeasedJob job, int code, Subprocess run) throws InterruptedException {
     if (code == 0) {
+      if (hasResult) {
+        job.setResult(run.result());
+      }
       return;
     }
     Duration snooze = snoozeCodes.get(code);

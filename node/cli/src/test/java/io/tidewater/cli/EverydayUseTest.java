@@ -83,6 +83,38 @@ class EverydayUseTest {
   }
 
   @Test
+  void aCommandsOutputIsItsResultUnlessThatIsTooLong() throws Exception {
+    run("policy", "set", "results", "--keep-finished", "1h").ok();
+    Run.on(
+            cluster,
+            "{\"id\":\"r1\",\"payload\":\"65536\"}\n{\"id\":\"r2\",\"payload\":\"65537\"}",
+            "enqueue",
+            "-q",
+            "results",
+            "-t",
+            "t")
+        .ok();
+    run(
+            "work",
+            "-q",
+            "results",
+            "--name",
+            "w",
+            "--count",
+            "2",
+            "--result",
+            "--",
+            "sh",
+            "-c",
+            "n=$(cat); yes | head -c $n")
+        .ok();
+    assertThat(run("job", "show", "r1", "--wait", "1m", "--result").ok())
+        .isEqualTo("y\n".repeat(32_768));
+    assertThat(run("job", "show", "r1").ok()).contains("completed", "see --result");
+    run("job", "show", "r2", "--result").failedWith("the job is dead");
+  }
+
+  @Test
   void aCommandGetsItsJobsTraceAndNoPartOfTheWorkers() throws Exception {
     run("enqueue", "-q", "traced", "-t", "t", "-p", "x", "--header", "traceparent=own").ok();
     String script = "echo $TRACEPARENT,$TRACESTATE";

@@ -53,7 +53,8 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
             case "duplicate" -> new Answer.Duplicate(null);
             default -> new Answer.Invalid();
           };
-      case Call.LookUp(Name name) -> HttpCalls.lookedUp(ask("look", formOf(name)));
+      case Call.LookUp(Name name, long waitMillis) ->
+          HttpCalls.lookedUp(ask("look", formOf(name).put("wait_ms", waitMillis)));
       case Call.Cancel(Name name, String key) -> count("cancel", formOf(name).put("key", key));
       case Call.Bulk(var sweep, var filter, boolean dryRun)
           when !dryRun

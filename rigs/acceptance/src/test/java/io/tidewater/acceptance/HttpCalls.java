@@ -36,7 +36,8 @@ final class HttpCalls implements RealDoor.Calls {
       case Call.Enqueue call -> resultOf("jobs", formOf(call));
       case Call.Poll call -> poll(call);
       case Call.Report call -> resultOf("outcomes", formOf(call));
-      case Call.LookUp(Name name) -> lookedUp(send("GET", pathOf(name), null));
+      case Call.LookUp(Name name, long waitMillis) ->
+          lookedUp(send("GET", pathOf(name) + "&wait_ms=" + waitMillis, null));
       case Call.Cancel(Name name, String key) ->
           new Answer.Count(
               send("DELETE", pathOf(name) + (key == null ? "" : "&key=" + key), null).has("id")
@@ -88,10 +89,11 @@ final class HttpCalls implements RealDoor.Calls {
   private static ObjectNode formOf(Call.Report call) {
     ObjectNode form = object().put("lease", call.offer().token());
     return switch (call.action()) {
-      case COMPLETE -> form.put("action", "complete");
+      case COMPLETE ->
+          form.put("action", "complete").put("result", call.text().isEmpty() ? null : call.text());
       case FAIL ->
-          form.put("action", "fail").put("error", call.error()).put("retry_in_ms", call.millis());
-      case BURY -> form.put("action", "fail").put("error", call.error()).put("permanent", true);
+          form.put("action", "fail").put("error", call.text()).put("retry_in_ms", call.millis());
+      case BURY -> form.put("action", "fail").put("error", call.text()).put("permanent", true);
       case EXTEND -> form.put("action", "extend").put("lease_ms", call.millis());
       case RELEASE -> form.put("action", "release").put("retry_in_ms", call.millis());
     };
@@ -106,6 +108,7 @@ final class HttpCalls implements RealDoor.Calls {
       case REMEMBER -> object().put("remember_ms", number);
       case EXPIRES -> object().put("expires_in_ms", number);
       case KEEP_DEAD -> object().put("keep_dead_ms", number);
+      case KEEP_FINISHED -> object().put("keep_finished_ms", number);
       case PAUSED -> object().put("paused", number == null ? null : number > 0);
       case CONCURRENCY -> object().put("concurrency", number);
       case KEY_CONCURRENCY -> object().put("key_concurrency", number);
@@ -240,18 +243,20 @@ final class HttpCalls implements RealDoor.Calls {
           case WAITING, DELAYED, BLOCKED, DISPATCHED -> "next_attempt_at_ms";
           case LEASED -> "lease_ends_at_ms";
           case DEAD -> "died_at_ms";
+          case COMPLETED, CANCELLED -> "finished_at_ms";
         };
     return new Answer.View(
         nameOf(job),
         job.get("type").asString(),
-        job.get("payload").asString(),
+        job.has("finished_at_ms") ? job.path("result").asString("") : job.get("payload").asString(),
         job.get("key").asString(),
         state,
         job.get("attempts").asInt(),
         job.path(time).asLong(0),
         job.path("error").asString(""),
         standingOf(job),
-        job.has("behind") ? nameOf(job, "behind") : null);
+        job.has("behind") ? nameOf(job, "behind") : null,
+        job.has("worker") ? job.get("worker").asString() : null);
   }
 
   private static Standing standingOf(JsonNode job) {

@@ -29,9 +29,12 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
     try {
       return switch (any) {
         case Call.Enqueue call -> enqueue(call);
-        case Call.LookUp(Name name) ->
+        case Call.LookUp(Name name, long waitMillis) ->
             new Answer.Jobs(
-                client.admin().lookUp(name.queue(), idOf(name)).stream()
+                client
+                    .admin()
+                    .lookUp(name.queue(), idOf(name), Duration.ofMillis(waitMillis))
+                    .stream()
                     .map(JavaCalls::viewOf)
                     .toList());
         case Call.Cancel(Name name, String key) ->
@@ -94,7 +97,11 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
     return new Answer.View(
         nameOf(view.job().queue(), view.job().id()),
         view.job().type(),
-        new String(view.job().payload(), UTF_8),
+        new String(
+            view.end() == null
+                ? view.job().payload()
+                : requireNonNullElse(view.end().result(), new byte[0]),
+            UTF_8),
         view.key().toString(),
         view.isBlocked() ? Answer.Shown.BLOCKED : Answer.Shown.valueOf(view.state().name()),
         view.attempts(),
@@ -103,7 +110,8 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
         new Standing(view.job().tenant(), view.job().priority().word()),
         view.behind() == null || view.behind().isEmpty()
             ? null
-            : nameOf(view.job().queue(), view.behind()));
+            : nameOf(view.job().queue(), view.behind()),
+        view.end() == null || view.end().run() == null ? null : view.end().run().worker());
   }
 
   private static String idOf(Name name) {

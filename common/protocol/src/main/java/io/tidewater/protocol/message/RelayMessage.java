@@ -2,6 +2,7 @@ package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
@@ -332,6 +333,7 @@ public sealed interface RelayMessage extends Message {
    * @param losses those with which a suspect's expired lease began, as its record may show fewer
    * @param leaseMillis the length with which an extended lease began
    * @param begun its worker has renewed the lease, or was given the job with no expiry
+   * @param run of a completion under {@code keep_finished_ms}
    */
   record Report(
       long id,
@@ -339,7 +341,18 @@ public sealed interface RelayMessage extends Message {
       boolean sharedLoss,
       @Extension(value = 150, advisory = true) @Nullable Integer losses,
       @Extension(value = 151, advisory = true) @Nullable Long leaseMillis,
-      @Extension(value = 211, advisory = true) @Nullable Boolean begun) {}
+      @Extension(value = 211, advisory = true) @Nullable Boolean begun,
+      @Extension(value = 854, advisory = true) @Nullable LastRun run) {
+    public Report(
+        long id,
+        Outcome outcome,
+        boolean sharedLoss,
+        @Nullable Integer losses,
+        @Nullable Long leaseMillis,
+        @Nullable Boolean begun) {
+      this(id, outcome, sharedLoss, losses, leaseMillis, begun, null);
+    }
+  }
 
   /** The report is durable ({@code OK}), or had no effect ({@code STALE}). */
   record Verdict(long id, Outcome.Status status) {}

@@ -80,10 +80,39 @@ public sealed interface ShardRequest extends Request {
    * It is rejected as {@code ambiguous} if several of the queues have such a job.
    *
    * @param queues where to look; empty for everywhere
+   * @param withFinished set if a job that has finished may be the latest. Earlier clients cannot
+   *     read one
+   * @param only the job that is meant, if not the latest
    */
   @Tag(14)
-  record Lookup(long requestId, int shard, List<String> queues, String id, boolean withDead)
-      implements ShardRequest {}
+  record Lookup(
+      long requestId,
+      int shard,
+      List<String> queues,
+      String id,
+      boolean withDead,
+      @Extension(value = 855, advisory = true) @Nullable Boolean withFinished,
+      @Extension(856) @Nullable JobKey only)
+      implements ShardRequest {
+    public Lookup(long requestId, int shard, List<String> queues, String id, boolean withDead) {
+      this(requestId, shard, queues, id, withDead, null, null);
+    }
+
+    public Lookup in(List<String> others) {
+      return new Lookup(requestId, shard, others, id, withDead, withFinished, only);
+    }
+  }
+
+  /**
+   * Answered by {@link ShardReply.Page} as soon as the job has finished or died, or else after the
+   * wait, with a count of 1. That is only a hint, which no majority has confirmed. From cluster
+   * format 5.
+   */
+  @Tag(850)
+  record AwaitEnd(long requestId, int shard, String queue, JobKey key, long waitMillis)
+      implements ShardRequest {
+    public static final long WAIT_MILLIS_MAX = 1_000;
+  }
 
   /**
    * Answered by {@link ShardReply.Page} with the unfinished job that was removed, if any.

@@ -25,6 +25,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.Histogram;
+import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
@@ -386,6 +387,10 @@ public final class Leases {
 
   /** The shard has taken the job back, or is no longer listening. */
   public void drop(Lease lease, long now) {
+    if (lease.running() && lease.wasSentToShard()) {
+      judge(lease, Action.COMPLETE, now);
+      vacate(lease, true, now);
+    }
     boolean ran = lease.running();
     if (ran) {
       lease.run().ignoreAsLoad();
@@ -427,6 +432,13 @@ public final class Leases {
       PendingReport report = extend(lease, endOf(lease, outcome, now));
       return repeat ? payForRepeat(report) : report;
     }
+    boolean isKept =
+        outcome.action() == Action.COMPLETE && lease.type().policy().keepFinishedMillis() > 0;
+    byte[] result = isKept ? outcome.result() : null;
+    if (result != null && !payForResult(lease.session(), result.length)) {
+      lease.markSentToShard();
+      return null;
+    }
     if (outcome.action() != Action.RELEASE) {
       runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
       lease.endStartClaim(true, now);
@@ -437,20 +449,39 @@ public final class Leases {
     if (outcome.action() == Action.COMPLETE) {
       lease.run().wasHeldBack(Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX) * Nanos.MILLI);
     }
-    stop(lease, outcome.action() == Action.COMPLETE, now);
-    uncount(lease, now);
-    lease.taker().removeLease(lease);
-    lease.taker().freeSlot();
-    agenda.refresh(lease.taker());
+    vacate(lease, outcome.action() == Action.COMPLETE, now);
     String error = outcome.error();
     int errorBytes = error.length() > ERROR_CHARS_PREPAID ? 2 * error.length() : 0;
     boolean paid = memory.tryTake(Use.LEASES, errorBytes);
     String kept = paid ? error : Excerpt.of(error, ERROR_CHARS_PREPAID);
     PendingReport report =
-        report(lease, new Outcome(lease.token(), outcome.action(), kept, outcome.millis()));
-    report.hold(paid ? errorBytes : 0);
+        report(
+            lease,
+            new Outcome(lease.token(), outcome.action(), kept, outcome.millis())
+                .withResult(result));
+    report.hold((paid ? errorBytes : 0) + report.outcome().resultBytes());
+    if (isKept) {
+      long heldMillis = Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX);
+      long millis = Math.max(0, (now - lease.startedAt()) / Nanos.MILLI - heldMillis);
+      report.describe(new LastRun(lease.taker().workerName(), millis));
+    }
     lease.awaitEnding(report);
     return report;
+  }
+
+  /** Ends a lease whose worker is done with the job. */
+  private void vacate(Lease lease, boolean completed, long now) {
+    stop(lease, completed, now);
+    uncount(lease, now);
+    lease.taker().removeLease(lease);
+    lease.taker().freeSlot();
+    agenda.refresh(lease.taker());
+  }
+
+  private boolean payForResult(Session session, int bytes) {
+    boolean paid = session.hasRoomForResult(bytes) && memory.tryTake(Use.LEASES, bytes);
+    session.countResult(paid ? bytes : 0);
+    return paid;
   }
 
   private static long endOf(Lease lease, Outcome extension, long now) {
@@ -596,6 +627,7 @@ public final class Leases {
     lease.session().reports().remove(report.id());
     lease.forget(report);
     memory.free(Use.LEASES, report.extraBytes());
+    lease.session().countResult(-report.outcome().resultBytes());
     report.answer(status);
   }
 }

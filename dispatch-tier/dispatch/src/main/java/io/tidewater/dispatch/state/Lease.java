@@ -46,6 +46,9 @@ public final class Lease extends HeldJob {
   /** Whether its job's last loss turned out to be no crash. */
   private boolean wasOnlyLate;
 
+  /** Its worker has completed the job, and was sent to the shard with the result. */
+  private boolean sentToShard;
+
   private final Run<Claim> run;
   private final Chain.Link<Lease> amongYoung = new Chain.Link<>(this);
   private final Chain.Link<Lease> atWorker = new Chain.Link<>(this);
@@ -224,6 +227,14 @@ public final class Lease extends HeldJob {
 
   boolean wasOnlyLate() {
     return wasOnlyLate;
+  }
+
+  public void markSentToShard() {
+    sentToShard = true;
+  }
+
+  public boolean wasSentToShard() {
+    return sentToShard;
   }
 
   public void markRecorded() {

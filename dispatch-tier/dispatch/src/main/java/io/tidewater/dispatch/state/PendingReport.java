@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class PendingReport {
   /** Whether it is an expiry for which another job may be to blame. */
   private boolean sharedLoss;
 
+  private @Nullable LastRun run;
   private int timesSent;
   private long firstSentAt;
   private @Nullable Waiter waiters;
@@ -66,7 +68,7 @@ public final class PendingReport {
     if (!isExtension) {
       boolean isSuspects = outcome.action() == Outcome.Action.EXPIRE && lease.isSuspect();
       return new Report(
-          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, begun);
+          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, begun, run);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
@@ -84,6 +86,10 @@ public final class PendingReport {
 
   public void hold(int moreBytes) {
     extraBytes += moreBytes;
+  }
+
+  public void describe(LastRun completed) {
+    run = completed;
   }
 
   public void setSharedLoss(boolean shared) {

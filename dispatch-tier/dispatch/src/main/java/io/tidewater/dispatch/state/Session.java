@@ -25,6 +25,9 @@ public final class Session {
   /** After this much silence, workers are sent to the shard with their outcomes. */
   private static final long OUT_OF_TOUCH = 3 * Nanos.SECOND;
 
+  /** A new round repeats all reports in one message. */
+  private static final int RESULT_BYTES_MAX = 8 << 20;
+
   private static final long[] NO_SEQUENCES = {};
 
   private final int shard;
@@ -54,6 +57,7 @@ public final class Session {
 
   private long creditBytes;
   private long creditBytesWanted;
+  private int resultBytes;
 
   /** Bytes of jobs received lately; it decays. */
   private long inflowBytes;
@@ -221,6 +225,14 @@ public final class Session {
   public void countCredit(long changeBytes) {
     creditBytes += changeBytes;
     Invariant.check(creditBytes >= 0, "a shard spends only the credit that it has", this);
+  }
+
+  public boolean hasRoomForResult(int bytes) {
+    return resultBytes + bytes <= RESULT_BYTES_MAX;
+  }
+
+  public void countResult(int changeBytes) {
+    resultBytes += changeBytes;
   }
 
   public void wantCredit(long bytes) {

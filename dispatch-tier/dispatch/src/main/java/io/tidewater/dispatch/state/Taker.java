@@ -110,6 +110,16 @@ public final class Taker {
     return tag;
   }
 
+  /** What its worker is called, or else where it is. */
+  public String workerName() {
+    if (tag == null) {
+      return worker.link().address();
+    }
+    return !tag.name().isEmpty()
+        ? tag.name()
+        : tag.address().isEmpty() ? worker.link().address() : tag.address();
+  }
+
   public Company company() {
     return poller != null ? poller : worker.company();
   }

@@ -87,6 +87,7 @@ public final class CatchUp {
       if ((hasMemory.getAsBoolean()
               && !store.isBehindOnErrors()
               && !store.sqsCalls().isBehind()
+              && !store.finished().isBehind()
               && !checkpointer.isBehindOnStatuses())
           || !hasAllJobs) {
         pass.ask(source, shard, shard, hasAllJobs, 0, false);

@@ -35,6 +35,7 @@ public sealed interface LogMessage extends Message {
    * @param firstHash jobs with lower hashes are left out
    * @param giveAway the child is nearly level, so the parent should stop serving its hashes
    * @param window so many pages may be on their way, counting this one
+   * @param finishedBelow the asker needs no record of a finished job below this; null for 0
    */
   @Tag(160)
   record PageRequest(
@@ -47,11 +48,22 @@ public sealed interface LogMessage extends Message {
       boolean wantJobs,
       long firstHash,
       boolean giveAway,
-      @Extension(value = 601, advisory = true) @Nullable Integer window)
+      @Extension(value = 601, advisory = true) @Nullable Integer window,
+      @Extension(858) @Nullable Long finishedBelow)
       implements LogMessage {
     PageRequest startingAt(long first) {
       return new PageRequest(
-          shard, asker, id, first, haveBelow, sinceIndex, wantJobs, firstHash, giveAway, window);
+          shard,
+          asker,
+          id,
+          first,
+          haveBelow,
+          sinceIndex,
+          wantJobs,
+          firstHash,
+          giveAway,
+          window,
+          finishedBelow);
     }
   }
 
@@ -63,7 +75,8 @@ public sealed interface LogMessage extends Message {
    * @param records those that the asker lacks
    * @param range the source's hashes at {@code place}
    * @param ending only with the page that reaches the source's last job
-   * @param notes the SQS sends of the numbers that the asker lacks, and with the ending all others
+   * @param notes the SQS sends of the numbers that the asker lacks, and with the ending all others.
+   *     Records of finished jobs come after the last job, and before the ending
    */
   @Tag(161)
   record Page(

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,9 @@ public final class PageSource {
                       .read(
                           lacksFrom,
                           draft.to,
-                          sends -> reply.accept(draft.finish(jobs, records, sends))));
+                          sends ->
+                              draft.readFinished(
+                                  () -> reply.accept(draft.finish(jobs, records, sends)))));
         });
   }
 
@@ -84,7 +87,10 @@ public final class PageSource {
     private final Checkpoint place;
     private final Changes.@Nullable Range range;
     private final long end;
+    private final long finishedEnd = store.finished().nextNumber();
     private long to;
+    private int bytesLeft;
+    private Note.@Nullable Ended finished;
 
     Draft(PageRequest request, Checkpoint place, Changes.@Nullable Range range, long end, long to) {
       this.request = request;
@@ -112,7 +118,26 @@ public final class PageSource {
                       : job.encodedBytes());
         }
       }
+      bytesLeft = (int) Math.max(pageBytes / 2, pageBytes - bytes);
       return jobs;
+    }
+
+    void readFinished(Runnable done) {
+      long from = Objects.requireNonNullElse(request.finishedBelow(), 0L);
+      if (to < end || !request.wantJobs() || from >= finishedEnd) {
+        done.run();
+        return;
+      }
+      store
+          .finished()
+          .read(
+              from,
+              bytesLeft,
+              hash -> hash >= request.firstHash(),
+              read -> {
+                finished = read;
+                done.run();
+              });
     }
 
     Page finish(List<JobRef> jobs, Map<Long, byte[]> loaded, List<Note.SqsSend> sends) {
@@ -141,9 +166,13 @@ public final class PageSource {
       List<Note> notes =
           new ArrayList<>(sends.stream().filter(send -> send.sequence() < to).toList());
       LogMessage.Ending ending = null;
-      if (to >= end) {
+      if (finished != null) {
+        notes.add(finished);
+      }
+      if (to >= end && (finished == null || finished.below() >= finishedEnd)) {
         Notes.Stored stored = store.notes().stored();
-        notes.addAll(stored.notes());
+        // Jobs may have finished since the read, and the asker must not pass over their records.
+        stored.notes().stream().filter(note -> !(note instanceof Note.Ended)).forEach(notes::add);
         notes.removeIf(note -> note instanceof Allowance && request.asker() != request.shard());
         ending =
             new LogMessage.Ending(

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.index.Bitmaps;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Platform;
@@ -73,7 +74,8 @@ final class Pass {
               wantJobs,
               firstHash,
               giveAway,
-              window > 1 ? (int) window : null);
+              window > 1 ? (int) window : null,
+              store.finished().nextNumber() == 0 ? null : store.finished().nextNumber());
       platform.network().send(node, asked);
     }
   }
@@ -106,7 +108,7 @@ final class Pass {
           Math.min(roundTripMillis, platform.clock().monotonicMillis() - askedAtMillis);
     }
     requestId = asked != null && asked.window() != null ? requestId : 0;
-    if (page.to() > from || page.ending() != null) {
+    if (page.to() > from || page.ending() != null || bringsFinished(page)) {
       retryAtMillis = Long.MIN_VALUE;
     }
     from = page.to();
@@ -118,6 +120,13 @@ final class Pass {
     RoaringBitmap gone = new Sequences(store).bitmap(page.from(), page.to());
     gone.andNot(Bitmaps.fromBytes(page.present()));
     return gone.stream().mapToLong(bit -> page.from() + bit).toArray();
+  }
+
+  private boolean bringsFinished(Page page) {
+    return page.notes() != null
+        && page.notes().stream()
+            .anyMatch(note ->
+                note instanceof Note.Ended ended && ended.below() > store.finished().nextNumber());
   }
 
   Checkpoint place() {

@@ -94,14 +94,23 @@ final class IdHolders {
     return policies.get().remembersAnyOf(job.name().queue());
   }
 
-  void cancel(JobRef job, String id, List<JobRef> sameId) {
+  /** Whether a cancellation leaves an epitaph, which takes the job's record. */
+  boolean keepsFinished(JobRef job) {
+    return policies.get().keepsFinished(job.name());
+  }
+
+  /** Without the record, as when that is damaged, it leaves no epitaph. */
+  void cancel(JobRef job, String id, @Nullable Job record, List<JobRef> sameId) {
     long heldUntil = sameId.stream().mapToLong(this::rememberedUntilMillis).max().orElse(0);
-    propose(job, cancellationOf(job, heldUntil), id, sameId);
+    Decision decision = propose(job, cancellationOf(job, heldUntil), id, sameId);
+    if (record != null) {
+      transitions.keepEpitaph(job, record, decision, null, null);
+    }
     removals.note(job);
     forgetStandIns(sameId);
   }
 
-  /** For a job whose ID no other record holds. */
+  /** For a job whose ID no other record holds. It leaves no epitaph. */
   void cancel(JobRef job) {
     transitions.apply(job, cancellationOf(job, 0));
     removals.note(job);

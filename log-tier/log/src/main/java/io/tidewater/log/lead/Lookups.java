@@ -7,6 +7,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.finished.Search;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -17,12 +18,14 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up and cancels jobs by ID. */
@@ -83,41 +86,92 @@ final class Lookups {
           List<JobRef> shown =
               jobs.stream()
                   .filter(job -> job.isUnfinished() || (request.withDead() && job.isDead()))
+                  .filter(job -> request.only() == null || job.key().equals(request.only()))
                   .toList();
           if (shown.stream().noneMatch(JobRef::isUnfinished)) {
             // This is all the answer that a repeated cancellation gets.
             call.answeredThrough(relay.get()::afterDrops);
           }
           removals.guard(call, JobKey.hashOf(request.id()));
-          List<String> queues = shown.stream().map(job -> job.name().queue()).distinct().toList();
-          if (queues.size() > 1) {
-            Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
-            proposals.afterCommit(() -> call.reply(ambiguous));
-          } else {
-            show(call, holderAmong(shown, jobs), request.id());
-          }
+          Set<String> queues =
+              shown.stream().map(job -> job.name().queue()).collect(Collectors.toSet());
+          boolean isSettled =
+              request.withFinished() == null
+                  || (request.queues().size() == 1
+                      && shown.stream().anyMatch(JobRef::isUnfinished));
+          Search search =
+              isSettled
+                  ? null
+                  : new Search(
+                      request.id(),
+                      request.queues(),
+                      request.only(),
+                      proposals.nextFinished(),
+                      clock.wallMillis());
+          show(
+              call,
+              queues.size() > 1 ? List.of() : holderAmong(shown, jobs),
+              request.id(),
+              views ->
+                  proposals.afterCommit(() ->
+                      findFinished(search, finished -> answer(call, queues, views, finished))));
         });
   }
 
+  private void findFinished(@Nullable Search search, Consumer<List<JobView>> done) {
+    if (search == null) {
+      done.accept(List.of());
+    } else {
+      store.finished().find(search, done);
+    }
+  }
+
+  /**
+   * {@code queues} have an unfinished or dead job with the ID, and {@code views} has it if that is
+   * one.
+   */
+  private static void answer(
+      Call call, Set<String> queues, List<JobView> views, List<JobView> finished) {
+    List<String> all =
+        Stream.concat(queues.stream(), finished.stream().map(view -> view.job().queue()))
+            .distinct()
+            .toList();
+    if (all.size() > 1) {
+      call.reply(new Refusal.Rejected(call.id(), "ambiguous", nameAll(all)));
+      return;
+    }
+    boolean showsFinished =
+        views.isEmpty() || (!finished.isEmpty() && follows(finished.getFirst(), views.getFirst()));
+    List<JobView> shown = showsFinished ? finished : views;
+    call.reply(new ShardReply.Page(call.id(), shown.size(), shown, new byte[0]));
+  }
+
+  /** Whether a finished job is a later one than a dead letter. A restored one has no number. */
+  private static boolean follows(JobView finished, JobView other) {
+    long sequence = finished.key().sequence();
+    return other.state() == JobView.State.DEAD
+        && (sequence == 0
+            ? finished.job().enqueuedAtMillis() > other.job().enqueuedAtMillis()
+            : sequence > other.key().sequence());
+  }
+
   /** A blocked job is shown with the ID of the one that it waits behind. */
-  private void show(Call call, List<CurrentJob> found, String id) {
+  private void show(Call call, List<CurrentJob> found, String id, Consumer<List<JobView>> done) {
     JobRef holder =
         found.isEmpty() || !found.getFirst().job().isBlocked()
             ? null
             : turns.holderBefore(found.getFirst().job());
-    if (holder == null) {
-      replyWithJobs(call, found, id, false, new byte[0]);
-      return;
-    }
     view(
         call,
         found,
         id,
         false,
-        views ->
-            readIdOf(
-                holder.sequence(),
-                ahead -> reply(call, List.of(views.getFirst().blockedBehind(ahead)), new byte[0])));
+        holder == null
+            ? done
+            : views ->
+                readIdOf(
+                    holder.sequence(),
+                    ahead -> done.accept(List.of(views.getFirst().blockedBehind(ahead)))));
   }
 
   /** Gives an empty one if the job has gone, or is damaged. */
@@ -148,6 +202,11 @@ final class Lookups {
   }
 
   void cancel(Call call, ShardRequest.Cancel request) {
+    cancel(call, request, Map.of());
+  }
+
+  /** {@code read} has the records that were read for an epitaph, which are empty if damaged. */
+  private void cancel(Call call, ShardRequest.Cancel request, Map<Long, Optional<Job>> read) {
     find(
         call,
         request.id(),
@@ -162,7 +221,24 @@ final class Lookups {
                       .toList(),
                   jobs);
           for (CurrentJob cancelled : found) {
-            idHolders.cancel(cancelled.job(), request.id(), jobs);
+            JobRef job = cancelled.job();
+            if (idHolders.keepsFinished(job) && !read.containsKey(job.sequence())) {
+              CurrentJob.load(
+                  proposals,
+                  reads,
+                  found,
+                  loaded ->
+                      cancel(
+                          call,
+                          request,
+                          Map.of(job.sequence(), Optional.ofNullable(loaded.get(job.sequence())))));
+              return;
+            }
+            idHolders.cancel(
+                job,
+                request.id(),
+                read.getOrDefault(job.sequence(), Optional.empty()).orElse(null),
+                jobs);
           }
           replyWithJobs(call, found, request.id(), false, new byte[0]);
         });
@@ -224,7 +300,7 @@ final class Lookups {
     view(call, jobs, knownId, exports, views -> reply(call, views, cursor));
   }
 
-  private void reply(Call call, List<JobView> views, byte[] cursor) {
+  void reply(Call call, List<JobView> views, byte[] cursor) {
     proposals.afterCommit(
         () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
   }

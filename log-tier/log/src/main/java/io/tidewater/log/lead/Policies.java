@@ -21,6 +21,7 @@ public final class Policies {
   private final Map<TypeName, Long> deadLetterKeeps = new HashMap<>();
   private final Map<String, Long> quotas = new HashMap<>();
   private final List<String> queuesWithQuota;
+  private final boolean keepsAnyFinished;
   private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
 
   public Policies(Topology topology) {
@@ -46,6 +47,9 @@ public final class Policies {
           }
         });
     queuesWithQuota = List.copyOf(quotas.keySet());
+    keepsAnyFinished =
+        topology.map().policies().values().stream()
+            .anyMatch(policy -> policy.keepFinishedMillis() != null);
   }
 
   public Topology topology() {
@@ -59,7 +63,8 @@ public final class Policies {
         policy.leaseMillis(),
         policy.rememberMillis(),
         policy.expiresInMillis(),
-        job.enqueuedAtMillis() + retentionMillis(job.name().queue()));
+        job.enqueuedAtMillis() + retentionMillis(job.name().queue()),
+        policy.keepFinishedMillis());
   }
 
   private long retentionMillis(String queue) {
@@ -79,6 +84,11 @@ public final class Policies {
     return queuesThatRemember.isEmpty()
         ? 0
         : topology.policyOf(name.queue(), name.type()).rememberMillis();
+  }
+
+  boolean keepsFinished(TypeName name) {
+    return keepsAnyFinished
+        && topology.policyOf(name.queue(), name.type()).keepFinishedMillis() > 0;
   }
 
   boolean remembersAnyOf(String queue) {

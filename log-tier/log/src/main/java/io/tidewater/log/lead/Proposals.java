@@ -9,6 +9,7 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
@@ -24,6 +25,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.Tenants;
@@ -84,6 +86,7 @@ public final class Proposals {
     final LongArrayList finished = new LongArrayList();
     final List<Changes.Mark> marks = new ArrayList<>();
     final List<Note> notes = new ArrayList<>();
+    final List<Finished> ended = new ArrayList<>();
     final List<Changes.OutcomeBlock> outcomes = new ArrayList<>();
     final List<Changes.Holders> holders = new ArrayList<>();
     final List<Fence> fences = new ArrayList<>();
@@ -118,6 +121,7 @@ public final class Proposals {
   private Changes.@Nullable Range range;
   private long nextSequence;
   private long lastOrderSequence;
+  private long nextFinished;
   private long successorsBelow;
   private long succeededBelow;
 
@@ -143,6 +147,7 @@ public final class Proposals {
     lookUpEndsAtNanos = clock.monotonicNanos();
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
+    nextFinished = store.finished().nextNumber();
     forgetWhoSucceedsWhom();
     range = store.range();
     notes = store.notes().copy(clock.monotonicMillis());
@@ -324,6 +329,27 @@ public final class Proposals {
     }
   }
 
+  /** Keeps the record of a finished job. It commits with the change before it. */
+  void keep(JobView finished) {
+    keep(finished, finished.key().sequence());
+  }
+
+  private void keep(JobView finished, long sequence) {
+    Finished record = Finished.of(nextFinished++, sequence, finished);
+    open().ended.add(record);
+    open().statusBytes += record.heapBytes();
+  }
+
+  void restoreFinished(JobView finished) {
+    sealIfFull();
+    keep(finished, 0);
+  }
+
+  /** The number of the next such record. */
+  long nextFinished() {
+    return nextFinished;
+  }
+
   void mark(Changes.Mark mark) {
     open().marks.add(mark);
     notes.apply(mark, clock.monotonicMillis());
@@ -386,7 +412,12 @@ public final class Proposals {
     long now = clock.monotonicMillis();
     changes.forEachResendRecord(
         mark -> notes.apply(mark, now), block -> outcomes.apply(block, now));
-    changes.notesOrNone().forEach(note -> notes.apply(note, now));
+    for (Note note : changes.notesOrNone()) {
+      notes.apply(note, now);
+      if (note instanceof Note.Ended ended) {
+        nextFinished = Math.max(nextFinished, ended.below());
+      }
+    }
     lastOrderSequence = notes.numberedBelow();
     range = changes.range();
   }
@@ -590,6 +621,9 @@ public final class Proposals {
     if (open != null) {
       if ((fronts.turnsShared() & ~notes.turnsShared()) != 0) {
         note(new Note.TurnsShared(fronts.turnsShared()));
+      }
+      if (!open.ended.isEmpty()) {
+        open.notes.add(new Note.Ended(open.ended, nextFinished));
       }
       open.entry =
           builder.finish(

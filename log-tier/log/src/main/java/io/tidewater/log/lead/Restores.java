@@ -33,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes requests with jobs from a backup or from salvaged files. */
@@ -164,10 +165,38 @@ final class Restores {
           Limits.checkRange(
               "the last error's length", view.lastError().length(), 0, Limits.ERROR_CHARS_MAX);
     }
+    if (problem == null) {
+      problem = problemOfEnd(view);
+    }
     for (long time : new long[] {job.enqueuedAtMillis(), job.dueAtMillis(), view.atMillis()}) {
       problem = problem != null ? problem : Limits.checkRange("a time", time, 0, 1L << 48);
     }
     return problem;
+  }
+
+  private @Nullable String problemOfEnd(JobView view) {
+    JobView.End end = view.end();
+    if ((end != null)
+        != (view.state() == JobView.State.COMPLETED || view.state() == JobView.State.CANCELLED)) {
+      return "a finished job, and no other, must have an end";
+    }
+    if (end == null) {
+      return null;
+    }
+    return Stream.of(
+            policies.get().topology().lacksFormat("keep_finished_ms"),
+            Limits.checkRange("a time", end.keptUntilMillis(), 0, 1L << 48),
+            end.run() == null
+                ? null
+                : Limits.checkRange(
+                    "the length of a worker's name",
+                    end.run().worker().length(),
+                    0,
+                    Limits.NAME_BYTES_MAX),
+            end.result() == null ? null : Limits.checkResult(end.result().length))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private void decide(Call call, Restore request, List<ScopedId> ids, IdMatches matches) {
@@ -233,6 +262,27 @@ final class Restores {
         || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return true;
     }
+    boolean isTaken =
+        request.jobs().get(i).end() != null
+            ? takeFinished(request.jobs().get(i))
+            : takeJob(request.jobs().get(i), id, matches, hasRoom);
+    if (isTaken) {
+      proposals.mark(
+          new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
+    }
+    return isTaken;
+  }
+
+  /** It takes none of the jobs' room. */
+  private boolean takeFinished(JobView view) {
+    if (!proposals.hasRoomForJobs() || store.finished().isBehind()) {
+      return false;
+    }
+    proposals.restoreFinished(view);
+    return true;
+  }
+
+  private boolean takeJob(JobView sent, ScopedId id, IdMatches matches, boolean hasRoom) {
     List<JobRef> damaged = new ArrayList<>(matches.damagedWith(id));
     store.hot().withId(id).stream().filter(store::isDamaged).forEach(damaged::add);
     if (proposals.addedWithId(id.queue(), id.id()) != null
@@ -241,7 +291,7 @@ final class Restores {
       return false;
     }
 
-    JobView view = asSentToday(request.jobs().get(i));
+    JobView view = asSentToday(sent);
     JobRef ruin =
         proposals.withId(id, damaged).stream()
             .filter(record -> store.isDamaged(record) && isCopyOf(view.job(), record))
@@ -266,8 +316,7 @@ final class Restores {
           sameId,
           kin);
     }
-    proposals.mark(
-        new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
+
     return true;
   }
 }

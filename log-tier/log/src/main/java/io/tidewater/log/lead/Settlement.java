@@ -19,6 +19,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class Settlement {
   private final Supplier<Policies> policies;
   private final Supplier<ShardLeader.Listener> relay;
   private final RecentOutcomes endings;
+  private final RecordLoads loads;
   private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
   private boolean reading;
 
@@ -85,6 +87,7 @@ public final class Settlement {
     this.policies = policies;
     this.relay = relay;
     reads = new StoreReads(store);
+    loads = new RecordLoads(store, proposals, policies);
     endings = proposals.recentOutcomes();
   }
 
@@ -108,6 +111,7 @@ public final class Settlement {
         || !job.isUnfinished()
         || job.version() != null
         || policies.get().rememberMillis(job.name()) > 0
+        || policies.get().keepsFinished(job.name())
         || !hashRange.serves(job.hash())) {
       return false;
     }
@@ -116,6 +120,11 @@ public final class Settlement {
   }
 
   void flush() {
+    takeWaiting();
+    loads.flush();
+  }
+
+  private void takeWaiting() {
     while (!reading
         && !waiting.isEmpty()
         && proposals.roomForErrorChars() > 0
@@ -198,8 +207,8 @@ public final class Settlement {
       return;
     }
     Decision decision = transitions.decide(job, event);
-    if (decision.leavesStandIn()) {
-      reads.load(List.of(job), loaded -> completeAndRemember(next, loaded.get(job.sequence())));
+    if (needsRecord(decision)) {
+      loads.add(new Completion(next, job));
       return;
     }
     switch (checkLimits(next, job, decision)) {
@@ -268,44 +277,55 @@ public final class Settlement {
     return limits.check(job, next.lease(), leased.lease(), waitedMillis, () -> waiting.add(next));
   }
 
-  /** The job may have changed while its record was read, so the completion is decided anew. */
-  private void completeAndRemember(Pending next, @Nullable Job record) {
-    if (record == null) {
-      answer(next, Outcome.Status.ELSEWHERE);
-      return;
+  /** A completion that leaves something behind for which only the job's record has the ID. */
+  private final class Completion implements RecordLoads.Reader {
+    private final Pending next;
+    private final int bytes;
+
+    Completion(Pending next, JobRef job) {
+      this.next = next;
+      bytes = job.length() + next.outcome().resultBytes();
     }
-    reads.findWithVersions(
-        new long[] {next.sequence()},
-        found -> {
-          JobRef job = proposals.current(found.get(next.sequence()));
-          if (job != null && hashRange.serves(job.hash())) {
-            Decision decision = transitions.decide(job, eventOf(next, job));
-            if (decision.leavesStandIn()) {
-              remember(next, CurrentJob.of(proposals, job, found::get), record, decision);
-              return;
-            }
-          }
-          waiting.add(next);
-        });
+
+    @Override
+    public long sequence() {
+      return next.sequence();
+    }
+
+    @Override
+    public int bytes() {
+      return bytes;
+    }
+
+    /** The job may have changed while its record was read, so the completion is decided anew. */
+    @Override
+    public void loaded(CurrentJob current, Job record) {
+      JobRef job = current.job();
+      Decision decision = transitions.decide(job, eventOf(next, job));
+      if (!needsRecord(decision) || !hashRange.serves(job.hash())) {
+        changed();
+        return;
+      }
+      RelayMessage.Report report = next.reporter().report();
+      transitions.propose(current, record, decision);
+      transitions.keepEpitaph(
+          job, record, decision, report == null ? null : report.run(), next.outcome().result());
+      reply(next, decision.accepted());
+    }
+
+    @Override
+    public void changed() {
+      waiting.add(next);
+    }
+
+    @Override
+    public void damaged() {
+      answer(next, Outcome.Status.ELSEWHERE);
+    }
   }
 
-  /** A stand-in names the job's newest payload too, which may take another read. */
-  private void remember(Pending next, CurrentJob job, Job record, Decision decision) {
-    Long version = job.job().version();
-    if (version == null || version.equals(record.version())) {
-      transitions.propose(job, record, decision);
-      reply(next, decision.accepted());
-      return;
-    }
-    long clusterId = policies.get().topology().map().clusterId();
-    CurrentJob.load(
-        proposals,
-        reads,
-        List.of(job),
-        loaded -> {
-          Job newest = loaded.get(next.sequence());
-          completeAndRemember(next, newest == null ? null : newest.replacing(record, clusterId));
-        });
+  private static boolean needsRecord(Decision decision) {
+    return decision.leavesStandIn() || decision.epitaph() != null;
   }
 
   private void reply(Pending next, boolean accepted) {

@@ -129,6 +129,7 @@ public final class ShardLeader implements Issuer.Host {
   private final FormatFourSlots formatFourSlots;
   private final Moves moves;
   private final Lookups lookups;
+  private final EndWaits endWaits;
   private final Bounds bounds;
   private final Sweeps sweeps;
   private final HashRange hashRange;
@@ -175,7 +176,8 @@ public final class ShardLeader implements Issuer.Host {
     proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines, fronts);
     fences = new Fences(store, proposals, policies, clock, platform.network());
     formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
-    transitions = new Transitions(proposals, policies, clock, counters, formatFourSlots);
+    endWaits = new EndWaits(reads, proposals, clock);
+    transitions = new Transitions(proposals, policies, clock, counters, endWaits, formatFourSlots);
     var notebook = new Notebook(proposals, policies);
     var removals = new Removals(proposals, notebook, this::relay, clock);
     idHolders = new IdHolders(proposals, transitions, removals, policies, this::relay, clock);
@@ -336,6 +338,7 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Enqueue enqueue -> enqueues.receive(call, enqueue);
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
+      case ShardRequest.AwaitEnd wait -> endWaits.receive(call, wait);
       case ShardRequest.Cancel cancel ->
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
@@ -381,6 +384,7 @@ public final class ShardLeader implements Issuer.Host {
 
   public void tick() {
     enqueues.tick();
+    endWaits.tick();
     oldStandIns.tick();
     hashRange.tick();
     if (withheld.tick() && relay != null) {
@@ -544,7 +548,8 @@ public final class ShardLeader implements Issuer.Host {
     return proposals.range() == null
         && hasAllCopies()
         && proposals.hasRoomForJobs()
-        && !store.sqsCalls().isBehind();
+        && !store.sqsCalls().isBehind()
+        && !store.finished().isBehind();
   }
 
   public boolean majorityHasRoom() {

@@ -5,10 +5,12 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
@@ -102,11 +104,17 @@ final class SweepStep {
         && clock.believable(time) < selection.toMillis();
   }
 
+  boolean selects(Finished record) {
+    return hashRange.serves(JobKey.hashOf(record.id()))
+        && record.untilMillis() > clock.wallMillis();
+  }
+
   private boolean appliesTo(JobRef job) {
     return switch (request.operation()) {
       case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.isDead();
       case PURGE -> job.isUnfinished();
       case EXPORT -> JobViews.travels(job.state());
+      case EXPORT_FINISHED -> false;
       case LIST_WAITING -> job.state().asWaiting() != null;
       case RETRY_NOW -> {
         Waiting waiting = job.state().asWaiting();

@@ -6,6 +6,7 @@ import io.tidewater.log.store.FilteredScan.Listed;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Operation;
@@ -55,15 +56,20 @@ final class Sweeps {
   void take(SweepStep step) {
     Sweep request = step.request();
     Call call = step.call();
+    boolean ofFinished = request.operation() == Operation.EXPORT_FINISHED;
     Cursor cursor;
     try {
       cursor =
           request.cursor().length == 0
-              ? new Cursor(0, store.nextSequence())
+              ? new Cursor(0, ofFinished ? store.finished().nextNumber() : store.nextSequence())
               : CURSOR.decode(request.cursor());
     } catch (MalformedException e) {
       call.reply(
           new Refusal.Rejected(call.id(), "invalid", "cursor is not one that this cluster issued"));
+      return;
+    }
+    if (ofFinished) {
+      exportFinished(step, cursor);
       return;
     }
     StoreReads reads = new StoreReads(store);
@@ -72,6 +78,28 @@ final class Sweeps {
         cursor,
         listed ->
             reads.findWithVersions(listed.sequences(), found -> take(step, cursor, listed, found)));
+  }
+
+  /** Here the cursor has the numbers of records, and not of jobs. */
+  private void exportFinished(SweepStep step, Cursor cursor) {
+    store
+        .finished()
+        .read(
+            cursor.from(),
+            stepBytes,
+            _ -> true,
+            read -> {
+              if (!step.mayAct()) {
+                step.call().redirect();
+                return;
+              }
+              Cursor next = new Cursor(read.below(), cursor.to());
+              boolean goesOn = next.from() > cursor.from() && next.from() < next.to();
+              lookups.reply(
+                  step.call(),
+                  read.records().stream().filter(step::selects).map(Finished::toView).toList(),
+                  goesOn ? CURSOR.encode(next) : new byte[0]);
+            });
   }
 
   private void take(SweepStep step, Cursor cursor, Listed listed, Map<Long, JobRef> found) {
@@ -113,7 +141,7 @@ final class Sweeps {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
           case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
           case PURGE, LIST_WAITING -> Sequences.Kind.UNFINISHED;
-          case EXPORT -> Sequences.Kind.ALL;
+          case EXPORT, EXPORT_FINISHED -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
     new FilteredScan(store, kind, step::names, step.tenant(), count)
@@ -149,7 +177,7 @@ final class Sweeps {
 
   private boolean loads(Sweep request, JobRef job) {
     return switch (request.operation()) {
-      case LIST_DEAD, LIST_WAITING, EXPORT, REDRIVE -> true;
+      case LIST_DEAD, LIST_WAITING, EXPORT, EXPORT_FINISHED, REDRIVE -> true;
       case DELETE_DEAD -> !request.dryRun() && deadLetters.deleteLoads(job);
       case PURGE -> !request.dryRun() && unfinished.purgeLoads(job);
       case RETRY_NOW -> UnfinishedSweeps.retryLoads(job);
@@ -169,7 +197,7 @@ final class Sweeps {
       }
       case PURGE -> unfinished.purge(step, chosen.stream().map(CurrentJob::job).toList());
       case DELETE_DEAD -> deadLetters.delete(step, chosen);
-      case LIST_DEAD, LIST_WAITING, EXPORT ->
+      case LIST_DEAD, LIST_WAITING, EXPORT, EXPORT_FINISHED ->
           lookups.replyWithJobs(step.call(), chosen, "", operation == Operation.EXPORT, cursor);
     }
   }

@@ -16,6 +16,8 @@ import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.TypeName;
@@ -32,6 +34,7 @@ final class Transitions {
   private final Supplier<Policies> policies;
   private final Clock clock;
   private final Counters counters;
+  private final EndWaits endWaits;
   private final FormatFourSlots formatFourSlots;
 
   Transitions(
@@ -39,11 +42,13 @@ final class Transitions {
       Supplier<Policies> policies,
       Clock clock,
       Counters counters,
+      EndWaits endWaits,
       FormatFourSlots formatFourSlots) {
     this.proposals = proposals;
     this.policies = policies;
     this.clock = clock;
     this.counters = counters;
+    this.endWaits = endWaits;
     this.formatFourSlots = formatFourSlots;
   }
 
@@ -75,6 +80,7 @@ final class Transitions {
   /** For a decision that leaves no stand-in. */
   void propose(JobRef job, Decision decision) {
     Invariant.check(!decision.leavesStandIn(), "a stand-in is proposed with its ID", job);
+
     propose(job, decision, null);
   }
 
@@ -89,6 +95,23 @@ final class Transitions {
     Lineage lineage =
         isWanted && policies.get().topology().map().hasFormat(5) ? Lineage.of(payload) : null;
     propose(job.job(), decision, isWanted ? standInFor(job, payload.id()).with(lineage) : null);
+  }
+
+  /** Follows the proposal of a decision, and keeps its epitaph if it has one. */
+  void keepEpitaph(
+      JobRef job, Job record, Decision decision, @Nullable LastRun run, byte @Nullable [] result) {
+    Decision.Epitaph end = decision.epitaph();
+    if (end != null) {
+      proposals.keep(
+          JobView.finished(
+              job.key(),
+              record,
+              end.cancelled() ? JobView.State.CANCELLED : JobView.State.COMPLETED,
+              end.attempts(),
+              end.atMillis(),
+              end.lastError(),
+              new JobView.End(end.atMillis() + end.keepMillis(), run, result)));
+    }
   }
 
   /** A dead letter may be completed just after its ID has gone to another record. */
@@ -118,6 +141,7 @@ final class Transitions {
       proposals.recordOutcome(RecentOutcomes.recordOf(end.leaseId(), end.action()));
     }
     count(job, decision.count());
+    endWaits.changed(job);
   }
 
   private void leave(JobRef job, Exit exit, @Nullable Job standIn) {

@@ -36,9 +36,9 @@ final class UnfinishedSweeps {
     this.isOnlyCopy = isOnlyCopy;
   }
 
-  /** Only its record has its ID, which other records may hold. */
+  /** Only its record has its ID, which other records may hold, or its epitaph needs. */
   boolean purgeLoads(JobRef job) {
-    return idHolders.mayShareId(job);
+    return idHolders.mayShareId(job) || idHolders.keepsFinished(job);
   }
 
   void purge(SweepStep step, List<JobRef> jobs) {
@@ -50,10 +50,16 @@ final class UnfinishedSweeps {
     }
     // A job's own record stays even if its payload is replaced during the read.
     reads.load(
-        toLoad, loaded -> step.findIdsOf(loaded, (ids, found) -> purge(step, jobs, ids, found)));
+        toLoad,
+        loaded -> step.findIdsOf(loaded, (ids, found) -> purge(step, jobs, loaded, ids, found)));
   }
 
-  private void purge(SweepStep step, List<JobRef> jobs, Map<Long, ScopedId> ids, IdMatches found) {
+  private void purge(
+      SweepStep step,
+      List<JobRef> jobs,
+      Map<Long, Job> loaded,
+      Map<Long, ScopedId> ids,
+      IdMatches found) {
     if (!step.mayAct()) {
       step.call().redirect();
       return;
@@ -63,7 +69,7 @@ final class UnfinishedSweeps {
       List<JobRef> sameId = proposals.withId(id, found.of(id));
       JobRef job = step.ifSelectedAmong(sameId, sequence);
       if (job != null) {
-        idHolders.cancel(job, id.id(), sameId);
+        idHolders.cancel(job, id.id(), loaded.get(sequence), sameId);
         cancelled.add(sequence);
         step.countOne();
       }

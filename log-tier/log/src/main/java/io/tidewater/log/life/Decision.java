@@ -38,16 +38,25 @@ public record Decision(boolean accepted, Change change, Count count, @Nullable L
   public record TakePayload(Job payload, Whole state) implements Change {}
 
   /**
-   * The one way out, whatever the reason. It may leave any of three things behind.
+   * The one way out, whatever the reason. It may leave any of four things behind.
    *
    * @param ending for a run that may go on
    * @param standIn for the job's ID
    * @param successor a new job that carries on for it
+   * @param epitaph for look-ups
    */
-  public record Exit(@Nullable Ending ending, @Nullable StandIn standIn, @Nullable Job successor)
+  public record Exit(
+      @Nullable Ending ending,
+      @Nullable StandIn standIn,
+      @Nullable Job successor,
+      @Nullable Epitaph epitaph)
       implements Change {
-    static final Exit TRACELESS = new Exit(null, null, null);
+    static final Exit TRACELESS = new Exit(null, null, null, null);
   }
+
+  /** What a look-up says of a job for a while after it has finished. */
+  public record Epitaph(
+      boolean cancelled, int attempts, String lastError, long atMillis, long keepMillis) {}
 
   /** What it adds to the statistics of the job's type. */
   public enum Count {
@@ -86,5 +95,10 @@ public record Decision(boolean accepted, Change change, Count count, @Nullable L
   /** If so, proposing it takes the job's ID, which only its record has. */
   public boolean leavesStandIn() {
     return change instanceof Exit exit && exit.standIn() != null;
+  }
+
+  /** If there is one, proposing it takes the job's record. */
+  public @Nullable Epitaph epitaph() {
+    return change instanceof Exit exit ? exit.epitaph() : null;
   }
 }

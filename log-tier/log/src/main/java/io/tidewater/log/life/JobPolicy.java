@@ -3,7 +3,8 @@ package io.tidewater.log.life;
 import java.util.List;
 
 /**
- * The settings that bear on one job's life. Zero for an expiry, or for remembering, means none.
+ * The settings that bear on one job's life. Zero for an expiry, for remembering or for keeping
+ * means none.
  *
  * @param retainedUntilMillis when SQS would delete the job, were it a message
  */
@@ -12,7 +13,8 @@ public record JobPolicy(
     long leaseMillis,
     long rememberMillis,
     long expiresInMillis,
-    long retainedUntilMillis) {
+    long retainedUntilMillis,
+    long keepFinishedMillis) {
   boolean isLast(int attempt) {
     return attempt > retryMillis.size();
   }

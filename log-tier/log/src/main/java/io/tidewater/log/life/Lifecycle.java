@@ -6,6 +6,7 @@ import static io.tidewater.log.life.Decision.become;
 
 import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Count;
+import io.tidewater.log.life.Decision.Epitaph;
 import io.tidewater.log.life.Decision.Exit;
 import io.tidewater.log.life.JobEvent.Block;
 import io.tidewater.log.life.JobEvent.Cancel;
@@ -195,14 +196,18 @@ public final class Lifecycle {
     Ending otherRun =
         (run.mayBeOpen(job) || run.is(job.lease())) ? null : endingOf(job, dispatched);
     StandIn standIn = remembered(nowMillis + policy.rememberMillis(), After.COMPLETION);
-    return exit(otherRun, standIn, successor).counting(Count.COMPLETED);
+    // A job that is moved carries on, so nothing says that it has finished.
+    Epitaph epitaph = successor == null ? epitaphOf(job, run) : null;
+    return Decision.to(new Exit(otherRun, standIn, successor, epitaph)).counting(Count.COMPLETED);
   }
 
   /** A cancelled job never ran to its end, so nothing may remember its ID. */
   private Decision cancel(Unfinished job, Cancel cancel) {
     long heldUntil = cancel.idHeldUntilMillis();
     StandIn standIn = heldUntil > nowMillis ? new Freed(heldUntil) : null;
-    return exit(endingOf(job, cancel.dispatched()), standIn, null).counting(Count.REMOVED);
+    return Decision.to(
+            new Exit(endingOf(job, cancel.dispatched()), standIn, null, epitaphOf(job, null)))
+        .counting(Count.REMOVED);
   }
 
   /** The ID is held for as long as it would have been. */
@@ -216,6 +221,15 @@ public final class Lifecycle {
     return payload
         .enqueuedAt(nowMillis, Math.max(nowMillis, dueAt))
         .redrivenFrom(payload.originMillis());
+  }
+
+  /** With no run that completed the job, it was cancelled. */
+  private @Nullable Epitaph epitaphOf(Whole job, @Nullable Run run) {
+    int attempts = Math.max(job.past().attempts(), run == null ? 0 : run.lease().attempt());
+    return policy.keepFinishedMillis() == 0
+        ? null
+        : new Epitaph(
+            run == null, attempts, job.past().error(), nowMillis, policy.keepFinishedMillis());
   }
 
   private @Nullable Remembered remembered(long untilMillis, After after) {
@@ -233,6 +247,6 @@ public final class Lifecycle {
 
   private static Decision exit(
       @Nullable Ending ending, @Nullable StandIn standIn, @Nullable Job successor) {
-    return Decision.to(new Exit(ending, standIn, successor));
+    return Decision.to(new Exit(ending, standIn, successor, null));
   }
 }

@@ -20,6 +20,7 @@ import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.files.LooseRecords;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.files.RecordReader;
+import io.tidewater.log.store.finished.FinishedJobs;
 import io.tidewater.log.store.hot.HotJobs;
 import io.tidewater.log.store.ids.ColdIds;
 import io.tidewater.log.store.ids.IdFilters;
@@ -109,6 +110,7 @@ public final class ShardStore {
 
   private final Notes notes = new Notes();
   private final SqsCalls sqsCalls;
+  private final FinishedJobs finished;
   private final RecentOutcomes outcomes;
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
   private final FenceTable fences;
@@ -143,6 +145,13 @@ public final class ShardStore {
             storage.fileBytesMax());
     sqsCalls =
         new SqsCalls(platform.index(), shard, gate, platform.clock(), storage.names()::shareBytes);
+    finished =
+        new FinishedJobs(
+            platform,
+            shard,
+            storage.finished(),
+            storage.names()::shareBytes,
+            storage.fileBytesMax());
     fences = new FenceTable(platform.clock());
     due = new DueCounts(index, cold, platform.clock());
     strays = new Strays(shard, index, cold, platform.random());
@@ -239,6 +248,7 @@ public final class ShardStore {
     ids.recover();
     lines.recover();
     sqsCalls.recover();
+    finished.recover();
   }
 
   private void recoverFiles() throws IOException {
@@ -346,6 +356,8 @@ public final class ShardStore {
       notes.apply(note, now);
       if (note instanceof Note.SqsSend send) {
         sqsCalls.add(send, now);
+      } else if (note instanceof Note.Ended ended) {
+        finished.add(ended);
       }
     }
     notes.forgetOld(now);
@@ -577,6 +589,10 @@ public final class ShardStore {
 
   public Notes notes() {
     return notes;
+  }
+
+  public FinishedJobs finished() {
+    return finished;
   }
 
   public SqsCalls sqsCalls() {

@@ -5,6 +5,7 @@ import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.files.ScrubPace;
 import io.tidewater.log.store.files.Space;
+import io.tidewater.log.store.finished.FinishedBudget;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.index.ShardIndex;
@@ -39,6 +40,7 @@ public record Storage(
     KeptSegments kept,
     CheckpointPace pace,
     ScrubPace scrubPace,
+    FinishedBudget finished,
     Refill refill) {
 
   /** The memory that a shard's unwritten statuses take when they are worth a checkpoint. */

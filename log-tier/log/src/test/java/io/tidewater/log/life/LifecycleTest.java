@@ -105,8 +105,8 @@ class LifecycleTest {
     assertBreaks(
         leased, new Become(new Leased(other, null, leased.past(), leased.payload())), "the next");
     assertBreaks(leased, new Become(Dead.of(leased, Cause.EXPIRED, "", 1)), "does not expire");
-    assertBreaks(leased, new Exit(new Ending(other), null, null), "the lease that it had");
-    assertBreaks(new Freed(9), new Exit(null, new Freed(9), null), "only a job");
+    assertBreaks(leased, new Exit(new Ending(other), null, null, null), "the lease that it had");
+    assertBreaks(new Freed(9), new Exit(null, new Freed(9), null, null), "only a job");
   }
 
   private static void assertBreaks(JobState before, Change change, String invariant) {
@@ -189,7 +189,7 @@ class LifecycleTest {
   }
 
   private static long dueAfterRedrive(Dead dead, Job job, long nowMillis) {
-    var policy = new JobPolicy(List.of(), 1, 0, 0, 0);
+    var policy = new JobPolicy(List.of(), 1, 0, 0, 0, 0);
     var exit = (Exit) Lifecycle.decide(dead, new Redrive(job), policy, nowMillis).change();
     return Objects.requireNonNull(exit.successor()).dueAtMillis();
   }

@@ -54,7 +54,7 @@ final class Lives {
         case Stay _ -> List.of(before);
         case Become(var state) -> List.of(state);
         case TakePayload(_, var state) -> List.of(state);
-        case Exit(var ending, var standIn, _) ->
+        case Exit(var ending, var standIn, _, _) ->
             Stream.<JobState>concat(Stream.ofNullable(ending), Stream.ofNullable(standIn)).toList();
       };
     }
@@ -101,7 +101,8 @@ final class Lives {
         1_000,
         oneOf(0L, 3_000L),
         oneOf(0L, 0L, 1_000L),
-        nowMillis + oneOf(-1L, 1L));
+        nowMillis + oneOf(-1L, 1L),
+        nowMillis % 2 * 3_000);
   }
 
   private Job job() {

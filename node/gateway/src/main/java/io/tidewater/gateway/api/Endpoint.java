@@ -36,7 +36,8 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("POST", "/v1/jobs", call -> JobsApi.enqueue(call, heavyWork)),
         new Endpoint("POST", "/v1/leases", LeasesApi::lease),
         new Endpoint("POST", "/v1/outcomes", OutcomesApi::report),
-        new Endpoint("GET", "/v1/jobs/{id}", Set.of("queue", "order_key"), JobsApi::get),
+        new Endpoint(
+            "GET", "/v1/jobs/{id}", Set.of("queue", "order_key", "key", "wait_ms"), JobsApi::get),
         new Endpoint(
             "DELETE", "/v1/jobs/{id}", Set.of("queue", "order_key", "key"), JobsApi::cancel),
         new Endpoint("GET", "/v1/policies", PoliciesApi::list),

@@ -13,6 +13,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.OrderedId;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -63,11 +64,15 @@ final class JobsApi {
   }
 
   static CompletableFuture<Response> get(Call call) {
+    long waitMillis =
+        Math.min(call.number("wait_ms", 0, Integer.MAX_VALUE, 0), LeasesApi.WAIT_MILLIS_MAX);
     return call.cluster()
         .admin()
-        .lookUp(queueOf(call), idOf(call))
+        .lookUp(queueOf(call), idOf(call), keyOf(call), Duration.ofMillis(waitMillis))
         .thenApply(found ->
-            found.orElseThrow(() -> HttpError.notFound("no unfinished or dead job has this ID")))
+            found.orElseThrow(() ->
+                HttpError.notFound(
+                    "no unfinished or dead job has this ID, and no finished one is kept")))
         .thenApply(view -> Response.json(JobForms.of(view)));
   }
 

@@ -20,7 +20,7 @@ final class LeasesApi {
   /** Asking for more, or for longer, is allowed and gets this much. */
   private static final int JOBS_MAX = 1_000;
 
-  private static final long WAIT_MILLIS_MAX = 300_000;
+  static final long WAIT_MILLIS_MAX = 300_000;
 
   /** A header, as an earlier release would refuse a new field. */
   private static final String QUEUES = "tidewater-queues";

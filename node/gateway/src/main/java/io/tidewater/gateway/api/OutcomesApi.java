@@ -7,6 +7,7 @@ import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.LeaseToken;
@@ -65,6 +66,8 @@ final class OutcomesApi {
     long retryMillis = Outcome.BY_POLICY;
     long leaseMillis = Outcome.BY_POLICY;
     boolean permanent = false;
+    byte[] result = null;
+    String badResult = null;
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
         case "lease" -> lease = in.string();
@@ -73,11 +76,30 @@ final class OutcomesApi {
         case "retry_in_ms" -> retryMillis = in.integer(0, Limits.DELAY_MILLIS_MAX);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
         case "permanent" -> permanent = in.bool();
+        case "result", "result_base64" -> {
+          boolean text = field.equals("result");
+          if (in.isOverlongString()) {
+            badResult = "result must be at most " + Limits.RESULT_BYTES_MAX + " bytes";
+          } else {
+            badResult =
+                result == null ? badResult : "result and result_base64 must not both be given";
+            result = text ? in.utf8() : JobReader.decodeBase64(in.string());
+            if (result == null) {
+              badResult =
+                  text
+                      ? "result must be valid Unicode; use result_base64 for other bytes"
+                      : "result_base64 must be Base64";
+            }
+          }
+        }
         default -> throw in.unknownField();
       }
     }
     if (lease == null) {
       return new Item(null, "lease is required");
+    }
+    if (badResult != null) {
+      return new Item(null, badResult);
     }
     boolean fails = action.equals("fail");
     if (retryMillis != Outcome.BY_POLICY && (permanent || !(fails || action.equals("release")))) {
@@ -102,6 +124,7 @@ final class OutcomesApi {
             case "release" -> new Outcome(token, Action.RELEASE, "", retryMillis);
             default -> null;
           };
+      outcome = outcome == null ? null : outcome.withResult(result);
       String problem =
           outcome == null
               ? "action must be complete, fail, extend or release"

@@ -80,7 +80,12 @@ public final class JobForms {
 
   public static JsonObject of(JobView view) {
     return out -> {
-      writeJob(out, view.job());
+      if (view.end() == null) {
+        writeJob(out, view.job());
+      } else {
+        writeHead(out, view.job());
+        writeTimes(out, view.job());
+      }
       out.writeStringProperty("key", view.key().toString());
       out.writeStringProperty("state", stateOf(view));
       if (view.behind() != null && !view.behind().isEmpty()) {
@@ -93,7 +98,21 @@ public final class JobForms {
       if (!view.lastError().isEmpty()) {
         out.writeStringProperty("error", view.lastError());
       }
+      if (view.end() != null) {
+        writeEnd(out, view.end(), view.atMillis());
+      }
     };
+  }
+
+  private static void writeEnd(JsonGenerator out, JobView.End end, long finishedAtMillis) {
+    if (end.run() != null) {
+      out.writeNumberProperty("started_at_ms", finishedAtMillis - end.run().millis());
+      out.writeStringProperty("worker", end.run().worker());
+    }
+    out.writeNumberProperty("kept_until_ms", end.keptUntilMillis());
+    if (end.result() != null) {
+      writeBytes(out, "result", "result_base64", end.result());
+    }
   }
 
   public static JsonObject of(String id, EnqueueResult result) {
@@ -131,11 +150,18 @@ public final class JobForms {
       case WAITING, DELAYED, DISPATCHED -> "next_attempt_at_ms";
       case LEASED -> "lease_ends_at_ms";
       case DEAD -> "died_at_ms";
+      case COMPLETED, CANCELLED -> "finished_at_ms";
       case REMEMBERED -> "forgotten_at_ms";
     };
   }
 
   private static void writeJob(JsonGenerator out, Job job) {
+    writeHead(out, job);
+    writeContent(out, job.payload(), job.headers());
+    writeTimes(out, job);
+  }
+
+  private static void writeHead(JsonGenerator out, Job job) {
     out.writeStringProperty("id", job.id());
     String orderKey = OrderedId.keyOf(job.id());
     if (orderKey != null) {
@@ -145,7 +171,9 @@ public final class JobForms {
     out.writeStringProperty("queue", job.queue());
     out.writeStringProperty("type", job.type());
     writeStanding(out, job.tenant(), job.priority());
-    writeContent(out, job.payload(), job.headers());
+  }
+
+  private static void writeTimes(JsonGenerator out, Job job) {
     out.writeNumberProperty("enqueued_at_ms", job.enqueuedAtMillis());
     out.writeNumberProperty("due_at_ms", job.dueAtMillis());
     PolicyForms.writeNumber(out, "expires_in_ms", job.expiresInMillis(), false);
@@ -176,15 +204,19 @@ public final class JobForms {
     out.writeStringProperty("priority", priority.word());
   }
 
-  private static void writeContent(JsonGenerator out, byte[] payload, Map<String, String> headers) {
-    if (isUtf8(payload)) {
-      out.writeName("payload");
-      out.writeUTF8String(payload, 0, payload.length);
+  private static void writeBytes(JsonGenerator out, String asText, String asBase64, byte[] bytes) {
+    if (isUtf8(bytes)) {
+      out.writeName(asText);
+      out.writeUTF8String(bytes, 0, bytes.length);
     } else {
-      byte[] base64 = Base64.getEncoder().encode(payload);
-      out.writeName("payload_base64");
+      byte[] base64 = Base64.getEncoder().encode(bytes);
+      out.writeName(asBase64);
       out.writeRawUTF8String(base64, 0, base64.length);
     }
+  }
+
+  private static void writeContent(JsonGenerator out, byte[] payload, Map<String, String> headers) {
+    writeBytes(out, "payload", "payload_base64", payload);
     if (!headers.isEmpty()) {
       out.writeObjectPropertyStart("headers");
       headers.forEach(out::writeStringProperty);

@@ -187,7 +187,7 @@ public final class JobReader {
     return all;
   }
 
-  private static byte @Nullable [] decodeBase64(String text) {
+  public static byte @Nullable [] decodeBase64(String text) {
     try {
       return Base64.getDecoder().decode(text);
     } catch (IllegalArgumentException e) {

@@ -46,6 +46,7 @@ public final class PolicyForms {
             case KEY_CONCURRENCY ->
                 set.withKeyConcurrency((int) in.integer(1, PolicyChange.KEY_CONCURRENCY_MAX));
             case KEEP_DEAD_MS -> set.withKeepDead(in.integer());
+            case KEEP_FINISHED_MS -> set.withKeepFinished(in.integer());
             case LIMIT -> set.withLimit(in.string());
             case LABELS -> set.withLabels(in.map(ITEMS_READ_MAX, JsonInput::string));
           };
@@ -99,7 +100,8 @@ public final class PolicyForms {
             policy.limit(),
             policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null,
             policy.keyConcurrency(),
-            policy.keepDeadMillis());
+            policy.keepDeadMillis(),
+            policy.keepFinishedMillis());
     return out -> write(out, filled, true);
   }
 
@@ -114,6 +116,7 @@ public final class PolicyForms {
     writeNumber(out, "remember_ms", policy.rememberMillis(), withNulls);
     writeNumber(out, "expires_in_ms", policy.expiresInMillis(), withNulls);
     writeNumber(out, "keep_dead_ms", policy.keepDeadMillis(), withNulls);
+    writeNumber(out, "keep_finished_ms", policy.keepFinishedMillis(), withNulls);
     writeNumber(out, "rate_per_s", policy.ratePerSecond(), withNulls);
     writeNumber(out, "concurrency", policy.concurrency(), withNulls);
     writeNumber(out, "key_concurrency", policy.keyConcurrency(), withNulls);

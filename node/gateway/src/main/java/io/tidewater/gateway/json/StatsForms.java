@@ -5,6 +5,7 @@ import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import java.util.List;
+import tools.jackson.core.JsonGenerator;
 
 /** The cluster's statistics as JSON. */
 public final class StatsForms {
@@ -18,6 +19,7 @@ public final class StatsForms {
           out.writeNumberProperty("unfinished", stats.unfinished());
           out.writeNumberProperty("dead", stats.dead());
           out.writeNumberProperty("salvaged", stats.salvagedCount());
+          writeFinished(out, stats.finished());
           out.writeBooleanProperty("refusing", refusal != null);
           if (refusal != null) {
             out.writeStringProperty("refusal", refusal);
@@ -35,6 +37,12 @@ public final class StatsForms {
             JsonObject.listing(
                 "nodes", stats.nodes(), node -> member(node.id(), members).and(of(node))))
         .and(JsonObject.listing("silent_nodes", stats.silent(), id -> member(id, members)));
+  }
+
+  private static void writeFinished(JsonGenerator out, NodeStats.Finished finished) {
+    out.writeNumberProperty("finished_kept", finished.records());
+    out.writeNumberProperty("finished_bytes", finished.bytes());
+    out.writeNumberProperty("finished_dropped", finished.dropped());
   }
 
   private static JsonObject formatOf(Topology topology) {
@@ -99,6 +107,7 @@ public final class StatsForms {
           if (node.space().roomBytes() >= 0) {
             out.writeNumberProperty("disk_room_bytes", node.space().roomBytes());
           }
+          writeFinished(out, node.finished());
           out.writeNumberProperty("clock_error_ms", node.clockErrorMillis());
         };
     return figures.and(JsonObject.listing("replicas", node.replicas(), StatsForms::of));

@@ -50,6 +50,16 @@ final class Families {
   }
 
   /** The name gains {@code _total}. */
+  void counter(String name, String help, long value) {
+    snapshots.add(
+        CounterSnapshot.builder()
+            .name(name)
+            .help(help)
+            .dataPoint(
+                CounterSnapshot.CounterDataPointSnapshot.builder().value((double) value).build())
+            .build());
+  }
+
   void counter(String name, String help, String label, Map<?, Long> values) {
     CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
     values.forEach((key, value) ->

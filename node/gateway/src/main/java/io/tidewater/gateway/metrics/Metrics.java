@@ -151,6 +151,17 @@ public final class Metrics {
             .filter(NodeStats.Replica::leading)
             .mapToLong(NodeStats.Replica::salvagedCount)
             .sum());
+    NodeStats.Finished finished = node.finished();
+    families.gauge(
+        "tidewater_finished_kept",
+        "Records of finished jobs in the replicas here",
+        finished.records());
+    families.gauge(
+        "tidewater_finished_bytes", "The disk that those records take", finished.bytes());
+    families.counter(
+        "tidewater_finished_dropped",
+        "Such records that went before their time, for want of room",
+        finished.dropped());
     Runtime jvm = Runtime.getRuntime();
     families.gauge(
         "tidewater_heap_bytes",

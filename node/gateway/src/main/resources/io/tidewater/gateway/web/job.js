@@ -49,15 +49,16 @@ async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
 }
 
 export function showJob(job, onCancelled) {
-  const { id, payload, payload_base64, headers = {}, behind, ...rest } = job;
+  const { id, payload, payload_base64, headers = {}, behind, result, result_base64, ...rest } = job;
   const fields = Object.entries(rest).map(([name, value]) =>
-    name.endsWith('_at_ms') ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value],
+    /_(at|until)_ms$/.test(name) ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value],
   );
   if (behind) fields.push(['waits behind', link(behind, () => lookUp(behind, job.queue))]);
   if (payload_base64) fields.push(['payload', 'shown in Base64']);
-  show(id, { fields, headers: Object.entries(headers), payload: payload ?? payload_base64 });
+  if (result ?? result_base64) fields.push(['result', result ? 'shown below' : 'shown in Base64']);
+  show(id, { fields, headers: Object.entries(headers), payload: payload ?? payload_base64 ?? result ?? result_base64 });
   if (job.state === 'dead') offer('Redrive', () => redriveOne(job).then(([, outcome]) => show(outcome)));
-  else offer('Cancel job', () => cancel(job, onCancelled));
+  else if (!job.finished_at_ms) offer('Cancel job', () => cancel(job, onCancelled));
 }
 
 export function lookUp(id, queue, { orderKey, onCancelled } = {}) {

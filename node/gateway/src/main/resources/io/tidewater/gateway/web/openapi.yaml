@@ -41,7 +41,10 @@ paths:
       - {name: order_key, in: query, description: Needed for a job with an order key unless the ID is its whole one, schema: {type: string}}
     get:
       operationId: getJob
-      summary: The unfinished job with this ID, else the latest dead one
+      summary: The unfinished job with this ID, else the latest that is dead or has finished under keep_finished_ms
+      parameters:
+        - {name: wait_ms, in: query, description: "Wait so long, up to five minutes, for the job to finish or die", schema: {type: integer, minimum: 0}}
+        - {name: key, in: query, description: "The job with this key, even if a later one has its ID", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/StoredJob"}
         default: {$ref: "#/components/responses/Error"}
@@ -576,13 +579,19 @@ components:
         expires_in_ms: *long
         tenant: {type: string}
         priority: *priority
-        state: {type: string, enum: [waiting, delayed, blocked, dispatched, leased, dead, cancelled]}
+        state: {type: string, enum: [waiting, delayed, blocked, dispatched, leased, dead, completed, cancelled]}
         behind: {type: string, description: In the look-up of a blocked job. The ID of the first job that holds its order key}
         attempts: {type: integer}
         error: {type: string, description: The last one}
         next_attempt_at_ms: *long
         lease_ends_at_ms: *long
         died_at_ms: *long
+        finished_at_ms: *long
+        started_at_ms: {type: integer, format: int64, description: When the run that completed it began}
+        worker: {type: string, description: Who completed it. This and started_at_ms are absent if the outcome did not pass the job's dispatcher}
+        result: {type: string}
+        result_base64: {type: string, format: byte}
+        kept_until_ms: *long
     Outcome:
       type: object
       additionalProperties: false
@@ -593,6 +602,8 @@ components:
         error: {type: string}
         retry_in_ms: *long
         permanent: {type: boolean}
+        result: {type: string, description: "Only with complete. Up to 64 KiB, which is kept under keep_finished_ms"}
+        result_base64: {type: string, format: byte}
         lease_ms: *long
     Policy:
       type: object
@@ -607,6 +618,7 @@ components:
         limit: {type: string, nullable: true}
         expires_in_ms: *optionalLong
         keep_dead_ms: *optionalLong
+        keep_finished_ms: *optionalLong
         weight: {type: number, nullable: true}
         paused: {type: boolean, nullable: true}
         queue_quota_bytes: *optionalLong
@@ -628,6 +640,7 @@ components:
         limit: {type: string, nullable: true}
         expires_in_ms: *optionalLong
         keep_dead_ms: *optionalLong
+        keep_finished_ms: *optionalLong
         weight: {type: number}
         paused: {type: boolean}
         queue_quota_bytes: *optionalLong
@@ -680,6 +693,9 @@ components:
         unfinished: *long
         dead: *long
         salvaged: {type: integer, format: int64, description: Those of the dead letters that a salvage has made}
+        finished_kept: {type: integer, format: int64, description: "Records of finished jobs, some of which may have expired"}
+        finished_bytes: *long
+        finished_dropped: {type: integer, format: int64, description: "Those that went before their time for want of room, since the nodes started"}
         refusing: {type: boolean, description: Enqueues are being refused for the disk quota or a queue's}
         refusal: {type: string, description: "While they are, why, and what holds the disk"}
         queue_quotas_only: {type: boolean, description: Only queues that are at their own quota are refused}
@@ -707,6 +723,9 @@ components:
         disk_bytes: *long
         disk_quota_bytes: *long
         disk_room_bytes: *long
+        finished_kept: *long
+        finished_bytes: *long
+        finished_dropped: *long
         clock_error_ms: *long
         replicas:
           type: array

@@ -95,11 +95,7 @@ public final class Guard implements Link {
     if (message instanceof ShardRequest.Lookup lookup
         && lookup.queues().isEmpty()
         && !token.seesJobsOf(Token.EVERY_QUEUE)) {
-      List<String> own = token.queuesSeen();
-      node.accept(
-          this,
-          new ShardRequest.Lookup(
-              lookup.requestId(), lookup.shard(), own, lookup.id(), lookup.withDead()));
+      node.accept(this, lookup.in(token.queuesSeen()));
     } else if (message instanceof WorkerRequest.Subscribe s) {
       List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
       node.accept(this, s.withBusy(busy));

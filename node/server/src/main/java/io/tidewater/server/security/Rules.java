@@ -42,6 +42,7 @@ final class Rules {
                   .filter(Objects::nonNull)
                   .findFirst()
                   .orElse(null);
+      case ShardRequest.AwaitEnd wait -> needToSee(token, wait.queue());
       case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
       case ShardRequest.Sweep sweep
           when sweep.operation() == Operation.LIST_DEAD

@@ -43,6 +43,8 @@ class RecordFormatTest {
           "control.MapCache$Saved",
           "log.lead.Sweeps$Cursor",
           "log.store.entry.Changes",
+          "log.store.entry.Finished$Details",
+          "log.store.finished.FinishedTable$Row",
           "log.store.ids.IdTable",
           "log.store.index.Cut",
           "log.store.index.LaneRows$Stamp",

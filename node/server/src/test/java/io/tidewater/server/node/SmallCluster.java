@@ -164,7 +164,7 @@ final class SmallCluster {
   List<JobView> lookUp(String id) {
     return askShard(
             JobKey.hashOf(id),
-            shard -> new ShardRequest.Lookup(1, shard, List.of(QUEUE), id, true),
+            shard -> new ShardRequest.Lookup(1, shard, List.of(QUEUE), id, true, true, null),
             ShardReply.Page.class)
         .jobs();
   }

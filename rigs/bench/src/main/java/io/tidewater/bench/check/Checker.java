@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
  * tells which of an ID's sends became the job.
  */
 final class Checker {
+  /** About so many completed jobs, spread over the run, have their results looked up. */
+  private static final int RESULTS_CHECKED = 10_000;
+
   private final Ledger ledger;
   private final Workload workload;
   private final int skewTicks;
@@ -61,8 +64,14 @@ final class Checker {
     tally.addUnnamed(Kind.CORRUPTED, ledger.corruptedRuns);
     forIntact(leftovers.deadLetters(), dead::put);
     List<Integer> inDoubt = new ArrayList<>();
+    List<Integer> sample = new ArrayList<>();
     for (int original = 0; original < ledger.sends; original = ledger.endOfId(original)) {
       List<Life> lives = livesOf(original);
+      if (original % (1 + ledger.sends / RESULTS_CHECKED) == 0
+          && lives.size() == 1
+          && lives.getFirst().completed()) {
+        sample.add(original);
+      }
       if (isSettled(lives)) {
         judge(lives);
       } else {
@@ -71,6 +80,7 @@ final class Checker {
     }
     forIntact(leftovers.unfinished(inDoubt), (send, _) -> held.set(send));
     inDoubt.forEach(original -> judge(livesOf(original)));
+    leftovers.withoutResult(sample).forEach(send -> tally.add(Kind.CORRUPTED, send));
     new OrderCheck(ledger, tally, skewTicks).check();
     return tally;
   }

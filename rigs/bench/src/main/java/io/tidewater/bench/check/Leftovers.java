@@ -13,4 +13,9 @@ public interface Leftovers {
 
   /** Looks up IDs, given by the numbers of their first sends, and returns the unfinished jobs. */
   List<Found> unfinished(List<Integer> originals);
+
+  /** Those of these completed jobs whose results are wrong or lost, if the workload has results. */
+  default List<Integer> withoutResult(List<Integer> completed) {
+    return List.of();
+  }
 }

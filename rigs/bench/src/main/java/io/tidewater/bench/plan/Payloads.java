@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -146,5 +147,12 @@ public final class Payloads {
     crc.update(header, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
     crc.update(payload, headerBytes, payload.length - headerBytes);
     return (int) crc.getValue();
+  }
+
+  /** The result of the job with this ID. */
+  public static byte[] resultOf(String id, int bytes) {
+    byte[] result = new byte[bytes];
+    new SplittableRandom(id.hashCode()).nextBytes(result);
+    return result;
   }
 }

@@ -54,7 +54,7 @@ public final class Bench implements AutoCloseable {
   public Recording run(
       Settings settings, ServerMeter meter, List<Interlude> interludes, Path scratch)
       throws IOException, InterruptedException {
-    inspector.configure(workload.leaseSeconds(), workload.retrySeconds());
+    inspector.configure(workload);
     List<NodeStats> nodes = inspector.nodesAtRest();
     int copies = inspector.copies();
     long connections = Generators.connectionsFor(workload, nodes.size() / endpoint.clusters());
@@ -142,7 +142,8 @@ public final class Bench implements AutoCloseable {
     return Verdict.of(
         ledger,
         payloads,
-        inspector.leftovers(ledger, payloads, recording.header().startMillis()),
+        inspector.leftovers(
+            ledger, payloads, workload.resultBytes(), recording.header().startMillis()),
         recording.header().usage(),
         skewMillis);
   }

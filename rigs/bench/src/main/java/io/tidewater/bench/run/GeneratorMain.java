@@ -93,7 +93,9 @@ public final class GeneratorMain {
   private static Broker brokerOf(Assignment assignment) throws IOException {
     Endpoint endpoint = assignment.endpoint();
     Door door = assignment.trial().door();
-    Broker java = TidewaterBroker.of(endpoint, assignment.threads());
+    Broker java =
+        TidewaterBroker.of(
+            endpoint, assignment.threads(), assignment.trial().workload().resultBytes());
     if (!door.overHttp()) {
       return java;
     }
@@ -156,7 +158,8 @@ public final class GeneratorMain {
                     List.of(),
                     Schedule.ZERO,
                     Schedule.of(1))),
-            List.of());
+            List.of(),
+            null);
     Generator generator =
         new Generator(
             light,

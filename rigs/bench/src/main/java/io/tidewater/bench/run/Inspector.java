@@ -5,6 +5,7 @@ import io.tidewater.bench.check.Leftovers;
 import io.tidewater.bench.check.Leftovers.Found;
 import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.workload.Workload;
 import io.tidewater.client.Admin;
 import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Selections;
@@ -15,6 +16,7 @@ import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.TypeName;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's view of a run's queue, through the public client. */
 public final class Inspector implements AutoCloseable {
+  private static final Duration CHECK_TIME = Duration.ofMinutes(30);
   private static final int PAGE_JOBS = 500;
   private static final int LOOK_UPS_AT_ONCE = 2_000;
 
@@ -41,10 +47,14 @@ public final class Inspector implements AutoCloseable {
     admins = clients.stream().map(Tidewater::admin).toList();
   }
 
-  /** Tells the queue the only two settings that a workload may tell it. */
-  void configure(double leaseSeconds, List<Double> retrySeconds) {
-    Duration[] waits = retrySeconds.stream().map(Inspector::duration).toArray(Duration[]::new);
-    var policy = new PolicyEdit().lease(duration(leaseSeconds)).retries(waits);
+  /** Tells the queue the only settings that a workload may tell it. */
+  void configure(Workload workload) {
+    Duration[] waits =
+        workload.retrySeconds().stream().map(Inspector::duration).toArray(Duration[]::new);
+    var policy = new PolicyEdit().lease(duration(workload.leaseSeconds())).retries(waits);
+    if (workload.resultBytes() != null) {
+      policy.keepFinished(duration(workload.deadlineSeconds()).plus(CHECK_TIME));
+    }
     admins.forEach(admin -> admin.changePolicy(queue, TypeName.ANY, policy));
   }
 
@@ -104,7 +114,8 @@ public final class Inspector implements AutoCloseable {
         .exceptionally(_ -> false);
   }
 
-  Leftovers leftovers(Ledger ledger, Payloads payloads, long startMillis) {
+  Leftovers leftovers(
+      Ledger ledger, Payloads payloads, @Nullable Integer resultBytes, long startMillis) {
     Function<JobView, Found> read =
         view ->
             new Found(
@@ -112,6 +123,14 @@ public final class Inspector implements AutoCloseable {
                 view.attempts(),
                 Math.min(Ticks.NEVER - 1, Ticks.ofSeconds((view.atMillis() - startMillis) / 1e3)));
     return new Leftovers() {
+      @Override
+      public List<Integer> withoutResult(List<Integer> completed) {
+        return resultBytes == null
+            ? List.of()
+            : Inspector.this.withoutResult(
+                completed, send -> ledger.idOf(send, payloads), resultBytes);
+      }
+
       @Override
       public List<Found> deadLetters() {
         List<Found> found = new ArrayList<>();
@@ -132,15 +151,50 @@ public final class Inspector implements AutoCloseable {
             .map(original -> ledger.idOf(original, payloads))
             .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(id)))
             .map(view -> view.thenApply(job -> job.filter(Inspector::isUnfinished).map(read)))
-            .gather(java.util.stream.Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
+            .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
             .flatMap(batch -> batch.stream().flatMap(found -> found.join().stream()))
             .toList();
       }
     };
   }
 
+  /** A record may be missing only as far as the nodes say that they have dropped some. */
+  private List<Integer> withoutResult(List<Integer> sends, IntFunction<String> ids, int bytes) {
+    List<Integer> missing = new ArrayList<>();
+    List<Integer> wrong = new ArrayList<>();
+    for (List<Integer> batch :
+        sends.stream().gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE)).toList()) {
+      var asked =
+          batch.stream()
+              .map(send ->
+                  admins.stream()
+                      .map(admin -> admin.async().lookUp(queue, ids.apply(send)))
+                      .toList())
+              .toList();
+      for (int i = 0; i < batch.size(); i++) {
+        int send = batch.get(i);
+        List<JobView> found = asked.get(i).stream().flatMap(view -> view.join().stream()).toList();
+        JobView.End end = found.isEmpty() ? null : found.getFirst().end();
+        if (end == null) {
+          missing.add(send);
+        } else if (!Arrays.equals(end.result(), Payloads.resultOf(ids.apply(send), bytes))) {
+          wrong.add(send);
+        }
+      }
+    }
+    long dropped =
+        admins.stream()
+            .flatMap(admin -> admin.stats(false).nodes().stream())
+            .mapToLong(node -> node.finished().dropped())
+            .sum();
+    if (missing.size() > dropped) {
+      wrong.addAll(missing);
+    }
+    return wrong;
+  }
+
   private static boolean isUnfinished(JobView view) {
-    return view.state() != JobView.State.DEAD && view.state() != JobView.State.REMEMBERED;
+    return view.state() != JobView.State.DEAD && view.end() == null;
   }
 
   void removeQueue() {

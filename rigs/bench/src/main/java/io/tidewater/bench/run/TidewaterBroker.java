@@ -2,6 +2,7 @@ package io.tidewater.bench.run;
 
 import io.tidewater.bench.load.Broker;
 import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.bench.plan.Payloads;
 import io.tidewater.client.JobFailure;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Tidewater;
@@ -31,19 +32,22 @@ final class TidewaterBroker implements Broker {
   private final Transport workersThreads;
 
   private final List<TidewaterBroker> pool;
+  private final @Nullable Integer resultBytes;
 
   private TidewaterBroker(
       Tidewater.Builder producers,
       Tidewater.Builder workers,
       Transport workersThreads,
-      List<TidewaterBroker> pool) {
+      List<TidewaterBroker> pool,
+      @Nullable Integer resultBytes) {
+    this.resultBytes = resultBytes;
     this.producers = producers;
     this.workers = workers;
     this.workersThreads = workersThreads;
     this.pool = pool;
   }
 
-  static Broker of(Endpoint endpoint, int threads) {
+  static Broker of(Endpoint endpoint, int threads, @Nullable Integer resultBytes) {
     var forProducers = new Transport(Math.ceilDiv(threads, 2));
     var forWorkers = Transport.ofCrowd(threads);
     List<Tidewater.Builder> producers = endpoint.clients();
@@ -52,7 +56,11 @@ final class TidewaterBroker implements Broker {
     for (int i = 0; i < endpoint.clusters(); i++) {
       pool.add(
           new TidewaterBroker(
-              producers.get(i).transport(forProducers), workers.get(i), forWorkers, pool));
+              producers.get(i).transport(forProducers),
+              workers.get(i),
+              forWorkers,
+              pool,
+              resultBytes));
     }
     return pool.getFirst();
   }
@@ -92,6 +100,9 @@ final class TidewaterBroker implements Broker {
             .onAnyAsync(job -> {
               Running running = new Running(job);
               running.earlier = unconfirmed.put(new Attempt(job.key(), job.attempt()), running);
+              if (resultBytes != null) {
+                job.setResult(Payloads.resultOf(job.id(), resultBytes));
+              }
               handler.accept(running);
               return running.outcome;
             })

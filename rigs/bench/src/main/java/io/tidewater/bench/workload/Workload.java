@@ -24,7 +24,8 @@ public record Workload(
     List<Downstream> downstreams,
     List<Group> groups,
     List<Pool> pools,
-    List<Condition> conditions) {
+    List<Condition> conditions,
+    @Nullable Integer resultBytes) {
 
   /** With a {@code collapse} it serves its calls side by side; without, in a line. */
   public record Downstream(String name, Schedule capacity, @Nullable Collapse collapse) {}

@@ -78,7 +78,7 @@ public final class WorkloadParser {
     }
     root.withKeys(
             "format about seed duration_s drain_s producers rate lease_s retry_s dispatch_mb"
-                + " disk_gb downstreams groups pools pass")
+                + " disk_gb downstreams groups pools pass result_bytes")
         .get("format");
     durationSeconds = root.get("duration_s").positive(RUN_SECONDS_MAX);
     drainSeconds = root.get("drain_s").number(0, RUN_SECONDS_MAX - durationSeconds);
@@ -116,7 +116,8 @@ public final class WorkloadParser {
             downstreamNames.stream().map(this::downstream).toList(),
             root.get("groups").list().stream().map(this::group).toList(),
             root.get("pools").list().stream().map(this::pool).toList(),
-            root.get("pass").list().stream().map(this::condition).toList());
+            root.get("pass").list().stream().map(this::condition).toList(),
+            root.has("result_bytes") ? (int) root.get("result_bytes").number(0, 65_536) : null);
     double jobs = workload.offered().integral(0, durationSeconds);
     if (jobs > SENDS_MAX || workload.peakSendsPerSecond() > 1e8) {
       throw new WorkloadException(

@@ -44,7 +44,10 @@ public sealed interface Answer {
       @Nullable Standing standing,
       @Nullable Long sequence) {}
 
-  /** A job as a look-up or a listing shows it, with when it is due, its lease ends or it died. */
+  /**
+   * A job as a look-up or a listing shows it, with when it is due, its lease ends, or it died or
+   * finished. A finished one has its result in place of its payload.
+   */
   record View(
       Name name,
       String type,
@@ -55,7 +58,8 @@ public sealed interface Answer {
       long atMillis,
       String error,
       Standing standing,
-      @Nullable Name behind) {}
+      @Nullable Name behind,
+      @Nullable String worker) {}
 
   enum Shown {
     WAITING,
@@ -63,6 +67,8 @@ public sealed interface Answer {
     BLOCKED,
     DISPATCHED,
     LEASED,
-    DEAD
+    DEAD,
+    COMPLETED,
+    CANCELLED
   }
 }

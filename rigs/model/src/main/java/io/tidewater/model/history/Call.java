@@ -32,8 +32,8 @@ public sealed interface Call {
       boolean receive)
       implements Call {}
 
-  /** Answered by {@link Answer.Ok} or {@link Answer.Stale}. */
-  record Report(Answer.Offer offer, Action action, @Nullable Long millis, String error)
+  /** Answered by {@link Answer.Ok} or {@link Answer.Stale}. The text is an error, or a result. */
+  record Report(Answer.Offer offer, Action action, @Nullable Long millis, String text)
       implements Call {}
 
   /**
@@ -49,7 +49,7 @@ public sealed interface Call {
   }
 
   /** Answered by {@link Answer.Jobs}, with at most one. */
-  record LookUp(Name name) implements Call {}
+  record LookUp(Name name, long waitMillis) implements Call {}
 
   /** Answered by {@link Answer.Count}, of 0 or 1. */
   record Cancel(Name name, @Nullable String key) implements Call {}
@@ -117,6 +117,7 @@ public sealed interface Call {
     CONCURRENCY,
     KEY_CONCURRENCY,
     KEEP_DEAD,
+    KEEP_FINISHED,
     RATE,
     /** A flag: the type names the shared limit. */
     LIMIT
@@ -141,7 +142,9 @@ public sealed interface Call {
     /** No fault, but the machine may be too busy to keep any deadline. */
     BUSY,
     /** No fault, but other queues' jobs may fill the disks. */
-    CROWDING;
+    CROWDING,
+    /** No fault, but a node has dropped records of finished jobs for want of room. */
+    DROPPING;
 
     public boolean losesDispatcher() {
       return this == FAILOVER || this == POWER_CUT || this == RESTORE || this == STORM;

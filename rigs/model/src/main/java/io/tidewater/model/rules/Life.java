@@ -185,7 +185,7 @@ final class Life {
       return ok ? settle(state, job, run, call, now) : Stream.of();
     }
     if (call.action() == Action.COMPLETE) {
-      return ok ? completeLate(state, token, now) : Stream.of();
+      return ok ? completeLate(state, call, now) : Stream.of();
     }
     return when(exchange.allows(new Answer.Stale()) || repeatsAnEnding(call, exchange), state);
   }
@@ -204,11 +204,11 @@ final class Life {
     if (call.action() == Action.RELEASE || isOutdated(job, run)) {
       return Stream.of(state.with(job.in(Waiting.from(now))));
     }
-    Job charged = job.with(job.tries().charged(call.error()));
+    Job charged = job.with(job.tries().charged(call.text()));
     return switch (call.action()) {
       case FAIL -> retry(state, charged, run, millis, now);
       case BURY -> bury(state, charged, now);
-      default -> finish(state.with(null), job, now);
+      default -> finish(state.with(null), job, call, now);
     };
   }
 
@@ -218,6 +218,7 @@ final class Life {
         state.jobs().anyMatch(job -> job.payload().leases().contains(call.offer().token()));
     return moves
         ? report(state, call.completion(), exchange)
+            .map(next -> new State(next.live(), next.dead(), next.heldUntil(), state.ended()))
         : when(exchange.allows(new Answer.Stale()), state);
   }
 
@@ -233,12 +234,14 @@ final class Life {
   }
 
   /** It finishes its own job and payload, wherever they have got to, and no other. */
-  private Stream<State> completeLate(State state, String token, Span now) {
+  private Stream<State> completeLate(State state, Call.Report call, Span now) {
+    String token = call.offer().token();
     Job job =
         state.jobs().filter(any -> any.payload().leases().contains(token)).findAny().orElse(null);
     return job == null
         ? Stream.of(state)
-        : finish(job.phase() instanceof Dead ? state.without(job) : state.with(null), job, now);
+        : finish(
+            job.phase() instanceof Dead ? state.without(job) : state.with(null), job, call, now);
   }
 
   private boolean repeatsAnEnding(Call.Report call, Exchange exchange) {
@@ -284,10 +287,17 @@ final class Life {
         state.with(null).withDead(State.plus(state.dead(), job.in(new Dead(now, null)))));
   }
 
-  private Stream<State> finish(State rest, Job job, Span now) {
+  private Stream<State> finish(State rest, Job job, Call.Report call, Span now) {
     return setting(job, Field.REMEMBER, now)
         .map(millis ->
-            millis == 0 ? rest : rest.heldUntil(rest.heldUntil().orLater(now.plus(millis))));
+            millis == 0 ? rest : rest.heldUntil(rest.heldUntil().orLater(now.plus(millis))))
+        .flatMap(next -> keep(next, job, call, now));
+  }
+
+  Stream<State> keep(State rest, Job job, Call.@Nullable Report completion, Span now) {
+    return setting(job, Field.KEEP_FINISHED, now)
+        .map(millis ->
+            millis == 0 ? rest : rest.keeping(new State.Ended(job, completion, now, millis)));
   }
 
   // What time does.
@@ -403,6 +413,16 @@ final class Life {
   /** A job keeps all but its key, and one that ran waits until its lease would have ended. */
   Stream<State> restore(State state, Span now) {
     State rest = state.withDead(state.dead().stream().map(job -> job.keyed(null)).toList());
+    rest =
+        new State(
+            null,
+            rest.dead(),
+            rest.heldUntil(),
+            rest.ended().stream()
+                .map(old ->
+                    new State.Ended(
+                        old.job().keyed(null), old.completion(), old.at(), old.keepMillis()))
+                .toList());
     Job job = state.live() == null ? null : state.live().keyed(null);
     if (job == null || !(job.phase() instanceof Running run)) {
       return Stream.of(rest.with(job));

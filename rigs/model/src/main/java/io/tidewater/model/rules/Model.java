@@ -41,6 +41,7 @@ public final class Model {
   private final Policies policies;
   private final Slots slots;
   private final Views views;
+  private final LookUps lookUps;
   private final Order order;
   private final Consumer<Meeting> meetings;
   private final Map<Name, Possibilities> ids = new LinkedHashMap<>();
@@ -53,6 +54,7 @@ public final class Model {
     policies = new Policies(history, timeline);
     slots = new Slots(history, timeline, policies);
     views = new Views(timeline);
+    lookUps = new LookUps(timeline, views, slots);
     order = new Order(history, timeline, policies, slots, ids);
     for (Name name : history.stream().flatMap(Model::namesIn).distinct().toList()) {
       ids.put(name, new Possibilities(new Life(name.queue(), timeline, policies, slots), timeline));
@@ -133,14 +135,13 @@ public final class Model {
       case Call.Forward call when call.copy().equals(name) ->
           plain(exchange, state -> Stream.of(life.addCopy(state, call.offer(), exchange)));
       case Call.Cancel call when call.name().equals(name) ->
-          counting(exchange, state -> Stream.of(Operations.cancel(state, call.key(), now)));
+          counting(exchange, state -> Operations.cancel(life, state, call.key(), now));
       case Call.Bulk call when covers(call.filter(), name) ->
           counting(
               exchange,
               state ->
                   Operations.bulk(life, state, call, scan(call.filter(), exchange, state), now));
-      case Call.LookUp call when known && call.name().equals(name) ->
-          plain(exchange, state -> views.lookUp(state, viewsOf(name, exchange), now));
+      case Call.LookUp call when known && call.name().equals(name) -> lookUp(call, exchange);
       case Call.Listing call when known && covers(call.filter(), name) ->
           plain(
               exchange,
@@ -161,6 +162,24 @@ public final class Model {
           plain(exchange, state -> life.restore(state, now));
       default -> null;
     };
+  }
+
+  private Effect lookUp(Call.LookUp call, Exchange exchange) {
+    Span now = timeline.of(exchange);
+    View view = viewsOf(call.name(), exchange).stream().findAny().orElse(null);
+    if (view != null) {
+      lookUps.checkWait(exchange, call.waitMillis(), view);
+    }
+    return new Effect(
+        exchange,
+        exchange.startNanos(),
+        state ->
+            Stream.concat(
+                lookUps.latest(state, view, now).map(next -> new Counted(next, 0)),
+                Life.when(
+                    call.waitMillis() > 0 && state.live() != null,
+                    new Counted(state, Possibilities.HALFWAY))),
+        state -> lookUps.awaited(state, view, now));
   }
 
   private @Nullable Effect poll(Name name, Life life, Call.Poll call, Exchange exchange) {

@@ -19,14 +19,15 @@ final class Operations {
 
   private Operations() {}
 
-  static Counted cancel(State state, @Nullable String key, Span now) {
+  static Stream<Counted> cancel(Life life, State state, @Nullable String key, Span now) {
     List<Job> freed =
         state.dead().stream()
             .map(job -> job.in(new Dead(((Dead) job.phase()).since(), now)))
             .toList();
     return state.live() == null || (key != null && !key.equals(state.live().key()))
-        ? new Counted(state, 0)
-        : new Counted(new State(null, freed, Span.LONG_AGO), 1);
+        ? Stream.of(new Counted(state, 0))
+        : life.keep(new State(null, freed, Span.LONG_AGO, state.ended()), state.live(), null, now)
+            .map(next -> new Counted(next, 1));
   }
 
   static Stream<Counted> bulk(Life life, State state, Call.Bulk call, Scan scan, Span now) {
@@ -34,7 +35,10 @@ final class Operations {
         switch (call.sweep()) {
           case PURGE ->
               choices(state.unfinished(), scan)
-                  .map(jobs -> jobs.isEmpty() ? new Counted(state, 0) : cancel(state, null, now));
+                  .flatMap(jobs ->
+                      jobs.isEmpty()
+                          ? Stream.of(new Counted(state, 0))
+                          : cancel(life, state, null, now));
           case RETRY_NOW ->
               choices(state.unfinished(), scan).flatMap(jobs -> retryNow(state, jobs, now));
           case REDRIVE -> choices(state.dead(), scan).flatMap(jobs -> redrive(state, jobs, now));

@@ -23,12 +23,38 @@ final class Possibilities {
   private static final int BRANCHES_MAX = 5_000;
   private static final int RECURRENCES_MAX = 4;
 
-  /** What a call does to this ID, at one moment from {@code startNanos} until its answer. */
-  record Effect(Exchange exchange, long startNanos, Function<State, Stream<Counted>> rule) {
+  /** What a rule counts where the call has yet to take its second step. */
+  static final long HALFWAY = -1;
+
+  /**
+   * What a call does to this ID, at one moment from {@code startNanos} until its answer.
+   *
+   * @param second the rule for a later moment, after one that counted {@link #HALFWAY}
+   */
+  record Effect(
+      Exchange exchange,
+      long startNanos,
+      Function<State, Stream<Counted>> rule,
+      Function<State, Stream<State>> second) {
+    Effect(Exchange exchange, long startNanos, Function<State, Stream<Counted>> rule) {
+      this(exchange, startNanos, rule, Stream::of);
+    }
+
+    private Stream<Counted> on(Branch branch, State state) {
+      return isHalfway(branch)
+          ? second.apply(state).map(next -> new Counted(next, -HALFWAY))
+          : rule.apply(state);
+    }
+
+    private boolean isHalfway(Branch branch) {
+      return branch.counts.getOrDefault(exchange.number(), 0L) == HALFWAY;
+    }
+
     /** A bulk operation goes job by job, so it may meet an ID again once that has another. */
     private boolean mayFollow(Branch branch) {
       Long counted = branch.counts.get(exchange.number());
       return counted == null
+          || isHalfway(branch)
           || (exchange.call() instanceof Call.Bulk bulk
               && !bulk.dryRun()
               && counted < RECURRENCES_MAX);
@@ -94,7 +120,7 @@ final class Possibilities {
         throw new Undecided();
       }
       Branch branch = unexplored.remove();
-      if (branch.counts.containsKey(ending.number())) {
+      if (branch.counts.containsKey(ending.number()) && !last.isHalfway(branch)) {
         branches.add(branch);
         if (!last.mayFollow(branch)) {
           continue;
@@ -128,7 +154,7 @@ final class Possibilities {
 
   private Stream<Branch> after(Branch branch, Effect effect, long nowNanos) {
     return life.pass(branch.state, timeline.between(effect.startNanos, nowNanos))
-        .flatMap(effect.rule)
+        .flatMap(state -> effect.on(branch, state))
         .map(next -> {
           Map<Integer, Long> counts = new HashMap<>(branch.counts);
           counts.merge(effect.exchange.number(), next.count(), Long::sum);

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rules that span IDs, which are those of limits. They need only what workers saw. */
 final class Slots {
@@ -64,6 +65,12 @@ final class Slots {
             forward.completion(),
             any.answer() instanceof Answer.Ok ? any.answer() : new Answer.Unknown())
         : any;
+  }
+
+  /** Null if its poll gave no name. */
+  @Nullable String workerOf(Offer offer) {
+    Slot own = slots.stream().filter(slot -> slot.offer.equals(offer)).findAny().orElseThrow();
+    return ((Call.Poll) own.poll.call()).worker();
   }
 
   List<Exchange> reportsOn(String token) {

@@ -1,5 +1,6 @@
 package io.tidewater.model.rules;
 
+import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Span;
 import io.tidewater.model.history.Standing;
 import java.util.ArrayList;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param live its unfinished job
  * @param dead its dead letters, in the order of their deaths
  * @param heldUntil until when {@code remember_ms} holds it for jobs that are gone
+ * @param ended its jobs that finished under {@code keep_finished_ms}, in that order
  */
-record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
-  static final State FREE = new State(null, List.of(), Span.LONG_AGO);
+record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> ended) {
+  static final State FREE = new State(null, List.of(), Span.LONG_AGO, List.of());
 
   /** The key is null until an answer has shown it. */
   record Job(
@@ -89,6 +91,11 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
     }
   }
 
+  /**
+   * A job as it was when it finished, with the report that completed it unless it was cancelled.
+   */
+  record Ended(Job job, Call.@Nullable Report completion, Span at, long keepMillis) {}
+
   sealed interface Phase {}
 
   /** It is due at the later of {@code until} and its payload's time. */
@@ -115,7 +122,7 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
   record Lease(String token, Span since, long millis, boolean receive, Tries before) {}
 
   State with(@Nullable Job job) {
-    return new State(job, dead, heldUntil);
+    return new State(job, dead, heldUntil, ended);
   }
 
   /** Once this job has finished, any dead letter's {@code remember_ms} may hold the ID again. */
@@ -127,11 +134,15 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
                     ? letter.in(new Dead(since, Span.LONG_AGO))
                     : letter)
             .toList();
-    return new State(job, letters, Span.LONG_AGO);
+    return new State(job, letters, Span.LONG_AGO, ended);
   }
 
   State withDead(List<Job> letters) {
-    return new State(live, letters, heldUntil);
+    return new State(live, letters, heldUntil, ended);
+  }
+
+  State keeping(Ended job) {
+    return new State(live, dead, heldUntil, plus(ended, job));
   }
 
   State without(Job letter) {
@@ -141,7 +152,7 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil) {
   }
 
   State heldUntil(Span time) {
-    return new State(live, dead, time);
+    return new State(live, dead, time, ended);
   }
 
   State replacing(Job old, Job next) {

@@ -17,18 +17,22 @@ final class Timeline {
 
   private final long skewMillis;
   private final boolean crowded;
+  private final boolean dropping;
   private final List<Exchange> upsets;
 
   Timeline(List<Exchange> history, long skewMillis) {
     this.skewMillis = skewMillis;
     crowded =
         history.stream().anyMatch(each -> each.call().equals(new Call.Disturb(Upset.CROWDING)));
+    dropping =
+        history.stream().anyMatch(each -> each.call().equals(new Call.Disturb(Upset.DROPPING)));
     upsets =
         history.stream()
             .filter(each ->
                 each.call() instanceof Call.Disturb(var upset)
                     && upset != Upset.SPILL
-                    && upset != Upset.CROWDING)
+                    && upset != Upset.CROWDING
+                    && upset != Upset.DROPPING)
             .toList();
   }
 
@@ -53,6 +57,10 @@ final class Timeline {
 
   boolean mayLackRoom() {
     return crowded;
+  }
+
+  boolean mayDropFinished() {
+    return dropping;
   }
 
   boolean isUpset(Span during) {

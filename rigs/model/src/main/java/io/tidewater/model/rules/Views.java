@@ -21,15 +21,6 @@ final class Views {
     this.timeline = timeline;
   }
 
-  /** The unfinished job, else the latest dead one. */
-  Stream<State> lookUp(State state, List<View> shown, Span now) {
-    Job job =
-        state.live() != null || state.dead().isEmpty() ? state.live() : state.dead().getLast();
-    return job == null || shown.isEmpty()
-        ? when(job == null && shown.isEmpty(), state)
-        : see(state, job, shown.getFirst(), now);
-  }
-
   Stream<State> list(State state, Call.Listing call, Scan scan, List<View> shown, Span now) {
     Stream<State> states = Stream.of(state);
     int found = 0;
@@ -64,7 +55,7 @@ final class Views {
         : job.key().equals(key);
   }
 
-  private Stream<State> see(State state, Job job, View view, Span now) {
+  Stream<State> see(State state, Job job, View view, Span now) {
     return when(
         view.type().equals(job.type())
             && view.standing().equals(job.standing())
@@ -74,12 +65,15 @@ final class Views {
         state.replacing(job, job.keyed(view.key())));
   }
 
+  boolean mayShowError(Job job, View view) {
+    return view.error().equals(job.tries().error())
+        || (timeline.mayLackRoom() && view.error().equals("[no room]"));
+  }
+
   private boolean mayShow(Job job, View view, Span now) {
     int used = job.tries().used();
     boolean outdated = job.phase() instanceof Running run && Life.isOutdated(job, run);
-    if (!outdated
-        && !(timeline.mayLackRoom() && view.error().equals("[no room]"))
-        && !view.error().equals(job.tries().error())) {
+    if (!outdated && !mayShowError(job, view)) {
       return false;
     }
     Span at = new Span(view.atMillis(), view.atMillis());
@@ -96,7 +90,7 @@ final class Views {
                     Life.due(job, waiting).mayBeBy(now) || waiting.since().mayBeAfter(now);
                 // Order has the rule for when.
                 case BLOCKED -> true;
-                case LEASED, DEAD -> false;
+                case LEASED, DEAD, COMPLETED, CANCELLED -> false;
               };
       case Running run -> {
         boolean mayBeYoung =
@@ -108,7 +102,7 @@ final class Views {
                   && run.ends().mayBeBy(at)
                   && at.to() <= timeline.doneBy(run.ends().to());
           case DISPATCHED -> mayBeYoung && (outdated || view.attempts() == used);
-          case WAITING, DELAYED, BLOCKED, DEAD -> false;
+          case WAITING, DELAYED, BLOCKED, DEAD, COMPLETED, CANCELLED -> false;
         };
       }
     };

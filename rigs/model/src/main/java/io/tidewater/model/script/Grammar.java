@@ -59,6 +59,7 @@ public final class Grammar {
           policy("set-remember", 2, TIMES),
           policy("set-expires", 2, TIMES),
           policy("set-keep-dead", 2, TIMES),
+          policy("set-keep-finished", 5, "700 5000 60000 60000"),
           policy("set-paused", 2, "1 1 0"),
           policy("set-concurrency", 2, "1 1 2"),
           new Verb("set-key-concurrency", 2, new Option("to", 100, "1 2 2 3"), CLEAR, QUEUE),
@@ -93,14 +94,14 @@ public final class Grammar {
               new Option("worker", 30, "v w"),
               new Option("receive", 10, ""),
               BESIDE),
-          new Verb("complete", 10, BACK, BESIDE),
+          new Verb("complete", 10, new Option("result", 50, "0 0 3000"), BACK, BESIDE),
           new Verb("fail", 14, new Option("in", 30, "0 " + TIMES), BACK, BESIDE),
           new Verb("bury", 8, BACK, BESIDE),
           new Verb("extend", 9, new Option("for", 50, TIMES), BACK, BESIDE),
           new Verb("release", 5, BACK, BESIDE),
           new Verb("snooze", 6, new Option("for", 100, TIMES), BACK, BESIDE),
           new Verb("forward", 4, QUEUE, BACK, BESIDE),
-          new Verb("look", 16, ID, ORDER, QUEUE, BESIDE),
+          new Verb("look", 16, ID, ORDER, QUEUE, new Option("await", 15, "200 1100 3000"), BESIDE),
           new Verb("cancel", 6, ID, ORDER, new Option("by-key", 35, ""), QUEUE, BESIDE),
           new Verb("purge", 5, BULK),
           new Verb("retry-now", 8, BULK),
@@ -185,7 +186,9 @@ public final class Grammar {
     return feature.endsWith(" tenant")
         || feature.endsWith(" priority")
         || feature.endsWith(" order")
-        || feature.startsWith("set-keep-dead")
+        || feature.endsWith(" result")
+        || feature.endsWith(" await")
+        || feature.startsWith("set-keep-")
         || feature.startsWith("set-key-concurrency");
   }
 

@@ -136,7 +136,12 @@ public final class Player {
               step.number("lease"),
               step.text("worker"),
               step.has("receive"));
-      case "complete", "release" -> report(step, named(Action.class, verb), null, "");
+      case "complete", "release" ->
+          report(
+              step,
+              named(Action.class, verb),
+              null,
+              step.has("result") ? "r" + number + ".".repeat((int) step.number("result", 0)) : "");
       case "fail", "bury" ->
           report(step, named(Action.class, verb), step.number("in"), "e" + number);
       case "extend" -> report(step, Action.EXTEND, step.number("for"), "");
@@ -148,7 +153,7 @@ public final class Player {
                   new Name(queue, "moved" + number, report.offer().name().orderKey()))
               : null;
       case "wait" -> null;
-      case "look" -> new Call.LookUp(name);
+      case "look" -> new Call.LookUp(name, step.number("await", 0));
       case "cancel" ->
           new Call.Cancel(
               name, step.has("by-key") && !keysOf(name).isEmpty() ? keysOf(name).getLast() : null);
@@ -177,7 +182,7 @@ public final class Player {
   }
 
   /** On the newest lease that no step has ended, or on that which is so many back among all. */
-  private @Nullable Call report(Step step, Action action, @Nullable Long millis, String error) {
+  private @Nullable Call report(Step step, Action action, @Nullable Long millis, String text) {
     List<Offer> among = step.has("back") ? leases : unreported;
     int index = among.size() - (int) step.number("back", 1);
     if (index < 0) {
@@ -187,7 +192,7 @@ public final class Player {
     if (action != Action.EXTEND) {
       unreported.remove(offer);
     }
-    return new Call.Report(offer, action, millis, error);
+    return new Call.Report(offer, action, millis, text);
   }
 
   private Call.Filter filterOf(Step step, String queue) {

@@ -112,6 +112,7 @@ public final class Witness {
       case ShardRequest.Enqueue enqueue ->
           enqueue.jobs().stream().anyMatch(job -> History.isScripted(job.queue()));
       case ShardRequest.Lookup lookup -> lookup.queues().stream().anyMatch(History::isScripted);
+      case ShardRequest.AwaitEnd wait -> History.isScripted(wait.queue());
       case ShardRequest.Cancel cancel -> History.isScripted(cancel.queue());
       case ShardRequest.Sweep sweep ->
           History.isScripted(sweep.selection().queue())
@@ -138,7 +139,7 @@ public final class Witness {
       case DELETE_DEAD -> named.forEach(story -> story.deletable = true);
       case REDRIVE ->
           named.forEach(story -> story.redrivableAt = Math.min(story.redrivableAt, history.now()));
-      case LIST_DEAD, EXPORT, LIST_WAITING -> {}
+      case LIST_DEAD, EXPORT, EXPORT_FINISHED, LIST_WAITING -> {}
     }
   }
 

@@ -95,8 +95,9 @@ public final class NativeCalls {
                   copy.queue(),
                   Map.of(SUM, sumOf(offer.payload()), ALIAS, copy.id()))
               .thenApply(moved -> moved ? new Answer.Ok() : new Answer.Stale());
-      case Call.LookUp(Name name) ->
-          core.lookUp(name.queue(), idOf(name)).thenApply(job -> jobsOf(job.stream()));
+      case Call.LookUp(Name name, long waitMillis) ->
+          core.lookUp(name.queue(), idOf(name), null, waitMillis, Caller.PATIENT)
+              .thenApply(job -> jobsOf(job.stream()));
       case Call.Cancel(Name name, String key) ->
           core.cancel(
                   name.queue(), idOf(name), key == null ? null : JobKey.parse(key), Caller.PATIENT)
@@ -189,12 +190,16 @@ public final class NativeCalls {
   }
 
   private static Outcome outcomeOf(Call.Report call) {
+    if (call.action() == Call.Action.COMPLETE) {
+      return Outcome.of(LeaseToken.parse(call.offer().token()), Outcome.Action.COMPLETE)
+          .withResult(call.text().isEmpty() ? null : call.text().getBytes(UTF_8));
+    }
     return new Outcome(
         LeaseToken.parse(call.offer().token()),
         call.action() == Call.Action.BURY
             ? Outcome.Action.FAIL_PERMANENTLY
             : Outcome.Action.valueOf(call.action().name()),
-        call.error(),
+        call.text(),
         requireNonNullElse(call.millis(), Outcome.BY_POLICY));
   }
 
@@ -222,6 +227,8 @@ public final class NativeCalls {
           case REMEMBER -> Map.entry(PolicyChange.Field.REMEMBER_MS, none.withRemember(number));
           case EXPIRES -> Map.entry(PolicyChange.Field.EXPIRES_IN_MS, none.withExpiry(number));
           case KEEP_DEAD -> Map.entry(PolicyChange.Field.KEEP_DEAD_MS, none.withKeepDead(number));
+          case KEEP_FINISHED ->
+              Map.entry(PolicyChange.Field.KEEP_FINISHED_MS, none.withKeepFinished(number));
           case PAUSED -> Map.entry(PolicyChange.Field.PAUSED, none.withPaused(number > 0));
           case CONCURRENCY ->
               Map.entry(PolicyChange.Field.CONCURRENCY, none.withConcurrency((int) number));
@@ -266,7 +273,9 @@ public final class NativeCalls {
                 new Answer.View(
                     nameOf(view.job()),
                     view.job().type(),
-                    payloadOf(view.job()),
+                    view.end() == null
+                        ? payloadOf(view.job())
+                        : new String(requireNonNullElse(view.end().result(), new byte[0]), UTF_8),
                     view.key().toString(),
                     view.isBlocked()
                         ? Answer.Shown.BLOCKED
@@ -275,7 +284,10 @@ public final class NativeCalls {
                     view.atMillis(),
                     view.lastError(),
                     standingOf(view.job()),
-                    behindOf(view)))
+                    behindOf(view),
+                    view.end() == null || view.end().run() == null
+                        ? null
+                        : view.end().run().worker()))
             .toList());
   }
 

@@ -73,12 +73,16 @@ final class Scripts implements Door {
 
   /** For when the cluster has recovered. */
   void judge() {
+    boolean dropped =
+        world.counts().keySet().stream()
+            .anyMatch(line -> line.contains("drops records of finished jobs"));
     List<Exchange> faults =
         Stream.of(Upset.values())
-            .filter(upset -> upset == Upset.CROWDING || upset == upset())
+            .filter(upset ->
+                upset == Upset.CROWDING || upset == upset() || (upset == Upset.DROPPING && dropped))
             .map(upset ->
                 new Exchange(
-                    upset == Upset.CROWDING ? -2 : -3,
+                    upset == Upset.CROWDING ? -2 : upset == Upset.DROPPING ? -4 : -3,
                     startNanos,
                     nowNanos(),
                     new Call.Disturb(upset),

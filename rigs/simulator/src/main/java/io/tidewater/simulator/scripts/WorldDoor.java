@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes and the Java client's core, in simulated time. It has every feature of a script. */
@@ -124,7 +125,8 @@ public final class WorldDoor implements Door {
       case SPLIT -> nodes.split();
       case MOVE -> nodes.move();
       case RESTORE -> restore();
-      case STORM, BUSY, CROWDING -> throw new IllegalArgumentException("no step: " + upset);
+      case STORM, BUSY, CROWDING, DROPPING ->
+          throw new IllegalArgumentException("no step: " + upset);
     };
   }
 
@@ -154,14 +156,22 @@ public final class WorldDoor implements Door {
 
   /** As {@code Backups} does it, but with no file, as that class needs threads. */
   private CompletableFuture<?> restore() {
-    Sweep export = new Sweep(Operation.EXPORT, Selections.all(), false);
+
     return nodes
         .call(ClientCore::presentTopology)
         .thenCompose(topology ->
-            nodes
-                .call(core -> NativeCalls.sweep(core, export, null))
-                .thenCompose(
-                    page -> sleep(0).thenCompose(_ -> restore(topology.map(), page.jobs()))));
+            export(Operation.EXPORT, List.of())
+                .thenCompose(jobs ->
+                    topology.map().hasFormat(5)
+                        ? export(Operation.EXPORT_FINISHED, jobs)
+                        : CompletableFuture.completedFuture(jobs))
+                .thenCompose(jobs -> sleep(0).thenCompose(_ -> restore(topology.map(), jobs))));
+  }
+
+  private CompletableFuture<List<JobView>> export(Operation operation, List<JobView> before) {
+    return nodes
+        .call(core -> NativeCalls.sweep(core, new Sweep(operation, Selections.all(), false), null))
+        .thenApply(page -> Stream.concat(before.stream(), page.jobs().stream()).toList());
   }
 
   private CompletableFuture<?> restore(ClusterMap map, List<JobView> jobs) {

@@ -301,7 +301,11 @@ public final class Checkpointer {
         .run(
             Pool.MAINTENANCE,
             new CheckpointWriter(store, plan)::prepare,
-            written -> commit(written, () -> adopt(adoption, written, installing)),
+            written ->
+                store
+                    .finished()
+                    .afterWritten(
+                        () -> commit(written, () -> adopt(adoption, written, installing))),
             failure -> {
               if (!(failure instanceof CheckpointWriter.CannotLinkException)) {
                 noteFull(failure);
@@ -411,7 +415,7 @@ public final class Checkpointer {
   }
 
   private void whenQuiet(Runnable action) {
-    store.gate().whenIdle(() -> deletions.whenIdle(action));
+    store.gate().whenIdle(() -> deletions.whenIdle(() -> store.finished().stop(action)));
   }
 
   private void noteFull(IOException failure) {

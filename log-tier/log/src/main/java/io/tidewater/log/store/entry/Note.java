@@ -1,6 +1,7 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.wire.Tag;
+import java.util.List;
 
 /**
  * What a shard keeps beside its jobs, mostly about requests other than a sender's enqueues. Each is
@@ -13,6 +14,7 @@ public sealed interface Note
         Note.Cancelled,
         Note.CancelsDropped,
         Note.SqsSend,
+        Note.Ended,
         Note.TurnsShared,
         Note.Numbered {
   /**
@@ -71,4 +73,8 @@ public sealed interface Note
    */
   @Tag(880)
   record TurnsShared(long queueBits) implements Note {}
+
+  /** The next records of finished jobs, in order. No later one has a number below {@code below}. */
+  @Tag(851)
+  record Ended(List<Finished> records, long below) implements Note {}
 }

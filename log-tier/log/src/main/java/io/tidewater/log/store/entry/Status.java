@@ -309,6 +309,7 @@ public record Status(
         kind == Kind.WAITING && attempts == 0 ? fellDueAtMillis : null,
         leaseId == SNOOZED ? true : null,
         leaseId == SALVAGED ? Cause.SALVAGED : cause,
+        null,
         null);
   }
 
@@ -319,6 +320,8 @@ public record Status(
           case WAITING, DELAYED, DISPATCHED, LEASED -> Kind.WAITING;
           case DEAD -> Kind.DEAD;
           case REMEMBERED -> Kind.REMEMBERED;
+          case COMPLETED, CANCELLED ->
+              throw new IllegalArgumentException("a finished job has no status");
         };
     Long clock = view.expiresFromMillis();
     if (clock != null && clock != BEGUN) {

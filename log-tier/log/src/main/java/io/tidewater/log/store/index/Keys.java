@@ -24,6 +24,8 @@ public record Keys(int shard) {
   public static final byte LINE_TABLE = 40;
   public static final byte LINE_BLOB = 41;
   public static final byte SQS_CALLS = 47;
+  public static final byte FINISHED_TABLE = 50;
+  public static final byte FINISHED_BLOB = 51;
 
   public byte[] of(byte kind, long... parts) {
     ByteBuffer key =

@@ -48,7 +48,7 @@ public final class FormatFourMarks {
           new Mark(CANCELLED, 0, 0, new long[] {(round << HASH_BITS) | bits});
       case Note.CancelsDropped(long round) -> new Mark(CANCELLED, round << HASH_BITS, 0, NONE);
       case Note.SqsSend send -> inRing(send);
-      case Allowance _, Note.Numbered _, Note.TurnsShared _ ->
+      case Allowance _, Note.Numbered _, Note.TurnsShared _, Note.Ended _ ->
           throw new IllegalArgumentException("format 4 has no " + note);
     };
   }

@@ -24,6 +24,7 @@ public final class Notes {
   private long passedMillis;
   private long numberedBelow;
   private long turnsShared;
+  private long endedBelow;
 
   /** A note that was stored as such shows that the cluster has format 5. */
   private boolean storesNotes;
@@ -65,6 +66,7 @@ public final class Notes {
       case Note.SqsSend _ -> {}
       case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
       case Note.TurnsShared(long queueBits) -> turnsShared |= queueBits;
+      case Note.Ended ended -> endedBelow = Math.max(endedBelow, ended.below());
       case Allowance next ->
           allowances.compute(next.queue(), (_, _) -> next.isNone() ? null : next);
     }
@@ -134,6 +136,9 @@ public final class Notes {
     }
     if (numberedBelow > 0) {
       notes.add(new Note.Numbered(numberedBelow));
+    }
+    if (endedBelow > 0) {
+      notes.add(new Note.Ended(List.of(), endedBelow));
     }
     List<Changes.Mark> all = marks.all();
     all.addAll(formatFour.ring());

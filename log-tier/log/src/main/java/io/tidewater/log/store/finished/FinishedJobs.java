@@ -1,0 +1,341 @@
+package io.tidewater.log.store.finished;
+
+import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.files.ReadGate;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.Index;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NodeStats;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's records of finished jobs. They are only ever added at the end, so they are written
+ * as whole tables, and mostly leave as such. Until then the log has them.
+ */
+public final class FinishedJobs {
+  private static final long WRITE_BYTES_MAX = 8 << 20;
+  private static final long TIDY_MILLIS = 2_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(FinishedJobs.class);
+
+  private record Waiter(long below, Runnable action) {}
+
+  private final Index index;
+  private final Keys keys;
+  private final Clock clock;
+  private final FinishedBudget budget;
+  private final LongSupplier memoryBytes;
+  private final Rewrites rewrites;
+  private final ReadGate gate;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** Each came in one entry. */
+  private final ArrayDeque<List<Finished>> unwritten = new ArrayDeque<>();
+
+  /** Tables that no read needs any more. */
+  private final List<FinishedTable> garbage = new ArrayList<>();
+
+  /** Blobs that a crash has left with no row. */
+  private final List<Index.Change> orphans = new ArrayList<>();
+
+  /** Oldest first. It is replaced and never changed, since reads hold it. */
+  private List<FinishedTable> tables = List.of();
+
+  private long nextNumber;
+  private long nextTable;
+  private long unwrittenBytes;
+  private long tableBytes;
+  private long garbageBytes;
+  private long dropped;
+  private long lastHash = Long.MAX_VALUE;
+  private long tidyAtMillis = Long.MIN_VALUE;
+  private @Nullable TableWrite writing;
+  private boolean tidiedLast;
+  private boolean stopped;
+
+  /** {@code memoryBytes} is for what is not yet written, and half as much again for hash tables. */
+  public FinishedJobs(
+      Platform platform,
+      int shard,
+      FinishedBudget budget,
+      LongSupplier memoryBytes,
+      int fileBytesMax) {
+    this.budget = budget;
+    this.memoryBytes = memoryBytes;
+    index = platform.index();
+    keys = new Keys(shard);
+    clock = platform.clock();
+    gate = new ReadGate(platform.background());
+    rewrites = new Rewrites(fileBytesMax / 32);
+  }
+
+  /** Blocks. */
+  public void recover() throws IOException {
+    setTables(FinishedTable.all(index, keys));
+    Set<Long> listed = tables.stream().map(table -> table.row().id()).collect(Collectors.toSet());
+    index.scan(
+        keys.of(Keys.FINISHED_BLOB),
+        keys.after(Keys.FINISHED_BLOB),
+        row -> {
+          long id = Keys.partsOf(row.key())[0];
+          nextTable = id + 1;
+          return listed.contains(id) || orphans.add(new Index.Delete(row.key()));
+        });
+    if (!tables.isEmpty()) {
+      nextNumber = Math.max(nextNumber, tables.getLast().lastNumber() + 1);
+      budget.join(this);
+    }
+  }
+
+  /** A blind write: records that it has had already are passed over. */
+  public void add(Note.Ended ended) {
+    List<Finished> records = ended.records();
+    int known = 0;
+    for (Finished record : records) {
+      if (record.number() < nextNumber) {
+        known++;
+      } else {
+        unwrittenBytes += record.heapBytes();
+      }
+    }
+    nextNumber = Math.max(nextNumber, ended.below());
+    if (known < records.size()) {
+      unwritten.add(records.subList(known, records.size()));
+      budget.join(this);
+      writeIfDue();
+    }
+  }
+
+  public long nextNumber() {
+    return nextNumber;
+  }
+
+  /** Whether records come faster than the disk takes them, so that more should wait. */
+  public boolean isBehind() {
+    return unwrittenBytes > 0 && unwrittenBytes >= 3 * bytesPerWrite();
+  }
+
+  private long bytesPerWrite() {
+    return Math.min(WRITE_BYTES_MAX, memoryBytes.getAsLong() / 4);
+  }
+
+  /** Null if it has never had any. */
+  public NodeStats.@Nullable Finished stats() {
+    long records =
+        tables.stream().mapToLong(table -> table.row().records()).sum() + countOf(unwritten);
+    return nextNumber == 0 ? null : new NodeStats.Finished(records, tableBytes, dropped);
+  }
+
+  private static long countOf(Collection<List<Finished>> batches) {
+    return batches.stream().mapToLong(List::size).sum();
+  }
+
+  public void find(Search search, Consumer<List<JobView>> done) {
+    List<FinishedTable> stored = tables;
+    List<List<Finished>> recent = List.copyOf(unwritten);
+    long cacheBytes = cacheBytes();
+    if (stored.isEmpty() && recent.isEmpty()) {
+      done.accept(List.of());
+    } else {
+      gate.run(Pool.PROMPT_READ, () -> search.run(stored, recent, cacheBytes), done);
+    }
+  }
+
+  private long cacheBytes() {
+    return memoryBytes.getAsLong() / 2;
+  }
+
+  /**
+   * Gives the next records from a number on, with about so many bytes, less those of other hashes.
+   */
+  public void read(long from, int bytesMax, LongPredicate hashes, Consumer<Note.Ended> done) {
+    List<FinishedTable> stored = tables;
+    List<List<Finished>> recent = List.copyOf(unwritten);
+    Page page = new Page(from, nextNumber, bytesMax, hashes);
+    gate.run(Pool.READ, () -> page.fill(stored, recent), done);
+  }
+
+  /** Runs the action once the log is no longer needed for the records so far. */
+  public void afterWritten(Runnable action) {
+    if (unwritten.isEmpty()) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(nextNumber, action));
+      writeIfDue();
+    }
+  }
+
+  /** Records with higher hashes are another shard's, and it has taken them. */
+  public void tick(long ownThroughHash) {
+    lastHash = ownThroughHash;
+    writeIfDue();
+  }
+
+  /** Runs the action once nothing more is being read or written. */
+  public void stop(Runnable action) {
+    stopped = true;
+    budget.leave(this);
+    gate.whenIdle(action);
+  }
+
+  long tableBytes() {
+    return tableBytes;
+  }
+
+  long diskBytes() {
+    return tableBytes + garbageBytes;
+  }
+
+  long oldestMillis() {
+    return tables.isEmpty() ? Long.MAX_VALUE : tables.getFirst().row().latestMillis();
+  }
+
+  /** Returns the bytes that this frees, which are none while that table is being rewritten. */
+  long dropOldest() {
+    FinishedTable oldest = tables.getFirst();
+    if (writing != null && writing.merged().contains(oldest)) {
+      return 0;
+    }
+    drop(List.of(oldest));
+    return oldest.bytes();
+  }
+
+  private void drop(List<FinishedTable> going) {
+    retire(going, null);
+    long now = clock.wallMillis();
+    for (FinishedTable table : going) {
+      gate.run(Pool.MAINTENANCE, () -> table.countKeptAt(now), this::countDropped);
+    }
+    deleteOnceUnread(going);
+    gate.afterReadsInFlight(() -> tidyAtMillis = Long.MIN_VALUE);
+  }
+
+  private void countDropped(long records) {
+    if (dropped == 0 && records > 0) {
+      LOG.warn("shard {} drops records of finished jobs early, for want of room", keys.shard());
+    }
+    dropped += records;
+  }
+
+  private void retire(List<FinishedTable> going, @Nullable FinishedTable coming) {
+    List<FinishedTable> next = new ArrayList<>(tables);
+    next.removeAll(Set.copyOf(going));
+    if (coming != null) {
+      next.add(coming);
+      next.sort(Comparator.comparingLong(FinishedTable::lastNumber));
+    }
+    setTables(next);
+    garbageBytes += bytesOf(going);
+  }
+
+  private void deleteOnceUnread(List<FinishedTable> gone) {
+    gate.afterReadsInFlight(() -> garbage.addAll(gone));
+  }
+
+  private void setTables(List<FinishedTable> next) {
+    tables = next;
+    tableBytes = bytesOf(next);
+    long bytesLeft = cacheBytes();
+    for (FinishedTable table : next.reversed()) {
+      bytesLeft -= table.slotBytes();
+      if (bytesLeft < 0) {
+        table.forgetSlots();
+      }
+    }
+  }
+
+  private static long bytesOf(List<FinishedTable> some) {
+    return some.stream().mapToLong(FinishedTable::bytes).sum();
+  }
+
+  private void writeIfDue() {
+    if (writing != null || stopped || nextNumber == 0) {
+      return;
+    }
+    boolean isWanted = !waiters.isEmpty() || unwrittenBytes >= bytesPerWrite();
+    // The two take turns, or a steady flow would fill the budget with expired records.
+    if (clock.monotonicMillis() >= tidyAtMillis && !(isWanted && tidiedLast)) {
+      tidiedLast = true;
+      tidy();
+    }
+    if (isWanted && writing == null) {
+      tidiedLast = false;
+      int start = rewrites.startOfMerge(tables, tables.size(), unwrittenBytes);
+      write(tables.subList(start, tables.size()), List.copyOf(unwritten));
+    }
+  }
+
+  private void tidy() {
+    long now = clock.wallMillis();
+    List<FinishedTable> expired =
+        tables.stream().filter(table -> table.row().expiry().allMillis() <= now).toList();
+    retire(expired, null);
+    deleteOnceUnread(expired);
+    List<FinishedTable> due = budget.hasRoom() ? rewrites.due(tables, lastHash, now) : List.of();
+    if (due.isEmpty()) {
+      tidyAtMillis = clock.monotonicMillis() + TIDY_MILLIS;
+    }
+    if (!due.isEmpty() || !garbage.isEmpty() || !orphans.isEmpty()) {
+      write(due, List.of());
+    }
+  }
+
+  /** Makes one table of these tables and batches, and deletes the garbage. */
+  private void write(List<FinishedTable> merged, List<List<Finished>> batches) {
+    List<FinishedTable> deleted = List.copyOf(garbage);
+    var write =
+        new TableWrite(index, keys, nextTable++, merged, batches, deleted, List.copyOf(orphans));
+    long now = clock.wallMillis();
+    long ownThrough = lastHash;
+    boolean mayWrite = budget.hasRoom() || batches.isEmpty();
+    writing = write;
+    gate.run(
+        Pool.MAINTENANCE,
+        () -> mayWrite ? write.run(now, ownThrough) : TableWrite.NO_ROOM,
+        result -> adopt(write, result));
+  }
+
+  private void adopt(TableWrite write, TableWrite.Result result) {
+    writing = null;
+    for (List<Finished> batch : write.batches()) {
+      unwritten.remove();
+      unwrittenBytes -= batch.stream().mapToLong(Finished::heapBytes).sum();
+    }
+    if (result.isDone()) {
+      orphans.clear();
+      garbage.subList(0, write.deleted().size()).clear();
+      garbageBytes -= bytesOf(write.deleted());
+      retire(write.merged(), result.table());
+      deleteOnceUnread(write.merged());
+    } else {
+      tidyAtMillis = clock.monotonicMillis() + TIDY_MILLIS;
+      if (!write.batches().isEmpty()) {
+        // An older record must not be taken for the latest of its ID.
+        countDropped(countOf(write.batches()));
+        drop(tables);
+      }
+    }
+    long oldest = unwritten.isEmpty() ? Long.MAX_VALUE : unwritten.element().getFirst().number();
+    while (!waiters.isEmpty() && waiters.element().below <= oldest) {
+      waiters.remove().action.run();
+    }
+    writeIfDue();
+  }
+}

@@ -1,0 +1,277 @@
+package io.tidewater.log.store.finished;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.Index;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.wire.Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One blob of the index, which never changes: records in order of number, and then a hash table of
+ * them by ID. Its reads block.
+ */
+public final class FinishedTable {
+  private static final Codec<Row> ROWS = Codec.of(Row.class);
+  private static final Codec<Finished> RECORDS = Codec.of(Finished.class);
+
+  /** A record's length, and where the one before it with its queue and ID starts. */
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final int NONE = -1;
+  private static final int FIRST_READ_BYTES = 400;
+  private static final int STRETCH_BYTES = 128 << 10;
+  private static final int SLOTS_PER_READ = 64;
+
+  /**
+   * The row of a table. Its records are cut into stretches, in which they are read in order.
+   *
+   * @param lastHash the highest of their jobs' hashes
+   * @param latestMillis when the last of those jobs finished
+   */
+  public record Row(
+      long id,
+      int records,
+      int slots,
+      long[] lastNumbers,
+      long[] ends,
+      long lastHash,
+      long latestMillis,
+      Expiry expiry) {}
+
+  /**
+   * When the time is over for the first of a table's records, for half their bytes, and for all.
+   */
+  public record Expiry(long firstMillis, long halfMillis, long allMillis) {
+    static Expiry of(List<Finished> records) {
+      List<Finished> inOrder = new ArrayList<>(records);
+      inOrder.sort(Comparator.comparingLong(Finished::untilMillis));
+      int half = 0;
+      long bytes = records.stream().mapToLong(Finished::heapBytes).sum() / 2;
+      for (; bytes > inOrder.get(half).heapBytes(); half++) {
+        bytes -= inOrder.get(half).heapBytes();
+      }
+      return new Expiry(
+          inOrder.getFirst().untilMillis(),
+          inOrder.get(half).untilMillis(),
+          inOrder.getLast().untilMillis());
+    }
+  }
+
+  private final Index index;
+  private final Keys keys;
+  private final Row row;
+  private volatile @Nullable IntBuffer cachedSlots;
+
+  private FinishedTable(Index index, Keys keys, Row row) {
+    this.index = index;
+    this.keys = keys;
+    this.row = row;
+  }
+
+  /** Those that the index lists, oldest first. */
+  static List<FinishedTable> all(Index index, Keys keys) throws IOException {
+    List<FinishedTable> tables = new ArrayList<>();
+    index.scan(
+        keys.of(Keys.FINISHED_TABLE),
+        keys.after(Keys.FINISHED_TABLE),
+        row -> tables.add(new FinishedTable(index, keys, ROWS.decode(row.value()))));
+    tables.sort(Comparator.comparingLong(FinishedTable::lastNumber));
+    return tables;
+  }
+
+  /** Makes a table, which exists once the changes are written. */
+  static FinishedTable make(
+      Index index, Keys keys, long id, List<Finished> records, List<Index.Change> changes) {
+    int[] newest = new int[records.size() * 3 / 2 + 1];
+    Arrays.fill(newest, NONE);
+    int[] starts = new int[records.size()];
+    LongArrayList lastNumbers = new LongArrayList();
+    LongArrayList ends = new LongArrayList();
+    ByteBuf blob = Unpooled.buffer(records.stream().mapToInt(Finished::heapBytes).sum());
+    for (int i = 0, stretchStart = 0; i < records.size(); i++) {
+      Finished record = records.get(i);
+      int slot = slotFor(record, newest, records);
+      starts[i] = blob.writerIndex();
+      blob.writeInt(0).writeInt(newest[slot] == NONE ? NONE : starts[newest[slot]]);
+      newest[slot] = i;
+      RECORDS.write(blob, record);
+      blob.setInt(starts[i], blob.writerIndex() - starts[i]);
+      if (blob.writerIndex() - stretchStart >= STRETCH_BYTES || i == records.size() - 1) {
+        stretchStart = blob.writerIndex();
+        lastNumbers.addLong(record.number());
+        ends.addLong(stretchStart);
+      }
+    }
+    int mask = startMask(blob.writerIndex());
+    for (int i : newest) {
+      blob.writeInt(i == NONE ? NONE : ((int) hashOf(records.get(i).id()) & ~mask) | starts[i]);
+    }
+    var row =
+        new Row(
+            id,
+            records.size(),
+            newest.length,
+            lastNumbers.toLongArray(),
+            ends.toLongArray(),
+            records.stream().mapToLong(record -> JobKey.hashOf(record.id())).max().orElseThrow(),
+            records.stream().mapToLong(Finished::atMillis).max().orElseThrow(),
+            Expiry.of(records));
+    changes.add(new Index.PutBlob(keys.of(Keys.FINISHED_BLOB, id), ByteBufUtil.getBytes(blob)));
+    changes.add(new Index.Put(keys.of(Keys.FINISHED_TABLE, id), ROWS.encode(row)));
+    return new FinishedTable(index, keys, row);
+  }
+
+  /** The slot that has its queue and ID, or else the free one that is to. */
+  private static int slotFor(Finished record, int[] newest, List<Finished> records) {
+    int slot = firstSlot(hashOf(record.id()), newest.length);
+    for (; newest[slot] != NONE; slot = (slot + 1) % newest.length) {
+      Finished other = records.get(newest[slot]);
+      if (other.id().equals(record.id()) && other.queue().equals(record.queue())) {
+        break;
+      }
+    }
+    return slot;
+  }
+
+  /** Of the whole ID, since the jobs of an order key share the hash that places them. */
+  static long hashOf(String id) {
+    byte[] bytes = id.getBytes(UTF_8);
+    return JobKey.hashOf(bytes, 0, bytes.length);
+  }
+
+  /** A shard's hashes share their top bits. */
+  private static int firstSlot(long hash, int slots) {
+    return (int) (hash % slots);
+  }
+
+  /** A slot's low bits say where its record starts. The others are those of the ID's hash. */
+  private static int startMask(int recordBytes) {
+    return -1 >>> Integer.numberOfLeadingZeros(recordBytes);
+  }
+
+  Row row() {
+    return row;
+  }
+
+  long lastNumber() {
+    return row.lastNumbers[row.lastNumbers.length - 1];
+  }
+
+  private int recordBytes() {
+    return (int) row.ends[row.ends.length - 1];
+  }
+
+  int slotBytes() {
+    return row.slots * Integer.BYTES;
+  }
+
+  long bytes() {
+    return (long) recordBytes() + slotBytes();
+  }
+
+  /**
+   * Visits the records with an ID, each queue's from the newest for as long as the visitor returns
+   * true.
+   */
+  void visit(String id, long hash, boolean mayCache, Predicate<Finished> visitor)
+      throws IOException {
+    IntBuffer all = cachedSlots;
+    all = !mayCache ? null : all != null ? all : readSlots(0, row.slots);
+    cachedSlots = all;
+    int mask = startMask(recordBytes());
+    for (int from = firstSlot(hash, row.slots), to; ; from = to % row.slots) {
+      to = Math.min(row.slots, from + SLOTS_PER_READ);
+      IntBuffer slots = all != null ? all.slice(from, to - from) : readSlots(from, to);
+      while (slots.hasRemaining()) {
+        int slot = slots.get();
+        if (slot == NONE) {
+          return;
+        }
+        if (((slot ^ (int) hash) & ~mask) == 0) {
+          visitChain(slot & mask, record -> record.id().equals(id) && visitor.test(record));
+        }
+      }
+    }
+  }
+
+  void forgetSlots() {
+    cachedSlots = null;
+  }
+
+  private IntBuffer readSlots(int from, int to) throws IOException {
+    return read(recordBytes() + from * Integer.BYTES, recordBytes() + to * Integer.BYTES)
+        .asIntBuffer();
+  }
+
+  private void visitChain(int newest, Predicate<Finished> visitor) throws IOException {
+    for (int start = newest; start != NONE; ) {
+      ByteBuffer bytes = read(start, Math.min(recordBytes(), start + FIRST_READ_BYTES));
+      if (bytes.getInt(0) > bytes.limit()) {
+        bytes = read(start, start + bytes.getInt(0));
+      }
+      start = visitor.test(recordAt(bytes, 0)) ? bytes.getInt(Integer.BYTES) : NONE;
+    }
+  }
+
+  /**
+   * Visits the records from a number on. False if the visitor has stopped that by returning false.
+   */
+  boolean visitFrom(long number, Predicate<Finished> visitor) throws IOException {
+    for (int i = 0; i < row.ends.length; i++) {
+      if (row.lastNumbers[i] >= number) {
+        ByteBuffer bytes = read(i == 0 ? 0 : (int) row.ends[i - 1], (int) row.ends[i]);
+        for (int at = 0; at < bytes.limit(); at += bytes.getInt(at)) {
+          Finished record = recordAt(bytes, at);
+          if (record.number() >= number && !visitor.test(record)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** How many of its records have time left. */
+  long countKeptAt(long nowMillis) throws IOException {
+    if (nowMillis < row.expiry.firstMillis || nowMillis >= row.expiry.allMillis) {
+      return nowMillis < row.expiry.firstMillis ? row.records : 0;
+    }
+    long[] count = {0};
+    visitFrom(
+        0,
+        record -> {
+          count[0] += record.untilMillis() > nowMillis ? 1 : 0;
+          return true;
+        });
+    return count[0];
+  }
+
+  private static Finished recordAt(ByteBuffer bytes, int at) {
+    int start = bytes.arrayOffset() + at;
+    return RECORDS.decode(bytes.array(), start + HEADER_BYTES, start + bytes.getInt(at));
+  }
+
+  private ByteBuffer read(int from, int to) throws IOException {
+    byte[] bytes = index.read(keys.of(Keys.FINISHED_BLOB, row.id), from, to);
+    if (bytes == null) {
+      throw new DamagedIndexException("shard " + keys.shard() + " lacks a table of finished jobs");
+    }
+    return ByteBuffer.wrap(bytes);
+  }
+}

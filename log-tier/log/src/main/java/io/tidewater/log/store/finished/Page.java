@@ -1,0 +1,48 @@
+package io.tidewater.log.store.finished;
+
+import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Note;
+import io.tidewater.protocol.JobKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Gathers records in order of number, for a replica that catches up, a split or a backup. */
+final class Page {
+  private final long from;
+  private final LongPredicate hashes;
+  private final List<Finished> records = new ArrayList<>();
+  private long below;
+  private long bytesLeft;
+
+  Page(long from, long below, int bytesMax, LongPredicate hashes) {
+    this.from = from;
+    this.below = below;
+    this.hashes = hashes;
+    bytesLeft = bytesMax;
+  }
+
+  /** Both lists have the oldest first. Blocks. */
+  Note.Ended fill(List<FinishedTable> tables, List<List<Finished>> unwritten) throws IOException {
+    boolean hasRoom = true;
+    for (FinishedTable table : tables) {
+      hasRoom = hasRoom && (table.lastNumber() < from || table.visitFrom(from, this::take));
+    }
+    for (List<Finished> batch : unwritten) {
+      for (Finished record : batch) {
+        hasRoom = hasRoom && (record.number() < from || take(record));
+      }
+    }
+    return new Note.Ended(records, below);
+  }
+
+  private boolean take(Finished record) {
+    if (bytesLeft <= 0) {
+      below = record.number();
+      return false;
+    }
+    bytesLeft -= record.heapBytes();
+    return !hashes.test(JobKey.hashOf(record.id())) || records.add(record);
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidewater.log.store.finished;
+
+import io.tidewater.log.store.entry.Finished;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Picks, from one ID's records as they come from the newest, the one to show for each queue. */
+public final class Search {
+  private final String id;
+  private final Set<String> queues;
+  private final @Nullable JobKey only;
+  private final long below;
+  private final long nowMillis;
+  private final Map<String, JobView> best = new TreeMap<>();
+  private final Set<String> settled = new HashSet<>();
+
+  /**
+   * Starts a search as of a moment, which is given by its time and by the next record's number.
+   *
+   * @param queues empty for all
+   * @param only the job that is meant, if not the latest
+   */
+  public Search(String id, List<String> queues, @Nullable JobKey only, long below, long nowMillis) {
+    this.id = id;
+    this.queues = Set.copyOf(queues);
+    this.only = only;
+    this.below = below;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Both lists have the oldest first. Blocks. */
+  List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, long cacheBytes)
+      throws IOException {
+    for (List<Finished> batch : unwritten.reversed()) {
+      for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
+        if (batch.get(i).id().equals(id)) {
+          consider(batch.get(i));
+        }
+      }
+    }
+    long hash = FinishedTable.hashOf(id);
+    long bytesLeft = cacheBytes;
+    for (int i = tables.size() - 1; i >= 0 && !isOver(); i--) {
+      bytesLeft -= tables.get(i).slotBytes();
+      tables.get(i).visit(id, hash, bytesLeft >= 0, this::consider);
+    }
+    return List.copyOf(best.values());
+  }
+
+  private boolean isOver() {
+    return !queues.isEmpty() && settled.size() == queues.size();
+  }
+
+  /** Returns whether an older record of its queue could still matter. */
+  private boolean consider(Finished record) {
+    String queue = record.queue();
+    if (settled.contains(queue) || !(queues.isEmpty() || queues.contains(queue))) {
+      return false;
+    }
+    if (record.number() >= below || record.untilMillis() <= nowMillis) {
+      return true;
+    }
+    JobView view = record.toView();
+    if (only == null || only.equals(view.key())) {
+      best.merge(
+          queue, view, (newer, older) -> older.atMillis() > newer.atMillis() ? older : newer);
+    }
+    // A restore may have added its record after that of a later job.
+    long sequence = view.key().sequence();
+    if (sequence != 0 && (only == null || sequence <= only.sequence())) {
+      settled.add(queue);
+    }
+    return !settled.contains(queue);
+  }
+}

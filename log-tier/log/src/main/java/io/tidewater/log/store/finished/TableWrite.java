@@ -1,0 +1,57 @@
+package io.tidewater.log.store.finished;
+
+import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Index;
+import io.tidewater.protocol.JobKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write of the index, which makes a table of some tables and batches, and deletes others.
+ *
+ * @param merged their blobs stay for the reads that are under way
+ */
+record TableWrite(
+    Index index,
+    Keys keys,
+    long id,
+    List<FinishedTable> merged,
+    List<List<Finished>> batches,
+    List<FinishedTable> deleted,
+    List<Index.Change> orphans) {
+  static final Result NO_ROOM = new Result(false, null);
+
+  /** There is no table if no record was left for it. */
+  record Result(boolean isDone, @Nullable FinishedTable table) {}
+
+  /** Leaves out the records that have expired, or have higher hashes. Blocks. */
+  Result run(long nowMillis, long lastHash) throws IOException {
+    List<Index.Change> changes = new ArrayList<>(orphans);
+    List<Finished> records = new ArrayList<>();
+    for (FinishedTable table : merged) {
+      table.visitFrom(0, records::add);
+      changes.add(new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())));
+    }
+    records.removeIf(record -> JobKey.hashOf(record.id()) > lastHash);
+    batches.forEach(records::addAll);
+    records.removeIf(record -> record.untilMillis() <= nowMillis);
+    for (FinishedTable table : deleted) {
+      changes.add(new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())));
+      changes.add(new Index.Delete(keys.of(Keys.FINISHED_BLOB, table.row().id())));
+    }
+    FinishedTable table =
+        records.isEmpty() ? null : FinishedTable.make(index, keys, id, records, changes);
+    try {
+      if (!changes.isEmpty()) {
+        index.write(changes);
+      }
+      return new Result(true, table);
+    } catch (DiskFullException _) {
+      return NO_ROOM;
+    }
+  }
+}

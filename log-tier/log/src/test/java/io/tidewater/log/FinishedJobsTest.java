@@ -1,0 +1,164 @@
+package io.tidewater.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * More records than the log holds, or than their budget. The reference model has the rules for a
+ * few.
+ */
+class FinishedJobsTest {
+  private static final long QUOTA_BYTES = 32_000_000;
+  private static final long HOUR = 3_600_000;
+
+  private final LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+
+  FinishedJobsTest() {
+    keepFor(HOUR);
+  }
+
+  @Test
+  void aReplicaThatCatchesUpAndTheChildOfItsSplitHaveThemAllAfterAPowerCut() {
+    cluster.host(3).crash();
+    finish("job", 1_500, 1_500);
+    // These take the log past all that the replica has missed.
+    keepFor(0);
+    finish("unkept", 4_000, 0);
+    cluster.host(3).start();
+    cluster.lead(3);
+    cluster.startSplit();
+    cluster.world.runFor(10_000);
+    assertThat(kept("job", 1_500)).hasSize(1_500);
+    cluster.world.runFor(10_000);
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(3);
+
+    assertThat(kept("job", 1_500)).hasSize(1_500);
+    assertThat(kept("unkept", 100)).isEmpty();
+    assertThat(statsOn(3).records()).as("the parent has let go of the child's").isEqualTo(1_500);
+  }
+
+  @Test
+  void pastTheBudgetTheOldestGoAndAreCounted() {
+    finish("job", 1_000, 10_000);
+    cluster.world.runFor(10_000);
+
+    List<Integer> kept = kept("job", 1_000);
+    assertThat(kept)
+        .hasSizeBetween(300, 450)
+        .isEqualTo(IntStream.range(1_000 - kept.size(), 1_000).boxed().toList());
+    assertThat(statsOn(1).dropped()).isEqualTo(1_000 - kept.size());
+    assertThat(statsOn(1).bytes()).isLessThanOrEqualTo(QUOTA_BYTES / 8);
+  }
+
+  @Test
+  void theyTakeNoRoomFromJobsAndAFullQueueStillKeepsSome() {
+    int without = fill(new LogCluster(1, QUOTA_BYTES));
+    finish("job", 1_000, 10_000);
+
+    assertThat(fill(cluster)).isGreaterThanOrEqualTo(without * 99 / 100);
+    assertThat(cluster.host(1).drive().usedBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+    complete("filler0", 100);
+    cluster.world.runFor(10_000);
+    assertThat(kept("filler", 1)).hasSize(1);
+  }
+
+  @Test
+  void aLongKeptRecordOutlastsAFloodOfBriefOnesAndThenAllLeaveTheDisk() {
+    for (int round = 0; round < 10; round++) {
+      keepFor(600_000);
+      finish("long" + round + "-", 1, 10);
+      keepFor(5_000);
+      finish("brief" + round + "-", 150, 10_000);
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(kept("long0-", 1)).hasSize(1);
+    cluster.world.runFor(610_000);
+    assertThat(statsOn(1)).isEqualTo(new NodeStats.Finished(0, 0, 0));
+    assertThat(cluster.host(1).drive().index().rowCount()).isOne();
+  }
+
+  @Test
+  void jobsFinishOnDisksThatAnotherProgramKeepsFull() {
+    cluster.enqueueBacklog("job", 2_000);
+    cluster.world.runFor(5_000);
+    cluster.hosts.forEach(host -> cluster.keepFull(host.drive()));
+
+    IntStream.range(0, 2_000).forEach(i -> complete("job" + i, 10_000));
+
+    assertThat(cluster.unfinishedOn(1)).isZero();
+    assertThat(statsOn(1).dropped()).isPositive();
+  }
+
+  private static int fill(LogCluster target) {
+    byte[] payload = new byte[10_000];
+    int saved = 0;
+    while (target.enqueue(new NewJob("filler" + saved, "q", "type", 0, 0, Map.of(), payload))
+        == EnqueueResult.Status.SAVED) {
+      saved++;
+    }
+    return saved;
+  }
+
+  private void keepFor(long millis) {
+    cluster.setPolicies(Map.of(new TypeName("q", "*"), Policy.EMPTY.withKeepFinished(millis)));
+  }
+
+  private void finish(String prefix, int count, int resultBytes) {
+    for (int i = 0; i < count; i++) {
+      cluster.enqueue(prefix + i);
+      complete(prefix + i, resultBytes);
+    }
+  }
+
+  private void complete(String id, int resultBytes) {
+    var lease =
+        new LeaseToken(cluster.lookUp(id).getFirst().key(), 1, 1, 1, 0, null, null, cluster.mark());
+    Outcome done =
+        Outcome.of(lease, Outcome.Action.COMPLETE)
+            .withResult((id + " ".repeat(resultBytes)).getBytes(UTF_8));
+    cluster.ask(id, shard -> new ShardRequest.Settle(1, shard, false, List.of(done)));
+  }
+
+  /** The numbers of those that a look-up shows with their own results. */
+  private List<Integer> kept(String prefix, int count) {
+    return IntStream.range(0, count)
+        .filter(i -> (prefix + i).equals(resultOf(prefix + i)))
+        .boxed()
+        .toList();
+  }
+
+  private String resultOf(String id) {
+    var page =
+        (ShardReply.Page)
+            cluster.ask(
+                id, shard -> new ShardRequest.Lookup(1, shard, List.of(), id, true, true, null));
+    return page.jobs().stream()
+        .map(view -> Objects.requireNonNull(Objects.requireNonNull(view.end()).result()))
+        .map(bytes -> new String(bytes, UTF_8).strip())
+        .findAny()
+        .orElse("");
+  }
+
+  private NodeStats.Finished statsOn(int node) {
+    return NodeStats.Finished.sum(cluster.host(node).program().log.replicas().stream());
+  }
+}
