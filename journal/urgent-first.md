@@ -41,7 +41,7 @@ Each row is one run, in the order 1, 3, 2, 4.
 | **And another reads them** | 14, 16, 24 | 65% | 108 |
 | No such thread, and a beat of 4 ms for 2 | 15, 22, 39 | 77% | 104 |
 
-All four drained at about 175,000 jobs/s. At scale 0.6 the two threads gained nothing and cost 5 to 6% more CPU, so only a node with twelve cores has them.
+All four drained at about 175,000 jobs/s. Each node had a third of the cores. With four cores each, at scale 0.6, the two threads gained nothing and cost 5 to 6% more CPU. So a node has them from ten cores.
 
 ## Why the governor stays
 

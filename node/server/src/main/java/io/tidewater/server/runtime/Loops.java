@@ -19,7 +19,7 @@ public final class Loops implements AutoCloseable {
   private static final int CORES_FOR_CLIENTS_THREADS = 4;
 
   /** They take a fifth off the log's loop, and add a twentieth to a light load's CPU. */
-  private static final int CORES_FOR_PEERS_THREADS = 12;
+  private static final int CORES_FOR_PEERS_THREADS = 10;
 
   private static final int BEATS_PER_PRODUCERS_VISIT = 6;
 
