@@ -67,7 +67,7 @@ final class JobsApi {
     long waitMillis =
         Math.min(call.number("wait_ms", 0, Integer.MAX_VALUE, 0), LeasesApi.WAIT_MILLIS_MAX);
     return call.cluster()
-        .admin()
+        .adminUntilHangUp(call.request())
         .lookUp(queueOf(call), idOf(call), keyOf(call), Duration.ofMillis(waitMillis))
         .thenApply(found ->
             found.orElseThrow(() ->

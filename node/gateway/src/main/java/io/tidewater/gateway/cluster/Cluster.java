@@ -82,7 +82,8 @@ public record Cluster(
   }
 
   /**
-   * For a change that names its jobs, and so does no harm if it is late. Only a hang-up stops it.
+   * For a read, or a change that names its jobs, which does no harm if it is late. Only a hang-up
+   * stops it.
    */
   public AsyncAdmin adminUntilHangUp(Request request) {
     return client.admin().async().onBehalfOf(() -> !request.isAbandoned());
