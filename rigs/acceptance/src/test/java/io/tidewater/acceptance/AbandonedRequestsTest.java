@@ -148,6 +148,28 @@ class AbandonedRequestsTest {
   }
 
   @Test
+  void aLookUpThatLayThereStillWaits(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(oneNode(directory));
+        Socket caller = connect(cluster)) {
+      new Api(cluster).post("/v1/jobs", "{'jobs':[{'type':'t','id':'a'}]}").ok();
+      send(caller, http("GET /healthz", ""));
+      assertThat(statusAt(caller)).isEqualTo(200);
+      long startNanos = System.nanoTime();
+
+      stop(cluster);
+      try {
+        send(caller, http("GET /v1/jobs/a?wait_ms=5000", ""));
+        Thread.sleep(2_000);
+      } finally {
+        signal(cluster, "CONT");
+      }
+
+      assertThat(statusAt(caller)).isEqualTo(200);
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(5_000_000_000L);
+    }
+  }
+
+  @Test
   void theEndOfATlsStreamIsAHangUpToo(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(oneNode(directory).secure(true));
         Socket plain = connect(cluster);
