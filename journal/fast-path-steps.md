@@ -45,6 +45,9 @@ New seeds, with every job checked off. None was lost.
 | C | 091a8fd7 | 1 | Passed | 14.7, 23.3 | 103 |
 | C | 18101d19 | 1 | Failed on enqueues | 93.6, 347 | 120 |
 | C | 091a8fd7 | 1 | Passed | 14.4, 24.4 | 103 |
+| D | 6a4eb5c8 | 2 | **Failed** on enqueue p99 alone | 36.5, 61.1 | 88 |
+| D | 6a4eb5c8 | 1.5 | Passed | 16.2, 25.3 | 95 |
+| D | 6a4eb5c8 | 1 | Passed | 11.7, 19.0 | 106 |
 
 The failure on B was not traced. The old code failed there too, with little CPU withheld, so that machine's disk is a suspect. Each machine's memory was touched once before its runs, since the first run on an untouched one had often lost CPU to its host.
 
@@ -94,13 +97,14 @@ One run each of a trial build at scale 2, with a stall of 8 s and the data in me
 
 ## Other workloads
 
-Single runs on new seeds, at scale 1 unless it says otherwise. None lost a job.
+Single runs, on new seeds and at scale 1 unless a row says otherwise. None lost a job.
 
 | Workload | Commit | Verdict |
 |---|---|---|
 | hot-type | b2579235 | Passed: enqueue p99 11.9 ms, healthy wait 22 ms. An earlier build failed with a wait of 511 |
 | many-types | b2579235 | Passed: enqueue p99 16.9 ms. An earlier build failed with 29.6 |
 | tails, with a kill and a restart | b2579235 | Passed: enqueue p99.9 231 ms at the kill, 51 at the return |
+| failover | 6a4eb5c8 | **Failed** one condition of 14: a healthy job waited 1,105 ms after the second pause, against 1,000. The slowest enqueue took 299 ms at the kill, and 782 and 652 at the pauses. 159 extra runs |
 | web-tier, over HTTP | 9ae42abf | Passed on its usual seed: enqueue p99 9.4 ms |
 | brownout-keyed-short | 9ae42abf | **Failed**: enqueue p99 38.6 ms, and one type's wait 7.5 s. 186 µs a job |
 | brownout-keyed-short | A trial build | Void: the host withheld 40% of the CPU |

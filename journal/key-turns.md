@@ -62,7 +62,7 @@ Profiles of `bench depth --jobs 2000000` from the restart on, on six cores. A sa
 | Checkpoints | 2,184 | 13,316 | 6,857 |
 | Reads | 1,768 | 10,782 | 8,261 |
 
-That is 38% of the older plain run, from 24%. But one pair at 0838cdca8, on 12 cores and with no profiler, gave 78,400 against 284,300 jobs/s: **28%, where the aim is half.** The floor of this design is the plain job's 10 µs of the log's thread, and about 11 µs to decide, encode and apply the statuses on three replicas. It now takes 33.
+That is 38% of the older plain run, from 24%. But one pair at 0838cdca8, on 12 cores and with no profiler, gave 78,400 against 284,300 jobs/s: **28%, where the aim is half.** One pair at b2579235a on a quiet 32-core machine gave 102,700 against 349,300, or 29%. The floor of this design is the plain job's 10 µs of the log's thread, and about 11 µs to decide, encode and apply the statuses on three replicas. It now takes 33.
 
 | Weighed on paper only | Against it |
 |---|---|
