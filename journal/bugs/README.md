@@ -151,6 +151,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](metrics-forget-running-jobs.md)
 - [A downstream that is mildly overloaded from the start passes for normal](mild-overload-passes-for-normal.md)
 - [Two nodes that moved at one restart never found each other](moved-together.md)
+- [New jobs passed their type's backlog, and large polls got few jobs](new-jobs-pass-backlog.md)
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](new-leader-forgets-write-off.md)
 - [A file system with no inodes left stopped enqueues and completions](no-inodes-stops-draining.md)
 - [The Node.js client's batches could be three times their limit](node-batch-counts-characters.md)

@@ -176,7 +176,7 @@ public final class Prefetcher {
         Session session = catalog.sessionAt(lane.backlog().open(pull));
         session.pull(pull);
         // Where pulls are all that a type waits for, its fresh jobs had better not join them.
-        if (lane.backlog().held() && !isStarved(lane, now)) {
+        if (lane.backlog().held() && (!isStarved(lane, now) || lane.backlog().isFetchedEarly())) {
           session.hold(lane.name());
         }
         lane.type().queue().countOpenPulls(1);

@@ -269,8 +269,14 @@ public final class Backlog {
     resizeWindow(ranDry && got > 0);
   }
 
+  /** Whether its jobs wait for workers rather than for pulls, though none may be here just now. */
+  public boolean isFetchedEarly() {
+    return lastSat > LEAD;
+  }
+
   private void resizeWindow(boolean cameLate) {
-    if (lastSat > LEAD) {
+    // Jobs also sit long before a poll that takes them all, and would have taken more.
+    if (isFetchedEarly() && !cameLate) {
       windowJobs = Math.max(WINDOW_JOBS_MIN, windowJobs * 3 / 4);
     } else if (cameLate) {
       windowJobs = Math.min(WINDOW_JOBS_MAX, windowJobs * 2);
