@@ -1,6 +1,78 @@
 # Checking promises from outside
 
-`tidewater chaos` is written from the design and the manual alone. This entry records where it was blind, and what was done about it.
+Two things judge what clients send and get back while nodes fail: `tidewater chaos`, and a second recorder that shares no code with it. The latest check comes first. [The rest](#rules-that-need-calm-see-nothing-on-a-busy-machine) tells, oldest first, where the checks were blind and what was done about it.
+
+## The latest check
+
+A model that wrote none of the product ran [the second recorder](#a-second-recorder-on-order-keys-and-commits-without-the-leaders-disk) on what is new since 1168b817e. It kept every older rule, and added these.
+
+| Promise | Load, and rule |
+|---|---|
+| Only a job that had its key's turn passes it on | One keyed job in 23 may expire, under the rules for order |
+| Large headers come back whole | One job in 601 has 9 to 700 KB of them, through Java, HTTP or SQS |
+| A released or lost job keeps its place | Under half of the later jobs pass it, where over 2,000 wait |
+| A type's jobs start roughly in order | Under a twentieth of a deep backlog's starts go to jobs under 3 s old |
+| A record is saved with its job's end | It is never missing, stale, changed, another job's or kept too long, also with IDs reused and after all nodes are killed |
+| A result is that of the completion which finished the job | Each run sends its own, of up to 64 KB |
+| A look-up waits until its job ends or its time is over | It neither ends sooner nor misses the end |
+
+Nodes were killed, paused, cut off, wiped, given old disks, added, and killed with their writes blocked. The machine's load was 30 to 120 on 32 cores, so no time is judged.
+
+| Commit | Load | Nodes at the start, copies | Seed | Saved | Faults | Most MB spilled on a node |
+|---|---|---|---|---|---|---|
+| 4f5bd4a1d | Order, with bursts of 8 MB | 3, 3 | 8301 | 183,605 | 7 | 485 |
+| 4f5bd4a1d | Order, and one queue at 3,000 jobs/s | 5, 3 | 8302 | 571,435 | 6 | 171 |
+| 4f5bd4a1d | General | 3, 3 | 8303 | 66,266 | 9 | 33 |
+| 4f5bd4a1d | Order over TLS, with bursts of 16 MB | 3, 3 | 8304 | 205,797 | 13 | 433 |
+| 6a4eb5c88 | Order | 5, 5 | 8305 | 109,961 | 4 | 352 |
+| 6a4eb5c88 | General | 5, 3 | 8306 | 54,200 | 5 | 10 |
+| A draft of 1fc0e0c2f | Order and results | 3, 3 | 8307 | 97,328 | 3 | 208 |
+| The same | Likewise, over TLS | 3, 3 | 8308 | 102,050 | 4 | 188 |
+| The same | Order and results | 5, 3 | 8309 | 67,607 | 3 | 0 |
+| The same | Order and results | 3, 3 | 8310 | 62,092 | 6 | 0 |
+| 639212a19 | Likewise, with the threads of 12 cores | 3, 3 | 8311 | 73,875 | 8 | 20 |
+| 639212a19 | Likewise | 3, 3 | 8312 | 105,926 | 14 | 194 |
+
+No job was lost, damaged, made twice or leased after its confirmed end. Over 330,000 ordered jobs kept their order, and over 280,000 look-ups told the truth. Records that were corrupted on purpose set off each of the 17 rules that we tried.
+
+For the ballast that is only reserved, `scripts/full-disk` ran once at 6a4eb5c88, with another program filling the disks. It saved 2,895,178 jobs, gave no wrong answer, and resumed unaided.
+
+### What it found
+
+| Fault | Outcome |
+|---|---|
+| New jobs took 36 to 66% of the starts of a polled type whose backlog was a minute deep. It needed no fault, and 1168b817e did it too | Fixed in 9c7f35b17. Shards still take turns whatever the age of their jobs |
+| Nine HTTP look-ups stopped waiting early, just after a node's pause. What they showed was true | Fixed in 639212a19. None of 12,113 later waits did so |
+| A produce token could commit cluster maps without end: 100 repeated or conflicting marks of use made 100 | Fixed in ba0f49bab. They now make none. Such a token could not lift a pause, mark another's queue or pass 5,000 marks |
+
+We first blamed the passing on retries and delays, as only those queues showed it in one run. In the next, a plain queue showed it too.
+
+| Other alarm | Verdict |
+|---|---|
+| 434 returned jobs seemed to lose their places | The rule counted older jobs too, which a job that had passed the backlog rightly waits for. That led us to the first fault. It now counts only later ones |
+| One more did under that rule | Only other shards' jobs passed it, in the last drain |
+| 10,478 records were missing | The recorder had asked for keyed jobs by their short IDs. Those look-ups are left out |
+| Three jobs ran twice at once, and two leases were `stale` | Their starved dispatcher had lost touch with every shard, and the leases were under 1.5 s old. The manual allows that |
+| Two SQS messages first came with a receive count of 2 | Not traced. They were sent as a node stopped gracefully, and came one lease later, so a reply was probably lost |
+| Late offers, keys that were idle for up to two minutes, and a cluster that was not seen whole for 60 s | Put down to the lack of CPU, and not traced. Every queue drained |
+
+Not covered: data that was written but not synced, upgrades, backups, records that are dropped for room, XFS, and faults above about 4,000 jobs/s other than the kills of `full-disk`.
+The bursts and the brisk queue were meant to stop nodes' reads and to make workers group their reports, but we counted neither.
+
+### The checks that changed since 1168b817e
+
+| Change | Verdict |
+|---|---|
+| `available` excused any enqueue that a frozen node refused | Looser than the manual, which allows that only for `run_again`. Narrowed in 887bf3222, with a case that must fail. It does not know which node was asked |
+| `SlowNodesTest` got a graver harm in one case | That follows the manual, but dropped a case. The old numbers are back as a test of their own, with the longer time that the manual now gives |
+| Two planted bugs no longer applied | Mended in 9ce89ad9f and 535e90147 |
+| `chaos` sends tenants and priorities at any format | `scripts/rolling-upgrade` [fails on their proper refusal](taking-over.md#what-is-left), so it checked no upgrade |
+| `BlockedSendersTest` went with its class | `NodePaceTest` has its three kinds of sender. Callers that wait 8 ms may now get a beat of 2.1 ms, where the bound was 2 |
+| A script's wait for the clocks ends when its time is up | As strict. No step of the ending needs that wait |
+| The model has results and waits | The seeds that once failed keep their scripts |
+| `IsolationTest`, `BlindSpotsTest`, `PastCapacityTest`, `FormatFourSlotTest`, `MissingShardsTest` | Stricter |
+
+No guarantee was weakened. The manual does give less in three places: a mildly slow node is relieved after 30 s instead of 4, `GetQueueUrl` refuses a queue that was never used, and a completion's slack counts from its end instead of its delivery.
 
 ## Rules that need calm see nothing on a busy machine
 
@@ -493,7 +565,7 @@ The same reader went through the changed and removed lines of the checks from 0a
 | Change | Verdict |
 |---|---|
 | The model's new options shifted every script, also in the simulator's seeds that once failed | Weaker. e66d270d gave them their scripts back, and seed 2184 at once showed [a real fault](bugs/evicted-type-frees-shared-slots.md) |
-| Held-format seed 4000000000028 failed at 19a5727e, and passes since e66d270d only because it draws other scripts | Weaker. [Its fault](bugs/late-limit-misses-purged-job.md) is open at format 4, and `FormatFourSlotTest` now shows it |
+| Held-format seed 4000000000028 failed at 19a5727e, and passes since e66d270d only because it draws other scripts | Weaker. [Its fault](bugs/late-limit-misses-purged-job.md) was fixed in fb47ce7f2, and `FormatFourSlotTest` guards it |
 | Only 30 of the simulator's seeds read clients on a beat, as real nodes do. None with tenants or an older format does | A gap, still open |
 | Model scripts no longer catch the planted `lookup-during-redrive` | Weaker, by its author's account. `HeldIdTest` catches it |
 | `chaos` lets another queue's lease spare a job an attempt | Looser, but just as the manual says, and with a case that must fail |
