@@ -67,6 +67,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does a dispatcher learn of leases that it does not hold? | [left-leases](left-leases.md) |
 | How do jobs run in order, with no memory for a key? | [order-keys](order-keys.md) |
 | How are dead letters aged out? | [keep-dead](keep-dead.md) |
+| Where are finished jobs and their results kept? | [finished-jobs](finished-jobs.md) |
 
 ## The disk
 
@@ -79,9 +80,11 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
 | Are survivors copied, or segments kept? | [spilling](spilling.md) |
 | How is a backlog written only once? | [write-once](write-once.md) |
+| What does a stall ask of the disk? | [stall-bytes](stall-bytes.md) |
 | Why did keeping segments seem to slow enqueues? | [backlog-tails](backlog-tails.md) |
 | How does a spill not hold up the log? | [spill-latency](spill-latency.md) |
 | Why is a deep backlog cheap? | [depth](depth.md) |
+| What do delayed jobs cost? | [delayed-jobs](delayed-jobs.md) |
 | How is a new ID found to be new? | [id-lookups](id-lookups.md) |
 | Why are slots and IDs in blobs? | [index-blobs](index-blobs.md) |
 | How do purge and redrive work at depth? | [bulk-operations-at-depth](bulk-operations-at-depth.md) |
@@ -99,17 +102,23 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How many threads should a job cross? | [threads-by-load](threads-by-load.md) |
 | Where does a busy node wait? | [pacing](pacing.md) |
 | Which thread owns a socket, and when is it read? | [loops-and-beats](loops-and-beats.md) |
+| How is the beat set, and what do callers get who wait for each enqueue? | [waiting-callers](waiting-callers.md) |
+| How many packets does a job take? | [packets-of-a-job](packets-of-a-job.md) |
 | What did each step of the fast path gain? | [fast-path-steps](fast-path-steps.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
 | Why is a node slow when it has just started? | [cold-start](cold-start.md) |
 | Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |
 | How does the relay feed a dispatcher? | [relay](relay.md) |
 | Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
+| Why did enqueues wait behind a drain? | [urgent-first](urgent-first.md) |
 | Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |
 | Why does a job cost the log's thread so much, and do JVM flags help? | [cache-misses](cache-misses.md) |
 | What do huge pages gain? | [huge-pages](huge-pages.md) |
+| What do the compiler and the collector cost? | [compiler-time](compiler-time.md) |
+| What does an order key's turn cost? | [key-turns](key-turns.md) |
 | Where does the Java client's CPU go? | [client-cpu](client-cpu.md) |
 | How short can a failover be? | [failover](failover.md) |
+| How does a node take over a shard in an incident? | [taking-over](taking-over.md) |
 
 ## Overload and odd shapes
 
@@ -136,6 +145,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How was that controller made simpler? | [slot-controller-rebuilt](slot-controller-rebuilt.md) |
 | How were they shared before, and why did the first adaptive try lose? | [slot-policy](slot-policy.md) |
 | Which types did the earlier policy starve? | [starved-types](starved-types.md) |
+| Why did healthy jobs wait beside free slots? | [healthy-waits](healthy-waits.md) |
 | How does an urgent job pass a backlog? | [priority](priority.md) |
 | How do tenants take turns? | [tenants](tenants.md) |
 
@@ -153,6 +163,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What happened at ten times the load? | [scale-out](scale-out.md) |
 | Why did a job cost more on more nodes? | [cost-of-size](cost-of-size.md) |
 | Where does an enqueue's time go on three machines? | [three-machines](three-machines.md) |
+| What do clusters of small machines carry? | [small-machines](small-machines.md) |
 | What happened in a brownout of a full hour? | [real-hour](real-hour.md) |
 
 ## Interfaces
@@ -167,6 +178,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How are the resends of HTTP clients recognised? | [http-resends](http-resends.md) |
 | Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
+| Which SQS queues exist, and how large may attributes be? | [sqs-queues](sqs-queues.md) |
 | Whose trace does a batched job carry? | [trace-of-each-job](trace-of-each-job.md) |
 | How does the dashboard forecast? | [dashboard-forecasts](dashboard-forecasts.md) |
 

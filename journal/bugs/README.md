@@ -294,6 +294,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
 - [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
 - [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
+- [Some order keys resumed 8 s after others](keys-resume-late.md)
+- [A node with all its connections taken failed its liveness probe](probes-refused-at-connection-limit.md)
 - [A renewal was called stale, and yet kept its job from expiring](release-overtakes-renewal.md)
 - [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
 - [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
