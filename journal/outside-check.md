@@ -32,8 +32,9 @@ Nodes were killed, paused, cut off, wiped, given old disks, added, and killed wi
 | The same | Order and results | 3, 3 | 8310 | 62,092 | 6 | 0 |
 | 639212a19 | Likewise, with the threads of 12 cores | 3, 3 | 8311 | 73,875 | 8 | 20 |
 | 639212a19 | Likewise | 3, 3 | 8312 | 105,926 | 14 | 194 |
+| d749704a0 | Likewise | 5, 3 | 8313 | 81,361 | 7 | 136 |
 
-No job was lost, damaged, made twice or leased after its confirmed end. Over 330,000 ordered jobs kept their order, and over 280,000 look-ups told the truth. Records that were corrupted on purpose set off each of the 17 rules that we tried.
+No job was lost, damaged, made twice or leased after its confirmed end. Over 360,000 ordered jobs kept their order, and over 340,000 look-ups told the truth. Records that were corrupted on purpose set off each of the 17 rules that we tried.
 
 For the ballast that is only reserved, `scripts/full-disk` ran once at 6a4eb5c88, with another program filling the disks. It saved 2,895,178 jobs, gave no wrong answer, and resumed unaided.
 
@@ -41,7 +42,7 @@ For the ballast that is only reserved, `scripts/full-disk` ran once at 6a4eb5c88
 
 | Fault | Outcome |
 |---|---|
-| New jobs took 36 to 66% of the starts of a polled type whose backlog was a minute deep. It needed no fault, and 1168b817e did it too | Fixed in 9c7f35b17. Shards still take turns whatever the age of their jobs |
+| New jobs took 36 to 66% of the starts of a polled type whose backlog was a minute deep. It needed no fault, and 1168b817e did it too | [Partly fixed](bugs/new-jobs-pass-backlog.md) in 9c7f35b17. With no fault they now take none of 1,891 starts. With one every 11 s they took 212 of 1,080, so **the rule still fails** at seed 8313. For some seconds after all nodes were killed they took nearly all |
 | Nine HTTP look-ups stopped waiting early, just after a node's pause. What they showed was true | Fixed in 639212a19. None of 12,113 later waits did so |
 | A produce token could commit cluster maps without end: 100 repeated or conflicting marks of use made 100 | Fixed in ba0f49bab. They now make none. Such a token could not lift a pause, mark another's queue or pass 5,000 marks |
 
