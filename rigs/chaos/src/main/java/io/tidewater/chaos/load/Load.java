@@ -51,6 +51,7 @@ public final class Load implements AutoCloseable {
   private final OrderedJobs ordered;
   private final Tasks chores;
   private final Tasks watchers;
+  private boolean hasRanks;
 
   public Load(
       Settings settings,
@@ -84,9 +85,8 @@ public final class Load implements AutoCloseable {
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
     redrives.setPolicy();
-    // An upgrade begins on a cluster that has no order keys.
-    boolean hasOrderKeys = ports.java(0).client().admin().topology().map().hasFormat(5);
-    if (hasOrderKeys) {
+    hasRanks = clusterHasRanks();
+    if (hasRanks) {
       ordered.setPolicies();
     }
     consumers.start(queues);
@@ -114,8 +114,10 @@ public final class Load implements AutoCloseable {
       chores.repeat(5_000, () -> operator.listParked(queue));
     }
     redrives.start();
-    if (hasOrderKeys) {
-      ordered.start();
+    if (hasRanks) {
+      sendRanks();
+    } else {
+      chores.repeat(1_000, this::sendRanksOnceUpgraded);
     }
     producers.start();
   }
@@ -197,6 +199,25 @@ public final class Load implements AutoCloseable {
   public void close() {
     ports.javas().forEach(port -> port.client().abort());
     ports.narrow().client().abort();
+  }
+
+  /** An upgrade begins on a cluster that refuses order keys, tenants and priorities. */
+  private boolean clusterHasRanks() throws IOException {
+    return JavaPort.call(() -> ports.java(0).client().admin().topology().map().hasFormat(5));
+  }
+
+  private void sendRanksOnceUpgraded() throws IOException, InterruptedException {
+    if (!hasRanks && clusterHasRanks()) {
+      ordered.setPolicies();
+      Thread.sleep(1_000); // A policy applies within a second.
+      hasRanks = true;
+      sendRanks();
+    }
+  }
+
+  private void sendRanks() {
+    ordered.start();
+    producers.drawRanks();
   }
 
   private void checkStatsAtRest(long dead) throws IOException, InterruptedException {

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -34,6 +36,8 @@ final class Producers {
   private final Semaphore javaCalls = new Semaphore(20_000);
   private final Semaphore webCalls = new Semaphore(300);
   private final List<String> parkedIds = new ArrayList<>();
+  private final Set<String> editedWithoutRank = ConcurrentHashMap.newKeySet();
+  private volatile boolean drawsRanks;
   private long planned;
   private long repeats;
   private long remembered;
@@ -59,6 +63,11 @@ final class Producers {
             plan(Kind.draw(random.nextInt(1_000)));
           }
         });
+  }
+
+  /** From now on, jobs have tenants and priorities. */
+  void drawRanks() {
+    drawsRanks = true;
   }
 
   void stop() throws InterruptedException {
@@ -187,8 +196,7 @@ final class Producers {
     long send = sends.incrementAndGet();
     byte[] payload = Payloads.make(send, bytes, port.via() == Via.SQS);
     String header = port.via() + "-" + send;
-    // A new payload must have the tenant and the priority of its job.
-    Rank rank = Rank.draw(kind == Kind.EDITED ? id.hashCode() : send, null);
+    Rank rank = rankOf(id, kind, send);
     long start = history.now();
     Port.Reply reply;
     try {
@@ -215,6 +223,17 @@ final class Producers {
             reply.message());
     history.add(sent);
     return sent;
+  }
+
+  private Rank rankOf(String id, Kind kind, long send) {
+    if (kind != Kind.EDITED) {
+      return drawsRanks ? Rank.draw(send, null) : Rank.NONE;
+    }
+    // A new payload must have the tenant and the priority of its job.
+    if (!drawsRanks) {
+      editedWithoutRank.add(id);
+    }
+    return editedWithoutRank.contains(id) ? Rank.NONE : Rank.draw(id.hashCode(), null);
   }
 
   void lookUp(Port.ById port, String id) throws IOException {

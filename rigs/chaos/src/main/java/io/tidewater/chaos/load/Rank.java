@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What decides a job's turn. */
 record Rank(@Nullable String orderKey, @Nullable String tenant, Priority priority) {
+  static final Rank NONE = new Rank(null, null, Priority.NORMAL);
+
   private static final int SMALL_TENANTS = 200;
 
   /** Half of all jobs are one tenant's, and a quarter have none. */
