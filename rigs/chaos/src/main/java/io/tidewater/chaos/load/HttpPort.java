@@ -17,10 +17,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
-/** The HTTP API. */
-record HttpPort(Web web) implements Port.ById {
+/**
+ * The HTTP API.
+ *
+ * @param hasRanks false while a node may be of the last release, which has no field "priority"
+ */
+record HttpPort(Web web, BooleanSupplier hasRanks) implements Port.ById {
   @Override
   public Via via() {
     return Via.HTTP;
@@ -43,7 +48,9 @@ record HttpPort(Web web) implements Port.ById {
                 job.delayMillis(),
                 "headers",
                 Map.of(Payloads.HEADER, job.header())));
-    item.put("priority", job.rank().priority().name().toLowerCase(Locale.ROOT));
+    if (hasRanks.getAsBoolean()) {
+      item.put("priority", job.rank().priority().name().toLowerCase(Locale.ROOT));
+    }
     Optional.ofNullable(job.rank().tenant()).ifPresent(tenant -> item.put("tenant", tenant));
     Optional.ofNullable(job.rank().orderKey()).ifPresent(key -> item.put("order_key", key));
     if (job.kind() == Kind.EXPIRING) {
@@ -88,9 +95,15 @@ record HttpPort(Web web) implements Port.ById {
                 new Rank(
                     job.path("order_key").asString(null),
                     job.path("tenant").asString(null),
-                    Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT))),
+                    priorityOf(job)),
                 job.path("sequence").asLong(0)))
         .toList();
+  }
+
+  private Priority priorityOf(JsonNode job) {
+    return job.has("priority") || hasRanks.getAsBoolean()
+        ? Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT))
+        : Priority.NORMAL;
   }
 
   @Override

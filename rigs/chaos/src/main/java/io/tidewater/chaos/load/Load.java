@@ -51,7 +51,7 @@ public final class Load implements AutoCloseable {
   private final OrderedJobs ordered;
   private final Tasks chores;
   private final Tasks watchers;
-  private boolean hasRanks;
+  private volatile boolean hasRanks;
 
   public Load(
       Settings settings,
@@ -68,11 +68,11 @@ public final class Load implements AutoCloseable {
                 .limit(2)
                 .toList(),
             new JavaPort(Tidewater.builder(servers).connectionsMax(16).connect()),
-            new HttpPort(web),
+            new HttpPort(web, () -> hasRanks),
             new SqsPort(web));
     queues = Queues.named(queuePrefix);
     operator = new Operator(ports.java(0).client().admin(), queues, history);
-    producers = new Producers(settings, ports, queues, history);
+    producers = new Producers(settings, ports, queues, history, () -> hasRanks);
     consumers = new Consumers(history, ports, operator::isRedriven, settings.holdSeconds());
     ticks = new Ticks(ports.java(1).client(), queues.ticks(), history);
     redrives = new Redrives(ports.sqs(), queuePrefix, history);
@@ -115,7 +115,7 @@ public final class Load implements AutoCloseable {
     }
     redrives.start();
     if (hasRanks) {
-      sendRanks();
+      ordered.start();
     } else {
       chores.repeat(1_000, this::sendRanksOnceUpgraded);
     }
@@ -211,13 +211,8 @@ public final class Load implements AutoCloseable {
       ordered.setPolicies();
       Thread.sleep(1_000); // A policy applies within a second.
       hasRanks = true;
-      sendRanks();
+      ordered.start();
     }
-  }
-
-  private void sendRanks() {
-    ordered.start();
-    producers.drawRanks();
   }
 
   private void checkStatsAtRest(long dead) throws IOException, InterruptedException {

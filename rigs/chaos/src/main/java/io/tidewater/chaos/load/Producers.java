@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Sends jobs at a fixed rate whatever the replies, and looks some up or cancels them. */
 final class Producers {
@@ -30,6 +31,7 @@ final class Producers {
   private final Ports ports;
   private final Queues queues;
   private final Recorder history;
+  private final BooleanSupplier hasRanks;
   private final Tasks tasks;
   private final SplittableRandom random;
   private final AtomicLong sends = new AtomicLong();
@@ -37,17 +39,22 @@ final class Producers {
   private final Semaphore webCalls = new Semaphore(300);
   private final List<String> parkedIds = new ArrayList<>();
   private final Set<String> editedWithoutRank = ConcurrentHashMap.newKeySet();
-  private volatile boolean drawsRanks;
   private long planned;
   private long repeats;
   private long remembered;
   private long twins;
 
-  Producers(Load.Settings settings, Ports ports, Queues queues, Recorder history) {
+  Producers(
+      Load.Settings settings,
+      Ports ports,
+      Queues queues,
+      Recorder history,
+      BooleanSupplier hasRanks) {
     this.settings = settings;
     this.ports = ports;
     this.queues = queues;
     this.history = history;
+    this.hasRanks = hasRanks;
     tasks = new Tasks(history);
     random = new SplittableRandom(settings.seed());
   }
@@ -63,11 +70,6 @@ final class Producers {
             plan(Kind.draw(random.nextInt(1_000)));
           }
         });
-  }
-
-  /** From now on, jobs have tenants and priorities. */
-  void drawRanks() {
-    drawsRanks = true;
   }
 
   void stop() throws InterruptedException {
@@ -227,10 +229,10 @@ final class Producers {
 
   private Rank rankOf(String id, Kind kind, long send) {
     if (kind != Kind.EDITED) {
-      return drawsRanks ? Rank.draw(send, null) : Rank.NONE;
+      return hasRanks.getAsBoolean() ? Rank.draw(send, null) : Rank.NONE;
     }
     // A new payload must have the tenant and the priority of its job.
-    if (!drawsRanks) {
+    if (!hasRanks.getAsBoolean()) {
       editedWithoutRank.add(id);
     }
     return editedWithoutRank.contains(id) ? Rank.NONE : Rank.draw(id.hashCode(), null);
