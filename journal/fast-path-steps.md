@@ -48,6 +48,13 @@ New seeds, with every job checked off. None was lost.
 | D | 6a4eb5c8 | 2 | **Failed** on enqueue p99 alone | 36.5, 61.1 | 88 |
 | D | 6a4eb5c8 | 1.5 | Passed | 16.2, 25.3 | 95 |
 | D | 6a4eb5c8 | 1 | Passed | 11.7, 19.0 | 106 |
+| E | 3d1c84c5 | 2 | Void: it fell behind in the total stall, the load tool lagged 11 ms, and not every enqueue was accepted | 37,801 | 93 |
+| E | 18101d19 | 1 | Failed on enqueues | 53.8, 94 | 109 |
+| E | 3d1c84c5 | 1.5 | **Failed** on enqueues | 3,248, 4,910 | 101 |
+| E | 3d1c84c5 | 1 | Passed | 15.1, 92.9 | 109 |
+| E | 3d1c84c5 | 1.5 | **Failed** on enqueues | 9,118, 11,122 | 94 |
+
+On E no CPU was stolen, but writes fell to 450 to 560 MB/s with over a million jobs waiting. Its disk is the suspect. The commit differs from D's too, so a regression is not excluded.
 
 The failure on B was not traced. The old code failed there too, with little CPU withheld, so that machine's disk is a suspect. Each machine's memory was touched once before its runs, since the first run on an untouched one had often lost CPU to its host.
 
