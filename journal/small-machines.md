@@ -75,3 +75,8 @@ The remedies went in together, so this does not say what each gained. **It still
 | The newcomers got their share after it | 65 | 6,690 |
 
 So seconds of waiting now come only where shards change leader or place. Why a change takes so long here, and not in simulation, is the next question.
+
+## The whole hour
+
+The question: do 27 two-core servers carry the whole hour, with 39 million jobs on disk, and do cost and latency stay level as the backlog grows?
+Eight minutes cannot show that, and one machine has neither the disk nor the cores. The limits on latency will be missed, as above.
