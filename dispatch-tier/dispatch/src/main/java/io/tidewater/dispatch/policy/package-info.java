@@ -1,6 +1,6 @@
 /**
  * Decides which type gets each worker slot, from how long jobs have been out, how many complete and
- * how many fail. docs/scheduling.md explains the rules. Nothing here knows of jobs, shards or
+ * how many fail. docs/dispatch.md explains the rules. Nothing here knows of jobs, shards or
  * connections, and times are monotonic nanoseconds.
  */
 @NullMarked
