@@ -54,7 +54,7 @@ We first blamed the passing on retries and delays, as only those queues showed i
 | One more did under that rule | Only other shards' jobs passed it, in the last drain |
 | 10,478 records were missing | The recorder had asked for keyed jobs by their short IDs. Those look-ups are left out |
 | Three jobs ran twice at once, and two leases were `stale` | Their starved dispatcher had lost touch with every shard, and the leases were under 1.5 s old. The manual allows that |
-| Two SQS messages first came with a receive count of 2 | Not traced. They were sent as a node stopped gracefully, and came one lease later, so a reply was probably lost |
+| Two SQS messages first came with a receive count of 2 | A real fault, [since fixed](bugs/graceful-stop-charges-polled-jobs.md) |
 | Late offers, keys that were idle for up to two minutes, and a cluster that was not seen whole for 60 s | Put down to the lack of CPU, and not traced. Every queue drained |
 
 Not covered: data that was written but not synced, upgrades, backups, records that are dropped for room, XFS, and faults above about 4,000 jobs/s other than the kills of `full-disk`.

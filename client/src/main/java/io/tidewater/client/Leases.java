@@ -142,6 +142,14 @@ public final class Leases {
   }
 
   /**
+   * For Tidewater's own gateway: completes once no job can be on its way to a request, even one
+   * that has ended, and every outcome until then has its result.
+   */
+  public CompletableFuture<?> settled() {
+    return engine.call(core -> core.pollsSettled().thenApply(done -> true));
+  }
+
+  /**
    * For Tidewater's own gateway: completes a job, and in the same step adds its payload to a queue
    * with these headers. False if the job was gone, or had a newer payload. The lease still needs an
    * outcome, to free its slot. From cluster format 4.

@@ -166,6 +166,11 @@ public final class ClientCore {
     return polls.start(demand, waitMillis);
   }
 
+  /** Completes once no job is on its way to a poll, and every report until then has its result. */
+  public CompletableFuture<?> pollsSettled() {
+    return polls.quiet().thenCompose(quiet -> timedOutcomes.inFlight.drained());
+  }
+
   /** Reports the outcome of a polled job. The result is {@code OK} or {@code STALE}. */
   public CompletableFuture<Outcome.Status> report(Outcome outcome) {
     return report(outcome, Caller.PATIENT);

@@ -151,6 +151,7 @@ public final class Poll {
     }
     Leg leg = new Leg(dispatcher);
     legs.add(leg);
+    polls.beginErrand();
     dispatcher.start(leg);
   }
 
@@ -160,8 +161,7 @@ public final class Poll {
 
   private void finish(List<Delivery> jobs, long sentAtMillis) {
     if (close()) {
-      cluster.scheduler.defer(
-          () -> polls.awaitChecks(jobs, Freshness.ofDelivery(sentAtMillis), this::handOver));
+      polls.awaitChecks(jobs, Freshness.ofDelivery(sentAtMillis), this::handOver);
     }
   }
 
@@ -253,10 +253,12 @@ public final class Poll {
         alarm.ringWithin(HEAD_START_MILLIS);
         advance();
       }
+      polls.endErrand();
     }
 
     @Override
     void lost(boolean mayHaveArrived) {
+      polls.endErrand();
       legs.remove(this);
       if (mayHaveArrived) {
         peer.tellOfLoss(this, demand.queue(), List.of());

@@ -14,6 +14,7 @@ final class PolledJobs {
   private final Scheduler scheduler;
   private final Settlements settlements;
   private final ObjLongConsumer<List<Delivery>> done;
+  private final Runnable allDecided;
   private final Scheduler.Alarm patience;
   private final List<Delivery> ready = new ArrayList<>();
   private long freshSinceMillis = Long.MAX_VALUE;
@@ -22,10 +23,14 @@ final class PolledJobs {
   private boolean handedOver;
 
   private PolledJobs(
-      Scheduler scheduler, Settlements settlements, ObjLongConsumer<List<Delivery>> done) {
+      Scheduler scheduler,
+      Settlements settlements,
+      ObjLongConsumer<List<Delivery>> done,
+      Runnable allDecided) {
     this.scheduler = scheduler;
     this.settlements = settlements;
     this.done = done;
+    this.allDecided = allDecided;
     patience = scheduler.alarm(() -> scheduler.defer(this::handOver));
   }
 
@@ -38,13 +43,15 @@ final class PolledJobs {
       Freshness sent,
       Scheduler scheduler,
       Settlements settlements,
-      ObjLongConsumer<List<Delivery>> done) {
+      ObjLongConsumer<List<Delivery>> done,
+      Runnable allDecided) {
     boolean areFresh = jobs.isEmpty() || sent.holdsAt(scheduler.now());
     if (areFresh && jobs.stream().allMatch(job -> job.lease().epoch() == null)) {
       done.accept(jobs, sent.sinceMillis());
+      allDecided.run();
       return;
     }
-    PolledJobs polled = new PolledJobs(scheduler, settlements, done);
+    PolledJobs polled = new PolledJobs(scheduler, settlements, done, allDecided);
     polled.awaited = jobs.size();
     for (Delivery job : jobs) {
       if (areFresh && job.lease().epoch() == null) {
@@ -66,6 +73,7 @@ final class PolledJobs {
     }
     if (--awaited == 0) {
       handOver();
+      allDecided.run();
     }
   }
 

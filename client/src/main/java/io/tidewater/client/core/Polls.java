@@ -2,11 +2,13 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
 
 /** The open polls, and which dispatcher each queue's jobs have lately come from. */
@@ -31,6 +33,10 @@ final class Polls implements Part {
   private final Scheduler.Alarm nextProbes;
   private final Set<Poll> open = new LinkedHashSet<>();
   private final Map<String, Habit> habits = new HashMap<>();
+  private final List<CompletableFuture<Boolean>> awaitingQuiet = new ArrayList<>(0);
+
+  /** Calls to dispatchers and rounds of checks. Either may bring jobs after its poll has ended. */
+  private int errands;
 
   Polls(Cluster cluster, Settlements settlements) {
     this.cluster = cluster;
@@ -87,7 +93,33 @@ final class Polls implements Part {
   }
 
   void awaitChecks(List<Delivery> jobs, Freshness sent, ObjLongConsumer<List<Delivery>> ready) {
-    PolledJobs.await(jobs, sent, cluster.scheduler, settlements, ready);
+    beginErrand();
+    cluster.scheduler.defer(
+        () -> PolledJobs.await(jobs, sent, cluster.scheduler, settlements, ready, this::endErrand));
+  }
+
+  void beginErrand() {
+    errands++;
+  }
+
+  void endErrand() {
+    errands--;
+    noteIfQuiet();
+  }
+
+  /** Completes once every job that may come has been handed over, or is being given back. */
+  CompletableFuture<Boolean> quiet() {
+    CompletableFuture<Boolean> quiet = new CompletableFuture<>();
+    awaitingQuiet.add(quiet);
+    noteIfQuiet();
+    return quiet;
+  }
+
+  private void noteIfQuiet() {
+    if (errands == 0 && !awaitingQuiet.isEmpty()) {
+      awaitingQuiet.forEach(quiet -> cluster.scheduler.complete(quiet, true));
+      awaitingQuiet.clear();
+    }
   }
 
   /** Their dispatcher lost a race, and goes first in the next so that its jobs do not starve. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +74,14 @@ public final class Gateway implements AutoCloseable {
                 0,
                 CHECK_MILLIS,
                 TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Answers the open polls now, and refuses more. Completes once each job that was leased for them
+   * has gone to its caller or back. Closing sooner would cost such a job an attempt.
+   */
+  public CompletableFuture<?> endPolls() {
+    return server.endPolls().thenCompose(_ -> clusters.settled());
   }
 
   @Override

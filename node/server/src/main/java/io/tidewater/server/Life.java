@@ -53,6 +53,7 @@ final class Life implements AutoCloseable {
   private final Security security;
   private final Peers peers;
   private final Clients clients;
+  private final Gateway gateway;
   private final Node node;
   private final Chores chores;
   private final LagProbe lagProbe;
@@ -93,7 +94,7 @@ final class Life implements AutoCloseable {
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
       open(loops.front().listen(Addresses.parse(config.listen()), listening, acceptor));
-      open(new Gateway(gatewayOf(config, memory, acceptor)));
+      gateway = open(new Gateway(gatewayOf(config, memory, acceptor)));
       open(disk::closeFiles);
       RocksIndex index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
       Pools pools = open(new Pools(loop, cores));
@@ -173,7 +174,8 @@ final class Life implements AutoCloseable {
 
   /** Hands leaderships and queues to other nodes, and then ends {@link #run}. Thread-safe. */
   void stop() {
-    loop.execute(node::beginStop);
+    CompletableFuture<?> pollsEnded = gateway.endPolls();
+    loop.execute(() -> node.beginStop(pollsEnded::isDone));
   }
 
   boolean isReady() {

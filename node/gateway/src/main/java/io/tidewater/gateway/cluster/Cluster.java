@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -111,7 +110,7 @@ public record Cluster(
     Leases.Request asked = client.leases().lease(demand, poll.waitMillis);
     CompletableFuture<List<Delivery>> jobs = asked.jobs();
     // The request may outlive this poll, and must not keep its jobs.
-    AtomicReference<@Nullable Future<?>> waiting = new AtomicReference<>(jobs);
+    AtomicReference<Leases.@Nullable Request> waiting = new AtomicReference<>(asked);
     var _ =
         jobs.whenComplete((_, _) -> {
           waiting.set(null);
@@ -122,7 +121,9 @@ public record Cluster(
             jobs.isCancelled()
                 ? completedFuture(List.of())
                 : CompletableFuture.failedFuture(failure));
-    request.whenAbandoned(() -> Optional.ofNullable(waiting.get()).ifPresent(w -> w.cancel(false)));
+    request.whenAbandoned(
+        () -> Optional.ofNullable(waiting.get()).ifPresent(w -> w.jobs().cancel(false)));
+    request.whenHurried(() -> Optional.ofNullable(waiting.get()).ifPresent(Leases.Request::end));
     return answer.thenApply(leased -> new Leased(leased, asked.waitedMillis()));
   }
 

@@ -12,6 +12,7 @@ import io.tidewater.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -109,6 +110,14 @@ public final class Clusters implements AutoCloseable {
         client.abort();
       }
     });
+  }
+
+  /** For when the polls have ended. Completes once the jobs that came too late are given back. */
+  public CompletableFuture<?> settled() {
+    return CompletableFuture.allOf(
+        clients.values().stream()
+            .map(client -> client.leases().settled())
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override

@@ -310,6 +310,13 @@ final class Exchange {
     hugeClaim.shrinkTo(0);
   }
 
+  /** Its reply has been written, or else undone. */
+  void conclude() {
+    if (kind() == Route.Kind.POLL) {
+      server.polls.remove(request);
+    }
+  }
+
   /** No more of its body will be read. */
   void endBody() {
     if (upload != null) {
@@ -356,6 +363,13 @@ final class Exchange {
     Route chosen = route;
     if (kind() == Route.Kind.LISTING) {
       return list(chosen);
+    }
+    if (kind() == Route.Kind.POLL && !server.polls.admit(request)) {
+      dropBody();
+      makeLast();
+      return completedFuture(
+          chosen.explain(
+              new HttpError(503, "unavailable", "this node is stopping; try another node")));
     }
     CompletableFuture<Response> answer =
         request.length() > LIGHT_BYTES_MAX

@@ -18,6 +18,7 @@ import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class HttpServer implements AutoCloseable {
   final Executor heavyWork;
   final HttpTraffic traffic;
   final SpoolFile spoolFile;
+  final OpenPolls polls = new OpenPolls();
 
   /** For the Date header, by which SQS clients correct the time that they sign. */
   final LongSupplier clock;
@@ -88,6 +90,11 @@ public final class HttpServer implements AutoCloseable {
 
   public HttpTraffic traffic() {
     return traffic;
+  }
+
+  /** Hurries the open polls and refuses more. Completes once each reply is written or undone. */
+  public CompletableFuture<?> endPolls() {
+    return polls.endAll();
   }
 
   @Override

@@ -77,6 +77,7 @@ final class ReplyWriter {
     if (body == null) {
       exchange.keepOnly(0);
       undo(response);
+      exchange.conclude();
       var _ = channel.close();
       return;
     }
@@ -144,6 +145,7 @@ final class ReplyWriter {
       } else if (!exchange.keepsAlive()) {
         closeGently();
       }
+      exchange.conclude();
       onWritten.run();
     });
   }

@@ -31,6 +31,7 @@ public final class Request {
   private final HttpRequest head;
   private final boolean secure;
   private final CompletableFuture<@Nullable Void> abandoned = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> hurried = new CompletableFuture<>();
   private final @Nullable SocketAddress from;
   private final Runnable vouch;
   private final LongSupplier replyRoomBytes;
@@ -123,6 +124,15 @@ public final class Request {
   /** Runs the action if the caller hangs up before the reply is sent, at once if it has. */
   public void whenAbandoned(Runnable action) {
     var _ = abandoned.thenRun(action);
+  }
+
+  /** Runs the action if a poll must wait no longer, as the server stops; at once if that is so. */
+  public void whenHurried(Runnable action) {
+    var _ = hurried.thenRun(action);
+  }
+
+  void hurry() {
+    hurried.complete(null);
   }
 
   public boolean isAbandoned() {

@@ -24,6 +24,7 @@ final class GracefulStop {
   private final Consensus consensus;
   private final DispatchSide dispatcher;
   private final BooleanSupplier hasOtherDispatcher;
+  private BooleanSupplier pollsHaveEnded = () -> true;
   private Phase phase = Phase.RUNNING;
   private long phaseEndsAtMillis;
 
@@ -38,8 +39,9 @@ final class GracefulStop {
     this.hasOtherDispatcher = hasOtherDispatcher;
   }
 
-  void begin() {
+  void begin(BooleanSupplier pollsHaveEnded) {
     if (phase == Phase.RUNNING) {
+      this.pollsHaveEnded = pollsHaveEnded;
       consensus.handOver();
       enter(Phase.HANDING_OVER, HANDOVER_MILLIS_MAX);
     }
@@ -66,9 +68,11 @@ final class GracefulStop {
 
   /** Returns whether nothing is left to hand over. */
   private boolean handOver() {
-    boolean mayBeRelieved =
-        hasOtherDispatcher.getAsBoolean()
-            && clock.monotonicMillis() < phaseEndsAtMillis - WIND_UP_MILLIS;
+    boolean hasTime = clock.monotonicMillis() < phaseEndsAtMillis - WIND_UP_MILLIS;
+    if (hasTime && !pollsHaveEnded.getAsBoolean()) {
+      return false;
+    }
+    boolean mayBeRelieved = hasTime && hasOtherDispatcher.getAsBoolean();
     return mayBeRelieved
         ? !consensus.leadsAny() && dispatcher.retireIfIdle()
         : dispatcher.windUp() && !consensus.leadsAny();

@@ -33,6 +33,7 @@ import io.tidewater.relay.RelayTier;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -261,7 +262,12 @@ public final class Node implements Side {
    * Starts to hand over this node's leaderships and queues. Keep driving it until {@link #mayStop}.
    */
   public void beginStop() {
-    stop.begin();
+    beginStop(() -> true);
+  }
+
+  /** Likewise, for a node whose gateway still needs it to give jobs back. */
+  public void beginStop(BooleanSupplier pollsHaveEnded) {
+    stop.begin(pollsHaveEnded);
     control.announceStop();
   }
 
