@@ -9,6 +9,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @ExtendWith(SharedCluster.class)
 class HttpControlsTest {
@@ -18,6 +19,54 @@ class HttpControlsTest {
 
   HttpControlsTest(LocalCluster cluster) {
     api = new Api(cluster);
+  }
+
+  @Test
+  void aPolicyIsTakenBackAsItWasReadAndPinsNothing() {
+    api.call("PUT", policies + "/*", "{'lease_ms':5000,'queue_quota_bytes':9000000}").ok();
+    api.call("PUT", policies + "/t", "{'rate_per_s':0.1,'weight':2,'labels':{'b':'','a':''}}").ok();
+    for (String type : new String[] {"/*", "/t", "/unset"}) {
+      Api.Reply read = api.get(policies + type);
+      assertThat(api.send("PUT", policies + type, read.text()).ok()).isEqualTo(read.ok());
+    }
+
+    Api.Reply old = api.get(policies + "/t");
+    api.call("PUT", policies + "/*", "{'lease_ms':6000}").ok();
+    api.call("PUT", policies + "/t", "{'paused':true}").ok();
+    JsonNode now = api.send("PUT", policies + "/t", old.text()).ok();
+    assertThat(now.get("lease_ms").asInt()).isEqualTo(6000);
+    assertThat(now.get("paused").asBoolean()).isTrue();
+
+    api.call("DELETE", policies + "/t", "").ok();
+    assertThat(api.send("PUT", policies + "/t", old.text()).ok().get("own"))
+        .isEqualTo(old.ok().get("own"));
+  }
+
+  @Test
+  void everyEditOfAPolicyThatWasReadAppliesOrIsRefused() {
+    String path = policies + "/t";
+    String set = "{'lease_ms':1,'max_run_ms':2,'weight':3,'concurrency':4,'remember_ms':5}";
+    ObjectNode read = (ObjectNode) api.call("PUT", path, set).ok();
+    read.put("lease_ms", 10).put("paused", true).putNull("concurrency");
+    read.withObjectProperty("own")
+        .put("max_run_ms", 20)
+        .put("keep_finished_ms", 0)
+        .remove("weight");
+    for (int sends = 0; sends < 2; sends++) {
+      assertThat(api.send("PUT", path, read.toString()).ok().get("own"))
+          .isEqualTo(
+              Api.json(
+                  "{'lease_ms':10,'paused':true,'max_run_ms':20,'keep_finished_ms':0,"
+                      + "'remember_ms':5}"));
+    }
+
+    assertThat(api.send("PUT", policies + "/u", read.toString()).error(400)).contains("type");
+    read.withObjectProperty("own").put("lease_ms", 11);
+    assertThat(api.send("PUT", path, read.toString()).error(400)).contains("own.lease_ms");
+    assertThat(api.send("PUT", path, read.put("as_read", "?").toString()).error(400))
+        .contains("as_read");
+    read.remove("as_read");
+    assertThat(api.send("PUT", path, read.toString()).error(400)).contains("as_read");
   }
 
   @Test

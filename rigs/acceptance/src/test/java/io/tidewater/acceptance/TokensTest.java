@@ -121,6 +121,16 @@ class TokensTest {
   }
 
   @Test
+  void aQueuesAdminMaySendBackItsQuotaButNotChangeIt() {
+    String path = "/v1/policies/owned/*";
+    Api admin = as(cluster.access().token());
+    String read = admin.call("PUT", path, "{'queue_quota_bytes':90000000}").ok().toString();
+    as(OWNER).send("PUT", path, read).ok();
+    as(OWNER).send("PUT", path, read.replace("90000000", "90000001")).error(403);
+    admin.call("PUT", path, "{'queue_quota_bytes':null}").ok();
+  }
+
+  @Test
   void onlyPagesWithNoDataAreOpen() {
     anonymous.get("/healthz").ok();
     anonymous.get("/readyz").ok();

@@ -2,9 +2,12 @@ package io.tidewater.gateway.api;
 
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.PolicyForms;
+import io.tidewater.gateway.json.PolicyReader;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes policies. */
@@ -27,7 +30,24 @@ final class PoliciesApi {
   }
 
   static CompletableFuture<Response> merge(Call call) {
-    return change(call, call.request().json(PolicyForms::readChange));
+    TypeName name = nameOf(call, PolicyChange.DELETE);
+    PolicyChange change = call.request().json(in -> PolicyReader.read(in, name));
+    Long quota = change.set().queueQuotaBytes();
+    Token token = call.cluster().token();
+    if (quota == null || token == null || token.allows(Right.ADMIN, Token.EVERY_QUEUE)) {
+      return change(call, change);
+    }
+    // A queue's admin may not set its quota, but may send back the one that it has.
+    return call.cluster()
+        .admin()
+        .policy(name.queue(), name.type())
+        .thenCompose(now ->
+            change(
+                call, quota.equals(now.own().queueQuotaBytes()) ? withoutQuota(change) : change));
+  }
+
+  private static PolicyChange withoutQuota(PolicyChange change) {
+    return new PolicyChange(change.set().withQueueQuota(null), change.clear());
   }
 
   static CompletableFuture<Response> delete(Call call) {

@@ -1,62 +1,25 @@
 package io.tidewater.gateway.json;
 
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.PolicyChange.Field;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Policies as JSON, read and written. */
+/** Policies as JSON. {@link PolicyReader} reads them. */
 public final class PolicyForms {
-  /** Past every stated limit, so that {@link PolicyChange#check} is what explains those. */
-  private static final int ITEMS_READ_MAX = 10_000;
-
   private PolicyForms() {}
-
-  /** Reads a merge: a field that is present is set, and one that is {@code null} is cleared. */
-  public static PolicyChange readChange(JsonInput in) {
-    List<Field> clear = new ArrayList<>();
-    Policy set = Policy.EMPTY;
-    in.beginObject();
-    for (String name = in.nextFieldEvenIfNull(); name != null; name = in.nextFieldEvenIfNull()) {
-      Field field = fieldNamed(name, in);
-      if (in.isNull()) {
-        clear.add(field);
-        continue;
-      }
-      set =
-          switch (field) {
-            case RETRY_MS -> set.withRetries(in.list(ITEMS_READ_MAX, JsonInput::integer));
-            case LEASE_MS -> set.withLease(in.integer());
-            case MAX_RUN_MS -> set.withMaxRun(in.integer());
-            case REMEMBER_MS -> set.withRemember(in.integer());
-            case RATE_PER_S -> set.withRate(in.positiveNumber());
-            case CONCURRENCY -> set.withConcurrency((int) in.integer(1, Integer.MAX_VALUE));
-            case WEIGHT -> set.withWeight(in.positiveNumber());
-            case PAUSED -> set.withPaused(in.bool());
-            case QUEUE_QUOTA_BYTES -> set.withQueueQuota(in.integer());
-            case EXPIRES_IN_MS -> set.withExpiry(in.integer());
-            case KEY_CONCURRENCY ->
-                set.withKeyConcurrency((int) in.integer(1, PolicyChange.KEY_CONCURRENCY_MAX));
-            case KEEP_DEAD_MS -> set.withKeepDead(in.integer());
-            case KEEP_FINISHED_MS -> set.withKeepFinished(in.integer());
-            case LIMIT -> set.withLimit(in.string());
-            case LABELS -> set.withLabels(in.map(ITEMS_READ_MAX, JsonInput::string));
-          };
-    }
-    return new PolicyChange(set, clear);
-  }
 
   /** The policy in force, with what was set under this very name as {@code own}. */
   public static JsonObject of(TypeName name, Policy own, PolicyInForce inForce) {
-    return of(name).and(of(inForce)).and(out -> of(own).writeAsField(out, "own"));
+    return of(name)
+        .and(of(inForce))
+        .and(out -> {
+          of(own).writeAsField(out, "own");
+          out.writeStringProperty("as_read", PolicyAsRead.textOf(own, filled(inForce)));
+        });
   }
 
   /** Every policy that is set, in order of name. */
@@ -85,24 +48,26 @@ public final class PolicyForms {
 
   /** Every field. A limit that is absent is {@code null}. */
   public static JsonObject of(PolicyInForce policy) {
-    Policy filled =
-        new Policy(
-            policy.retryMillis(),
-            policy.leaseMillis(),
-            policy.maxRunMillis(),
-            policy.rememberMillis(),
-            policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
-            policy.concurrency() > 0 ? policy.concurrency() : null,
-            policy.weight(),
-            policy.paused(),
-            policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null,
-            null,
-            policy.limit(),
-            policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null,
-            policy.keyConcurrency(),
-            policy.keepDeadMillis(),
-            policy.keepFinishedMillis());
-    return out -> write(out, filled, true);
+    return out -> write(out, filled(policy), true);
+  }
+
+  private static Policy filled(PolicyInForce policy) {
+    return new Policy(
+        policy.retryMillis(),
+        policy.leaseMillis(),
+        policy.maxRunMillis(),
+        policy.rememberMillis(),
+        policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
+        policy.concurrency() > 0 ? policy.concurrency() : null,
+        policy.weight(),
+        policy.paused(),
+        policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null,
+        null,
+        policy.limit(),
+        policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null,
+        policy.keyConcurrency(),
+        policy.keepDeadMillis(),
+        policy.keepFinishedMillis());
   }
 
   private static void write(JsonGenerator out, Policy policy, boolean withNulls) {
@@ -146,12 +111,5 @@ public final class PolicyForms {
     } else {
       out.writeNumberProperty(name, value.doubleValue());
     }
-  }
-
-  private static Field fieldNamed(String name, JsonInput in) {
-    return Stream.of(Field.values())
-        .filter(field -> JobForms.wordFor(field).equals(name))
-        .findFirst()
-        .orElseThrow(in::unknownField);
   }
 }

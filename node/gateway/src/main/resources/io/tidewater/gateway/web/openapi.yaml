@@ -624,6 +624,10 @@ components:
         queue_quota_bytes: *optionalLong
         key_concurrency: {type: integer, nullable: true, minimum: 1, maximum: 1000, description: Only for the type *}
         labels: {type: object, nullable: true, additionalProperties: {type: string}}
+        queue: &sentBack {type: string, description: Only in a PolicyInForce that is sent back}
+        type: *sentBack
+        as_read: *sentBack
+        own: {type: object, additionalProperties: true, description: Only in a PolicyInForce that is sent back}
     PolicyInForce:
       type: object
       additionalProperties: false
@@ -646,6 +650,7 @@ components:
         queue_quota_bytes: *optionalLong
         key_concurrency: {type: integer}
         own: {$ref: "#/components/schemas/Policy"}
+        as_read: {type: string, description: "Opaque. If this reply is sent back, it shows what was edited"}
     Worker:
       type: object
       additionalProperties: false
