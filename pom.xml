@@ -31,6 +31,7 @@
     <module>rigs/commands</module>
     <module>embedded</module>
     <module>examples</module>
+    <module>examples/recipes</module>
     <module>rigs/acceptance</module>
   </modules>
 

@@ -1,0 +1,5 @@
+/** Programs to copy into an application. docs/recipes.md explains each. */
+@NullMarked
+package io.tidewater.recipes;
+
+import org.jspecify.annotations.NullMarked;
