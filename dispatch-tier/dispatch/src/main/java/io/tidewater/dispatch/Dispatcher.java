@@ -173,6 +173,7 @@ public final class Dispatcher implements Component {
     catalog.tick(now);
     listings.tick();
     scheduler.tick();
+    prefetcher.tick(now);
     balancer.tick(now);
     gossip.tick(now);
     briefings.tick(now);

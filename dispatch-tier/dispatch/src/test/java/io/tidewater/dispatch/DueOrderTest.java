@@ -6,7 +6,6 @@ import io.tidewater.dispatch.state.Nanos;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether new jobs wait behind a backlog that is 30 s older, wherever each of them lies. */
 class DueOrderTest {
@@ -26,9 +25,6 @@ class DueOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shards-take-turns-whatever-their-age",
-      withExceptions = AssertionError.class)
   void aNewBacklogWaitsBehindAnOldOneInAnotherShard() {
     leaveBacklogIn(first);
     fill(others);
@@ -38,14 +34,44 @@ class DueOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shards-take-turns-whatever-their-age",
-      withExceptions = AssertionError.class)
   void newJobsWaitBehindABacklogInAnotherShard() {
     leaveBacklogIn(first);
     sendEvery(100, others);
 
     assertTheBacklogGoesFirst();
+  }
+
+  @Test
+  void enqueuesThatWaitedForNewLeadersWaitBehindTheBacklog() {
+    leaveBacklogIn(rig.shards);
+    rig.after(5 * Nanos.SECOND, () -> rig.shards.forEach(FakeShard::failOver));
+    rig.after(5 * Nanos.SECOND + FakeShard.SCAN / 2, () -> fill(rig.shards));
+
+    assertTheBacklogGoesFirst();
+  }
+
+  @Test
+  void aShardThatAnswersNoPullHoldsUpNoOther() {
+    leaveBacklogIn(first);
+    first.getFirst().stallReads(60 * Nanos.SECOND);
+    fill(others);
+
+    work(3, false, 100);
+
+    assertThat(started).as("of 600 that the worker has time for").hasSizeGreaterThan(550);
+  }
+
+  @Test
+  void backlogsOfLikeAgeAreReadAtOnce() {
+    for (int i = 0; i < 60; i++) {
+      fill(rig.shards);
+      rig.runMillis(1_000);
+    }
+    rig.readNanosPerJob = Nanos.MILLI;
+
+    work(100, false, 1);
+
+    assertThat(started.size()).as("where a shard can read 20,000").isGreaterThan(50_000);
   }
 
   @Test

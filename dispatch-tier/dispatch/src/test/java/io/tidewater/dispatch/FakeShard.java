@@ -23,6 +23,7 @@ import io.tidewater.protocol.message.RelayMessage.Verdict;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.NullUnmarked;
 /** A shard and its relay, reduced to what {@link RelayMessage} promises and what it costs. */
 @NullUnmarked
 final class FakeShard {
+  /** How long a new leader takes to find its backlog. */
+  static final long SCAN = 50 * Nanos.MILLI;
+
   private static final long COMMIT = 2 * Nanos.MILLI;
   private static final long READ = Nanos.MILLI;
 
@@ -81,6 +85,7 @@ final class FakeShard {
   private List<Waiting> waiting = new ArrayList<>();
   private final long[] readersFreeAt = new long[2];
   private boolean open;
+  private boolean scanning;
 
   private boolean feedDue;
   private long number;
@@ -157,6 +162,22 @@ final class FakeShard {
     unfinished.remove(job.key.sequence());
     dropped.addLong(job.key.sequence());
     feedSoon();
+  }
+
+  void stallReads(long nanos) {
+    Arrays.fill(readersFreeAt, rig.now + nanos);
+  }
+
+  /** A new leader relays fresh jobs before it has found the older ones. */
+  void failOver() {
+    scanning = true;
+    openRound();
+    rig.after(
+        SCAN,
+        () -> {
+          scanning = false;
+          lines.forEach(this::announce);
+        });
   }
 
   /** As a new leader would. */
@@ -375,7 +396,7 @@ final class FakeShard {
   }
 
   private void announce(String type, Line line) {
-    if (open && !line.announced && !line.jobs.isEmpty()) {
+    if (open && !scanning && !line.announced && !line.jobs.isEmpty()) {
       line.announced = true;
       waiting.add(waitingIn(type));
       feedSoon();

@@ -128,16 +128,20 @@ class MovedHangTest {
     var moving = new Rig(1, 4 << 20, 2, 1, 1);
     FakeShard first = moving.shards.getFirst();
     new FakeWorker(moving, List.of(), 100, true, (_, _) -> {});
-    IntStream.range(0, 100).forEach(_ -> first.enqueue(HUNG, 10, 0));
+    List<FakeJob> jobs = new ArrayList<>();
+    IntStream.range(0, 100).forEach(_ -> jobs.add(first.enqueue(HUNG, 10, 0)));
     moving.runMillis(10_000);
     moving.drain(moving.nodeFor(0).id);
     moving.runMillis(3_000);
 
-    FakeJob job = first.enqueue(HUNG, 10, 0);
+    jobs.add(first.enqueue(HUNG, 10, 0));
     new FakeWorker(moving, List.of(), 1, true, FakeWorker.sleeping(moving, 1));
     moving.runMillis(1_000);
+    assertThat(jobs).anyMatch(job -> job.finished);
 
-    assertThat(job.finished).isTrue();
+    // The new job has its turn after the older ones that the hung poller left.
+    moving.runMillis(100);
+    assertThat(jobs.getLast().finished).isTrue();
   }
 
   private List<FakeJob> oldBacklogOf(String type) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Cold ones are only cursors into the index, so a lane's memory does not grow with its backlog.
  */
 final class Lane {
+  /** A smaller error in its age is not worth a message. */
+  private static final long AGE_ERROR_MILLIS_MAX = 1_000;
+
   private final QueueLanes queue;
   private final TypeName name;
   private final ShardStore store;
@@ -54,6 +57,9 @@ final class Lane {
 
   /** The dispatcher has been told that jobs wait here. */
   private boolean announced;
+
+  /** The oldest due time that the dispatcher was last told; 0 if that was not known. */
+  private long toldDueAtMillis;
 
   /** Jobs that have come back to their places since its last review. */
   private int returned;
@@ -409,13 +415,32 @@ final class Lane {
     return oldest <= nowMillis ? oldest : 0;
   }
 
-  Waiting asWaiting(long nowMillis) {
-    long oldest = oldestDueAtMillis(nowMillis);
+  /** What the dispatcher is about to be told. */
+  Waiting tell(long nowMillis) {
+    long known = oldestDueAtMillis(nowMillis);
+    long oldest = known == 0 ? nowMillis : known;
+    toldDueAtMillis = isUnread() ? 0 : oldest;
     return new Waiting(
         name,
-        oldest == 0 ? nowMillis : oldest,
+        oldest,
         hasTenants() ? true : null,
-        returned > 0 ? returned : null);
+        returned > 0 ? returned : null,
+        isUnread() ? true : null);
+  }
+
+  /** The dispatcher leaves a shard for last if it takes its jobs to be the newest. */
+  boolean isOlderThanTold(long nowMillis) {
+    if (isUnread()) {
+      return toldDueAtMillis > 0;
+    }
+    long oldest = oldestDueAtMillis(nowMillis);
+    return oldest > 0 && oldest < toldDueAtMillis - AGE_ERROR_MILLIS_MAX;
+  }
+
+  private boolean isUnread() {
+    return partial
+        || (!coldPlain.isAtEnd() && coldPlainDueAtMillis == 0)
+        || coldTimed.from().equals(Position.START);
   }
 
   boolean hasReturned() {

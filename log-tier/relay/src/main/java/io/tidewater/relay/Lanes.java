@@ -229,11 +229,13 @@ final class Lanes {
     if (lane.setDue(due)) {
       lane.queue().setDue(lane, due);
     }
-    boolean isNews = due != lane.isAnnounced() || (due && lane.hasReturned());
+    boolean isNews =
+        due != lane.isAnnounced()
+            || (due && (lane.hasReturned() || lane.isOlderThanTold(nowMillis)));
     if (isNews && target != null && lane.queue().feeds(target)) {
       lane.setAnnounced(due);
       if (due) {
-        target.announce(lane.asWaiting(nowMillis));
+        target.announce(lane.tell(nowMillis));
       } else if (lane.isForgettable() && !lane.isPartial()) {
         target.announceEmptied(lane.name());
       }

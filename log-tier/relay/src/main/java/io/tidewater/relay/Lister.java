@@ -50,7 +50,7 @@ final class Lister {
             .toList()) {
       Lane lane = lanes.existingLane(name);
       if (lane != null && lane.isDue()) {
-        waiting.add(lane.asWaiting(clock.wallMillis()));
+        waiting.add(lane.tell(clock.wallMillis()));
       } else if (isOnlyOnDisk(name)) {
         unknown.add(name);
       }
@@ -58,7 +58,7 @@ final class Lister {
     reads.findDue(
         unknown,
         due -> {
-          due.forEach(name -> waiting.add(new Waiting(name, clock.wallMillis())));
+          due.forEach(name -> waiting.add(Waiting.unread(name, clock.wallMillis())));
           done.accept(new Listed(request.id(), waiting, null));
         });
   }
@@ -66,7 +66,7 @@ final class Lister {
   private Listed listMemory(QueueLanes queue, ListTypes request) {
     List<Waiting> waiting = new ArrayList<>();
     for (Lane lane : queue.dueAfter(request.from().lastIn(request.queue()))) {
-      waiting.add(lane.asWaiting(clock.wallMillis()));
+      waiting.add(lane.tell(clock.wallMillis()));
       if (waiting.size() >= request.count()) {
         return new Listed(request.id(), waiting, ListCursor.after(lane.name(), false));
       }
@@ -83,7 +83,7 @@ final class Lister {
         request.count(),
         page -> {
           List<Waiting> waiting =
-              page.due().stream().map(name -> new Waiting(name, clock.wallMillis())).toList();
+              page.due().stream().map(name -> Waiting.unread(name, clock.wallMillis())).toList();
           done.accept(new Listed(request.id(), waiting, onDiskAfter(page.last())));
         });
   }

@@ -374,7 +374,7 @@ final class Puller {
         Session target = lane.queue().target();
         if (target != null && lane.queue().feeds(target)) {
           lane.setAnnounced(true);
-          target.announce(lane.asWaiting(relay.platform().clock().wallMillis()));
+          target.announce(lane.tell(relay.platform().clock().wallMillis()));
         }
         lane.changed();
       }
@@ -505,7 +505,7 @@ final class Puller {
     if (feeds) {
       lane.setAnnounced(moreWait && lane.isDue());
     }
-    long oldest = lane.asWaiting(clock.wallMillis()).oldestDueAtMillis();
+    long oldest = lane.tell(clock.wallMillis()).oldestDueAtMillis();
     to.answer(
         new Pulled(
             pull.name(),

@@ -61,6 +61,18 @@ final class StubDispatcher implements Program {
     rounds.values().forEach(round -> demand(round, 0, pulls, List.of()));
   }
 
+  void giveAllBack() {
+    for (Round round : rounds.values()) {
+      demand(
+          round,
+          0,
+          List.of(),
+          List.of(),
+          heldOf(round).stream().mapToLong(Held::sequence).toArray());
+      heldOf(round).clear();
+    }
+  }
+
   /** It asks for page after page, into {@link #listed}. */
   void list(String queue, List<String> types) {
     rounds
@@ -128,7 +140,8 @@ final class StubDispatcher implements Program {
     return held.computeIfAbsent(round.shard, _ -> new ArrayList<>());
   }
 
-  private void demand(Round round, long credit, List<Pull> pulls, List<ListTypes> asks) {
+  private void demand(
+      Round round, long credit, List<Pull> pulls, List<ListTypes> asks, long... returned) {
     platform
         .network()
         .send(
@@ -139,7 +152,7 @@ final class StubDispatcher implements Program {
                 ++round.demands,
                 credit,
                 List.of(),
-                new long[0],
+                returned,
                 List.of(),
                 pulls,
                 asks));

@@ -95,7 +95,8 @@ public sealed interface RelayMessage extends Message {
    * @param replaced jobs that have a newer payload or have been removed. Each is to be returned or,
    *     if it has started, to have its lease recorded
    * @param emptied types that were waiting, and whose jobs have gone without a pull
-   * @param waiting types that have due jobs in the log; said once, until a pull leaves no more
+   * @param waiting types that have due jobs in the log; said once, until a pull leaves no more or
+   *     much older ones turn up
    * @param relist jobs may wait that no {@code waiting} of this round will name
    * @param recall a queue is moving: return what is buffered, and see the leases out
    * @param foreign takes the place of the round's last such list
@@ -255,14 +256,20 @@ public sealed interface RelayMessage extends Message {
    *
    * @param hasTenants its jobs are taken in turns, and not by age
    * @param returned how many have just come back, to places ahead of those that were sent
+   * @param mayBeOlder it has jobs on disk whose age only a read will tell
    */
   record Waiting(
       TypeName name,
       long oldestDueAtMillis,
       @Extension(value = 747, advisory = true) @Nullable Boolean hasTenants,
-      @Extension(value = 832, advisory = true) @Nullable Integer returned) {
+      @Extension(value = 832, advisory = true) @Nullable Integer returned,
+      @Extension(value = 960, advisory = true) @Nullable Boolean mayBeOlder) {
     public Waiting(TypeName name, long oldestDueAtMillis) {
-      this(name, oldestDueAtMillis, null, null);
+      this(name, oldestDueAtMillis, null, null, null);
+    }
+
+    public static Waiting unread(TypeName name, long nowMillis) {
+      return new Waiting(name, nowMillis, null, null, true);
     }
   }
 

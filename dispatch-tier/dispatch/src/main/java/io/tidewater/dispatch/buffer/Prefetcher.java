@@ -44,6 +44,9 @@ public final class Prefetcher {
   /** A burst of one tenant's fresh jobs would keep the other tenants' in the log. */
   private final SequencedSet<Lane> overfull = new LinkedHashSet<>();
 
+  /** Lanes whose next pull waits for a shard with older jobs, which time alone can end. */
+  private final SequencedSet<Lane> deferred = new LinkedHashSet<>();
+
   private long unblockedAt = Nanos.NEVER;
 
   public Prefetcher(Clock clock, Memory memory, Catalog catalog) {
@@ -65,9 +68,17 @@ public final class Prefetcher {
     if (lane.backlog().hasTenants() && isOverfull(lane, now)) {
       overfull.add(lane);
     }
-    if (wantsPull(lane) && !isInLine(lane)) {
+    if (wantsPull(lane) && !isInLine(lane) && !defers(lane, now)) {
       (!isUrgent(lane, now) ? ordinary : lane.backlog().isThin() ? thin : urgent).add(lane);
     }
+  }
+
+  private boolean defers(Lane lane, long now) {
+    boolean defers = lane.backlog().defersPull(clock.wallMillis(), now);
+    if (defers) {
+      deferred.add(lane);
+    }
+    return defers;
   }
 
   private static boolean isOverfull(Lane lane, long now) {
@@ -93,6 +104,12 @@ public final class Prefetcher {
     }
   }
 
+  public void tick(long now) {
+    for (int left = deferred.size(); left > 0; left--) {
+      consider(deferred.removeFirst(), now);
+    }
+  }
+
   public void pull(long now) {
     if (pullFor(thin, memory.bufferBytesMax(), now)
         && pullFor(urgent, memory.bufferBytesMax(), now)
@@ -106,15 +123,22 @@ public final class Prefetcher {
   }
 
   /**
-   * Decides, once the scheduler has had its pick, whether a shard is to keep a type's next jobs.
+   * Decides, once the scheduler has had its pick, whether a shard is to keep a type's next jobs,
+   * and to take this one back.
    */
-  public void limitFresh(Session session, Lane lane, long now) {
+  public void limitFresh(BufferedJob job, long now) {
+    Lane lane = job.lane();
+    if (lane.backlog().wouldBePassedBy(job.relayed().dueAtMillis(), clock.wallMillis())
+        && job.equals(job.session().jobs().get(job.key().sequence()))) {
+      evict(job);
+      return;
+    }
     int window = lane.backlog().windowJobs();
     // Holding starts short of the limit, as a job that has to be evicted is sent twice.
     boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax() * 3 / 4;
     if ((lane.buffered() > window && lane.isBehind(now))
         || (full && !isUnsuspected(lane.type(), now))) {
-      hold(session, lane);
+      hold(job.session(), lane);
     }
   }
 
@@ -162,7 +186,7 @@ public final class Prefetcher {
   private boolean pullFor(SequencedSet<Lane> lanes, long bufferBytesMax, long now) {
     while (!lanes.isEmpty()) {
       Lane lane = lanes.getFirst();
-      if (wantsPull(lane)) {
+      if (wantsPull(lane) && !defers(lane, now)) {
         Pull pull = lane.nextPull(memory.bufferBytesMax());
         boolean outsize = pull.bytesMax() > bufferBytesMax;
         if (pull.bytesMax() > (outsize ? memory.roomBytes() : roomBytes(bufferBytesMax))) {

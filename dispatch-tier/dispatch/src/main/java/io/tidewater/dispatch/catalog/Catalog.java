@@ -49,7 +49,7 @@ public final class Catalog {
   /** A type with no record calls no worker here, so a wide queue's are asked for again. */
   private static final long STRANDED_MAX = 10 * Nanos.SECOND;
 
-  static final int TYPE_BYTES = 384 + Claim.BYTES;
+  static final int TYPE_BYTES = 416 + Claim.BYTES;
 
   /** Nothing runs until the policies are known. */
   private static final PolicyInForce UNKNOWN_POLICY =
@@ -162,7 +162,7 @@ public final class Catalog {
     }
     queue.fedBy().set(session.index());
     JobType type = queue.types().get(name.type());
-    int bytes = TYPE_BYTES + 2 * name.type().length() + session.index() / 64 * 16;
+    int bytes = TYPE_BYTES + 2 * name.type().length() + session.index() / 8 * 10;
     bytes += name.level() == null ? 0 : 2 * Lane.BYTES;
     if (type != null && bytes <= type.recordBytes()) {
       type.markNamedAgain();

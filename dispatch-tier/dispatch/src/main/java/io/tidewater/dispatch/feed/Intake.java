@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies what a relay feeds, and undoes it when a round ends. */
 public final class Intake {
-  /** Older than a failover would leave the jobs of a healthy type. */
-  private static final long OLD_BACKLOG_MILLIS = 2_500;
-
   private final Clock clock;
   private final BitSet lapsed;
   private final Memory memory;
@@ -50,7 +47,7 @@ public final class Intake {
   private final Prefetcher prefetcher;
   private final Expiries expiries;
 
-  /** Fresh jobs since the last flush. */
+  /** Fresh jobs since the last flush, and earlier ones that are to be judged again. */
   private final List<BufferedJob> fresh = new ArrayList<>();
 
   public Intake(
@@ -135,7 +132,7 @@ public final class Intake {
   public void limitFresh(long now) {
     for (BufferedJob job : fresh) {
       if (job.lane().buffered() > 0 && job.session().inRound()) {
-        prefetcher.limitFresh(job.session(), job.lane(), now);
+        prefetcher.limitFresh(job, now);
       }
     }
     fresh.clear();
@@ -246,17 +243,19 @@ public final class Intake {
     }
     Lane lane = closePull(session, pull);
     JobType type = lane.type();
+    long wallMillis = clock.wallMillis();
     if (pulled.hasTenants() != null) {
       lane.backlog().markTenants();
     }
     if (!session.recalled()) {
-      lane.backlog().answered(session, pull, pulled, lane.buffered() == 0);
+      long oldestBefore = lane.backlog().oldestDueAtMillis();
+      lane.backlog().answered(session, pull, pulled, lane.buffered() == 0, wallMillis);
+      reviewPushed(lane, oldestBefore);
     }
     if (type.hasPriorities()) {
       // A lower one may have waited for this answer.
       agenda.offer(type);
     }
-    long wallMillis = clock.wallMillis();
     int bytesLeft = pull.bytesMax();
     for (Relayed relayed : pulled.jobs()) {
       int bytes = relayed.job().weightBytes();
@@ -271,6 +270,14 @@ public final class Intake {
     }
     prefetcher.consider(type, now);
     return true;
+  }
+
+  /** A new leader pushes the enqueues that waited for it before it has found its backlog. */
+  private void reviewPushed(Lane lane, long oldestBefore) {
+    long wallMillis = clock.wallMillis();
+    if (lane.backlog().wouldBePassedBy(Math.min(oldestBefore, wallMillis), wallMillis)) {
+      fresh.addAll(lane.pushed());
+    }
   }
 
   private Lane closePull(Session session, Pull pull) {
@@ -346,15 +353,17 @@ public final class Intake {
     }
     JobType type = catalog.type(session, waiting.name(), victims, now);
     if (type != null) {
-      boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > OLD_BACKLOG_MILLIS;
+      boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > Backlog.OLD_MILLIS;
       if (old && type.startedAt() == Nanos.NEVER) {
         type.claims().forEach(claim -> claim.pool().controller().inherited(claim.flow(), now));
       }
-      Backlog backlog = type.lane(waiting.name().priority()).backlog();
-      backlog.waitsAt(session, waiting.oldestDueAtMillis());
+      Lane lane = type.lane(waiting.name().priority());
+      long oldestBefore = lane.backlog().oldestDueAtMillis();
+      lane.backlog().waitsAt(session, waiting);
       if (waiting.hasTenants() != null) {
-        backlog.markTenants();
+        lane.backlog().markTenants();
       }
+      reviewPushed(lane, oldestBefore);
       type.markActive(now);
       prefetcher.consider(type, now);
     }

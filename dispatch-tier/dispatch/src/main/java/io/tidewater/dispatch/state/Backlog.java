@@ -3,16 +3,27 @@ package io.tidewater.dispatch.state;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
+import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.BitSet;
 import java.util.Objects;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lane's jobs in the log, as far as they are known here, and how many to fetch ahead. It keeps a
- * bit for each shard and no more, since types times shards can run to millions.
+ * A lane's jobs in the log, as far as they are known here, and how many to fetch ahead. The shard
+ * with the oldest is pulled first. It keeps ten bits for each shard and no more, since types times
+ * shards can run to millions.
  */
 public final class Backlog {
+  /** Older than a failover would leave the jobs of a healthy type. */
+  public static final long OLD_MILLIS = 2_500;
+
+  /** Jobs are of like age within one part in so many, so that a drain reads many disks at once. */
+  private static final int AGE_PARTS = 8;
+
+  /** Shards with newer jobs wait no longer for one that gives none of its older ones. */
+  private static final long DEFERRED_MAX = 500 * Nanos.MILLI;
+
   private static final int WINDOW_JOBS_MIN = 8;
   private static final int WINDOW_JOBS_MAX = 8_192;
   private static final int PULL_JOBS_MIN = 4;
@@ -30,6 +41,11 @@ public final class Backlog {
   /** Sessions that have jobs waiting, and will say when they have read some from disk. */
   private final BitSet fetching = new BitSet(0);
 
+  private final Heads heads = new Heads();
+
+  /** Since when newer jobs could have been pulled, and none of the oldest has come. */
+  private long deferredSince = Nanos.NEVER;
+
   /** Whether shards were told to keep its fresh jobs. A pull ends that, unless it is said again. */
   private boolean held;
 
@@ -41,8 +57,8 @@ public final class Backlog {
   private int retryPullsLeft;
   private long looksForRetriesAt;
 
-  /** The session whose jobs a look for retries has shown to be oldest, which is pulled next. */
-  private int laggard = -1;
+  /** Whether the last pull was for retries. The oldest jobs are then next, whatever the turns. */
+  private boolean lookedForRetries;
 
   /**
    * By session, how many jobs have places ahead of the buffered ones, and are to be pulled at once.
@@ -64,7 +80,6 @@ public final class Backlog {
 
   private int nextJobBytes;
   private long lastSat;
-  private long oldestDueAtMillis;
 
   public boolean held() {
     return held;
@@ -99,9 +114,33 @@ public final class Backlog {
     return windowJobs;
   }
 
-  /** That of the shard last heard from, which the others are near. */
+  /** {@link Long#MAX_VALUE} if no shard has told one. */
   public long oldestDueAtMillis() {
-    return oldestDueAtMillis;
+    return heads.oldestMillis();
+  }
+
+  /** Whether a job that fell due then would pass much older ones, other than by a tenant's turn. */
+  public boolean wouldBePassedBy(long dueAtMillis, long wallMillis) {
+    long oldest = heads.oldestMillis();
+    return !hasTenants
+        && dueAtMillis > oldest
+        && dueAtMillis - oldest > Math.max(OLD_MILLIS, (wallMillis - oldest) / AGE_PARTS);
+  }
+
+  private boolean isAhead(int session, long wallMillis) {
+    long head = heads.millisAt(session);
+    return head != Heads.NONE && wouldBePassedBy(head, wallMillis);
+  }
+
+  /** If it {@link #wantsPull}: whether that must wait, as much older jobs are being read. */
+  public boolean defersPull(long wallMillis, long now) {
+    if (retryPullsLeft > 0
+        || owingSession() >= 0
+        || !isAhead(heads.oldestOf(pullable), wallMillis)) {
+      return false;
+    }
+    deferredSince = deferredSince == Nanos.NEVER ? now : deferredSince;
+    return now - deferredSince < DEFERRED_MAX;
   }
 
   /** Whether its shards have lately had only a few jobs each, as when delayed ones trickle in. */
@@ -147,8 +186,10 @@ public final class Backlog {
     return true;
   }
 
-  public void waitsAt(Session session, long dueAtMillis) {
-    oldestDueAtMillis = isEmpty() ? dueAtMillis : Math.min(oldestDueAtMillis, dueAtMillis);
+  public void waitsAt(Session session, Waiting waiting) {
+    long head = waiting.mayBeOlder() == null ? waiting.oldestDueAtMillis() : Heads.NONE;
+    deferredSince = head < heads.oldestMillis() ? Nanos.NEVER : deferredSince;
+    heads.set(session.index(), head);
     pullable.set(session.index());
     fetching.clear(session.index());
   }
@@ -156,9 +197,11 @@ public final class Backlog {
   public void forget(BitSet sessions) {
     pullable.andNot(sessions);
     fetching.andNot(sessions);
+    heads.forget(sessions);
   }
 
   public void emptiedAt(Session session) {
+    heads.set(session.index(), Heads.NONE);
     pullable.clear(session.index());
     fetching.clear(session.index());
   }
@@ -169,6 +212,7 @@ public final class Backlog {
     had.or(fetching);
     pullable.clear();
     fetching.clear();
+    heads.forget(had);
     return had;
   }
 
@@ -201,17 +245,17 @@ public final class Backlog {
         (retryPullsLeft > 0 && lacksScout) ? true : null);
   }
 
-  /** Returns the index of the session to send it to. Shards take turns. */
+  /** Returns the index of the session to send it to. For tenants and retries, shards take turns. */
   public int open(Pull pull) {
     int owing = owingSession();
     if (owing >= 0) {
       nextSession = owing;
       Objects.requireNonNull(wantedBack).remove(owing);
       wantedBack = wantedBack.isEmpty() ? null : wantedBack;
-    } else if (laggard >= 0 && !pull.retriesOnly()) {
-      nextSession = laggard;
-      laggard = -1;
+    } else if (!pull.retriesOnly() && (!hasTenants || lookedForRetries)) {
+      nextSession = heads.oldestOf(pullable);
     }
+    lookedForRetries = pull.retriesOnly();
     int index = pullable.nextSetBit(nextSession);
     if (index < 0) {
       index = pullable.nextSetBit(0);
@@ -231,17 +275,17 @@ public final class Backlog {
   }
 
   /** Call before its jobs are buffered. */
-  public void answered(Session session, Pull pull, Pulled pulled, boolean ranDry) {
+  public void answered(Session session, Pull pull, Pulled pulled, boolean ranDry, long wallMillis) {
     int got = pulled.jobs().size();
+    if ((got > 0 || !pulled.more()) && !isAhead(session.index(), wallMillis)) {
+      deferredSince = Nanos.NEVER;
+    }
+    heads.set(session.index(), pulled.more() ? pulled.oldestDueAtMillis() : Heads.NONE);
     fetching.set(session.index(), pulled.fetching());
     if (pull.retriesOnly()) {
       pullable.set(session.index(), pulled.more());
       held &= !isEmpty();
       nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
-      if (pulled.more() && (laggard < 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis)) {
-        laggard = session.index();
-        oldestDueAtMillis = pulled.oldestDueAtMillis();
-      }
       looksForRetriesAt = got > 0 ? 0 : looksForRetriesAt;
       return;
     }
@@ -261,11 +305,9 @@ public final class Backlog {
       // What was wanted back has grown.
       wantBack(session, 1);
     }
-    // A shard whose jobs are older than the last one's goes again, so that ages stay level.
-    if (got == 0 || (!hasTenants && pulled.oldestDueAtMillis() < oldestDueAtMillis)) {
+    if (got == 0) {
       nextSession = session.index();
     }
-    oldestDueAtMillis = pulled.oldestDueAtMillis();
     resizeWindow(ranDry && got > 0);
   }
 

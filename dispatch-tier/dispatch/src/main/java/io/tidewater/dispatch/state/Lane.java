@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * except that tenants take turns, and that jobs which were given up or lost go first.
  */
 public final class Lane {
-  public static final int BYTES = 256;
+  public static final int BYTES = 288;
 
   /** Lower priorities wait no longer for a pull of this one. */
   private static final long AWAITED_MAX = 100 * Nanos.MILLI;
@@ -94,6 +94,17 @@ public final class Lane {
     List<BufferedJob> found = new ArrayList<>(scouts);
     for (BufferedJob job = newest; job != null && found.size() < scouts; job = job.older()) {
       if (job.isScout()) {
+        found.add(job);
+      }
+    }
+    return found;
+  }
+
+  /** Those that came without a pull. */
+  public List<BufferedJob> pushed() {
+    List<BufferedJob> found = new ArrayList<>();
+    for (BufferedJob job = oldest; job != null; job = job.newer()) {
+      if (!job.pulled() && !job.isScout()) {
         found.add(job);
       }
     }
