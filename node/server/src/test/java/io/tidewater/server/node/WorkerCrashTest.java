@@ -58,8 +58,14 @@ class WorkerCrashTest {
     assertThat(completedAtAttempt.values()).containsOnly(1);
     assertThat(poisonAttempts)
         .isEqualTo(
-            retries > 0 ? attemptsUntilChargedTwice() : Collections.nCopies(failovers ? 2 : 3, 1));
+            retries > 0 ? attemptsUntilChargedTwice() : Collections.nCopies(failovers ? runsUntilAlone() : 3, 1));
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
+  }
+
+  /** A loss that a failover hides is not counted, so the job may have company more than once. */
+  private int runsUntilAlone() {
+    assertThat(poisonRanAlone).startsWith(false).containsOnlyOnce(true);
+    return poisonRanAlone.indexOf(true) + 1;
   }
 
   /** Two losses are free. After them, just those cost an attempt in which it ran alone. */
