@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.protocol.History;
 import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
@@ -229,6 +230,17 @@ public final class AsyncAdmin {
     Objects.requireNonNull(queue, "queue");
     return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, true, queue))
         .thenApply(ControlReply.Stats::stats);
+  }
+
+  /** The cluster's last hours, or with a time other than 0 what has been added since then. */
+  public CompletableFuture<History> history(long afterMillis) {
+    return topology().thenCompose(now -> {
+      String lack = now.lacksFormat(History.FEATURE);
+      return lack != null
+          ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, lack))
+          : ask(ControlReply.Past.class, id -> new ControlRequest.GetHistory(id, afterMillis))
+              .thenApply(ControlReply.Past::history);
+    });
   }
 
   public CompletableFuture<WorkerView.Page> workers(

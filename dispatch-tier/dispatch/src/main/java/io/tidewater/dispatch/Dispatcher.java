@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.platform.Census;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -278,6 +279,15 @@ public final class Dispatcher implements Component {
     catalog.forEachType(type ->
         stats.add(TypeStats.of(type, recorded.get(type), unheardOf.getOrDefault(type, 0), now)));
     return stats;
+  }
+
+  /** Has the census visit the types that are here. */
+  public void enrol(Census census) {
+    census.walk(catalog.queues(), queue -> census.walk(queue.types().values(), type -> {
+      if (type.equals(queue.types().get(type.name()))) {
+        census.add(TypeStats.of(type, null, 0, now()));
+      }
+    }));
   }
 
   /** For each queue with a load here. Its rate is {@link JobQueue#loadPerSecond}. */

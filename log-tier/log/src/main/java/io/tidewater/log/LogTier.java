@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.platform.Census;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -431,6 +432,11 @@ public final class LogTier implements Component {
             }
           });
     }
+  }
+
+  /** Has the census visit the types of the shards that this node leads. */
+  public void enrol(Census census) {
+    openLeaders().forEach(leader -> leader.enrol(census));
   }
 
   private List<ShardLeader> openLeaders() {

@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import io.tidewater.platform.Census;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
@@ -162,6 +163,15 @@ final class Lanes {
 
   void forEach(Consumer<Lane> visitor) {
     queues.values().forEach(queue -> queue.lanes().forEach(visitor));
+  }
+
+  /** Leaves out the lanes that have been forgotten by their turn. */
+  void walk(Census census, Consumer<Lane> visitor) {
+    census.walk(queues.values(), queue -> census.walk(queue.lanes(), lane -> {
+      if (lane.equals(queue.existingLane(lane.name()))) {
+        visitor.accept(lane);
+      }
+    }));
   }
 
   void topologyChanged() {

@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import io.tidewater.platform.Census;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.TenantReads;
@@ -233,6 +234,16 @@ final class Relay implements ShardLeader.Listener {
       long oldest = lane.oldestDueAtMillis(now);
       if (oldest > 0) {
         visitor.accept(lane.name(), oldest);
+      }
+    });
+  }
+
+  @Override
+  public void enrol(Census census) {
+    long now = platform.clock().wallMillis();
+    lanes.walk(census, lane -> {
+      if (!stopped) {
+        census.noteOldest(lane.name(), lane.oldestDueAtMillis(now));
       }
     });
   }

@@ -50,6 +50,7 @@ public final class Control implements Component {
   private final MapWatchers watchers;
   private final StatsTree statsTree;
   private final Inquiries inquiries;
+  private final Historian historian;
   private @Nullable Controller controller;
 
   /** Blocking. No shard is opened before the first {@link #flush}. */
@@ -86,6 +87,7 @@ public final class Control implements Component {
     watchers = new MapWatchers(platform, cache, replicas);
     statsTree = new StatsTree(platform, tiers, cache);
     inquiries = new Inquiries(platform, cache, statsTree);
+    historian = new Historian(platform, cache, inquiries);
   }
 
   public Topology topology() {
@@ -181,6 +183,8 @@ public final class Control implements Component {
       case ControlMessage.Gather gather -> statsTree.receive(from, gather);
       case ControlMessage.Gathering gathering -> statsTree.receive(gathering);
       case ControlMessage.Gathered gathered -> statsTree.receive(gathered);
+      case ControlMessage.Recall recall -> historian.receive(from, recall);
+      case ControlMessage.Recalled news -> historian.receive(from, news);
       case ControlMessage.RiskAccepted accepted -> replicas.acceptRisk(accepted.group());
     }
   }
@@ -225,6 +229,7 @@ public final class Control implements Component {
               () -> watchers.fetch(client, new ControlRequest.FetchMap(id, knownVersion, 0)));
       case ControlRequest.Init init -> founding.start(client, init);
       case ControlRequest.GetStats stats -> inquiries.ask(client, stats);
+      case ControlRequest.GetHistory history -> historian.ask(client, history);
       case ControlRequest.OkToStop okToStop -> inquiries.ask(client, okToStop);
       case ControlRequest.AcceptRisk accept -> client.send(acceptRisk(accept));
       case ControlRequest.ForLeader forLeader -> {
@@ -265,6 +270,7 @@ public final class Control implements Component {
     forwarder.tick();
     watchers.tick();
     statsTree.tick();
+    historian.tick();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.History;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.FormatWait;
@@ -202,6 +204,7 @@ public sealed interface ControlMessage extends Message {
    * Asks for the receiver's figures, summed with those of {@code others}, within the time given.
    *
    * @param checksDisks present if a node is to be left out unless its disk takes a write first
+   * @param watched present if each node is to take a census, which includes these types
    */
   @Tag(84)
   record Gather(
@@ -210,7 +213,8 @@ public sealed interface ControlMessage extends Message {
       boolean withTypes,
       String queue,
       long budgetMillis,
-      @Extension(value = 403, advisory = true) @Nullable Boolean checksDisks)
+      @Extension(value = 403, advisory = true) @Nullable Boolean checksDisks,
+ @Extension(975) @Nullable List<TypeName> watched)
       implements ControlMessage {}
 
   /** The receiver of a {@link Gather} is alive, so nobody need take over its part. */
@@ -219,6 +223,18 @@ public sealed interface ControlMessage extends Message {
 
   @Tag(86)
   record Gathered(long id, Figures figures) implements ControlMessage {
+    @Override
+    public Traffic traffic() {
+      return Traffic.BULK;
+    }
+  }
+
+  /** Asks a keeper of the history for what it has after this time. */
+  @Tag(977)
+  record Recall(long afterMillis) implements ControlMessage {}
+
+  @Tag(978)
+  record Recalled(long afterMillis, History history) implements ControlMessage {
     @Override
     public Traffic traffic() {
       return Traffic.BULK;

@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import io.tidewater.control.history.Readings;
+import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
@@ -27,12 +29,22 @@ import org.jspecify.annotations.Nullable;
  * The stats of some nodes, with their types taken out and summed.
  *
  * @param unlistedFrom as in a {@link TypeList}
+ * @param readings present if a census was asked for
  */
 public record Figures(
     List<NodeStats> nodes,
     List<LogType> logTypes,
     List<DispatchType> dispatchTypes,
-    @Extension(value = 545, advisory = true) byte @Nullable [] unlistedFrom) {
+    @Extension(value = 545, advisory = true) byte @Nullable [] unlistedFrom,
+ @Extension(976) @Nullable List<Reading> readings) {
+
+  Figures(List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes, byte @Nullable [] unlistedFrom) {
+    this(nodes, logTypes, dispatchTypes, unlistedFrom, null);
+  }
+
+  static Figures of(List<Reading> readings) {
+    return new Figures(List.of(), List.of(), List.of(), null, readings);
+  }
 
   static Figures of(TypeList types) {
     return new Figures(List.of(), types.rows(), List.of(), types.unlistedFrom());
@@ -55,6 +67,15 @@ public record Figures(
         logTypes.unlistedFrom());
   }
 
+  static Figures sumOfCensuses(List<Figures> parts, List<TypeName> watched) {
+    return of(Readings.sum(parts.stream().flatMap(part -> part.readingsOrNone().stream()), watched))
+        .with(sum(parts).nodes);
+  }
+
+  List<Reading> readingsOrNone() {
+    return readings == null ? List.of() : readings;
+  }
+
   boolean listsEveryType() {
     return logTypes.stream().noneMatch(type -> type.name().equals(TypeName.OTHERS));
   }
@@ -75,8 +96,7 @@ public record Figures(
     return new Figures(
         inOrder(Stream.concat(nodes.stream(), more.stream())),
         logTypes,
-        dispatchTypes,
-        unlistedFrom);
+dispatchTypes, unlistedFrom, readings);
   }
 
   private static List<NodeStats> inOrder(Stream<NodeStats> nodes) {

@@ -1,5 +1,10 @@
 package io.tidewater.control;
 
+import java.util.function.BiConsumer;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.Reading;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.control.StatsTree.Wanted;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.TypeList;
@@ -25,7 +30,7 @@ final class Inquiries {
   private static final int WAITING_MAX = 1_024;
 
   private record Scope(
-      boolean wholeCluster, boolean withTypes, String queue, boolean checksDisks) {}
+      boolean wholeCluster, Wanted wanted) {}
 
   private record Question(Consumer<Figures> answer) {}
 
@@ -43,11 +48,11 @@ final class Inquiries {
   }
 
   void ask(Link client, ControlRequest.GetStats request) {
-    Scope all = new Scope(request.wholeCluster(), request.withTypes(), "", false);
+    Scope all = new Scope(request.wholeCluster(), Wanted.stats(request.withTypes(), ""));
     Consumer<Figures> reply =
         figures ->
             client.send(figures.toReply(request.requestId(), cache.topology(), nodesIn(all)));
-    Scope narrow = new Scope(all.wholeCluster(), true, request.queue(), false);
+    Scope narrow = new Scope(all.wholeCluster(), Wanted.stats(true, request.queue()));
     if (request.queue().equals(TypeList.BY_QUEUE)) {
       ask(narrow, request, client, reply);
       return;
@@ -75,7 +80,7 @@ final class Inquiries {
     }
     Set<Integer> stopping = new HashSet<>(request.nodes());
     ask(
-        new Scope(true, false, "", /* checksDisks= */ true),
+        new Scope(true, new Wanted(false, "", /* checksDisks= */ true, null)),
         request,
         client,
         figures ->
@@ -97,6 +102,13 @@ final class Inquiries {
     }
   }
 
+  /** One at a time. */
+  void takeCensus(List<TypeName> watched, BiConsumer<ClusterStats, List<Reading>> done) {
+    Scope all = new Scope(true, new Wanted(false, "", false, watched));
+    Consumer<Figures> answer = figures -> done.accept(figures.toReply(0, cache.topology(), nodesIn(all)).stats(), figures.readingsOrNone());
+    gather(all, List.of(new Question(answer)));
+  }
+
   private void gather(Scope scope, List<Question> questions) {
     waiting.put(scope, new ArrayList<>());
     Set<Integer> asked = new TreeSet<>(nodesIn(scope));
@@ -104,10 +116,7 @@ final class Inquiries {
     asked.add(platform.self());
     tree.gather(
         List.copyOf(asked),
-        scope.withTypes(),
-        scope.queue(),
-        scope.checksDisks(),
-        figures -> {
+scope.wanted(),        figures -> {
           questions.forEach(question -> question.answer().accept(figures));
           List<Question> next = waiting.remove(scope);
           if (next != null && !next.isEmpty()) {

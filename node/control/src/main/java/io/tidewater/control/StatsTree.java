@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import org.jspecify.annotations.Nullable;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.control.ControlMessage.Gather;
 import io.tidewater.control.ControlMessage.Gathered;
 import io.tidewater.control.ControlMessage.Gathering;
@@ -26,25 +28,23 @@ final class StatsTree {
   private static final long SILENCE_MILLIS = 600;
   private static final long SILENCE_MILLIS_A_NODE = 5;
 
+  /** What each node is to give. See {@link Gather}. */
+  record Wanted(boolean withTypes, String queue, boolean checksDisks, @Nullable List<TypeName> watched) {
+    static Wanted stats(boolean withTypes, String queue) {
+      return new Wanted(withTypes, queue, false, null);
+    }
+  }
+
   /** One node's part in one gathering. */
   private static final class Sum {
-    final boolean withTypes;
-    final String queue;
-    final boolean checksDisks;
+    final Wanted wanted;
     final long deadlineMillis;
     final Consumer<Figures> done;
     final List<Figures> parts = new ArrayList<>();
     int branchesOpen;
 
-    Sum(
-        boolean withTypes,
-        String queue,
-        boolean checksDisks,
-        long deadlineMillis,
-        Consumer<Figures> done) {
-      this.withTypes = withTypes;
-      this.queue = queue;
-      this.checksDisks = checksDisks;
+    Sum(Wanted wanted, long deadlineMillis, Consumer<Figures> done) {
+      this.wanted = wanted;
       this.deadlineMillis = deadlineMillis;
       this.done = done;
     }
@@ -81,27 +81,22 @@ final class StatsTree {
   /**
    * Later hands over the summed figures of those nodes that answer. This one must be among them.
    */
-  void gather(
-      List<Integer> nodes,
-      boolean withTypes,
-      String queue,
-      boolean checksDisks,
-      Consumer<Figures> done) {
-    if (withTypes && 2 * cache.map().shards().size() < nodes.size() && nodes.size() > FAN_OUT + 1) {
-      gather(nodes, false, queue, checksDisks, bare -> gatherTypes(bare, queue, done));
+  void gather(List<Integer> nodes, Wanted wanted, Consumer<Figures> done) {
+    if (wanted.withTypes() && 2 * cache.map().shards().size() < nodes.size() && nodes.size() > FAN_OUT + 1) {
+      gather(nodes, Wanted.stats(false, wanted.queue()), bare -> gatherTypes(bare, wanted, done));
       return;
     }
     // A deep tree has the same shape whoever asks, so its connections are made only once.
     boolean deep = nodes.size() > FAN_OUT + 1;
     List<Integer> asked = nodes.stream().filter(node -> deep || node != platform.self()).toList();
-    start(List.of(asked), !deep, withTypes, queue, checksDisks, BUDGET_MILLIS, done);
+    start(List.of(asked), !deep, wanted, BUDGET_MILLIS, done);
   }
 
   /**
    * Every node on a list's way decodes and encodes it, so the few that have types make trees of
    * their own. A dispatcher has every type of its queue, and so is asked apart from the shards.
    */
-  private void gatherTypes(Figures bare, String queue, Consumer<Figures> done) {
+  private void gatherTypes(Figures bare, Wanted wanted, Consumer<Figures> done) {
     List<Integer> dispatchers = new ArrayList<>();
     List<Integer> leaders = new ArrayList<>();
     List<NodeStats> others = new ArrayList<>();
@@ -117,10 +112,7 @@ final class StatsTree {
     start(
         List.of(dispatchers, leaders),
         /* withOwn= */ false,
-        /* withTypes= */ true,
-        queue,
-        /* checksDisks= */ false,
-        BUDGET_MILLIS,
+wanted,        BUDGET_MILLIS,
         figures -> done.accept(figures.with(others)));
   }
 
@@ -130,10 +122,7 @@ final class StatsTree {
       start(
           List.of(request.others()),
           /* withOwn= */ true,
-          request.withTypes(),
-          request.queue(),
-          request.checksDisks() != null,
-          request.budgetMillis(),
+new Wanted(request.withTypes(), request.queue(), request.checksDisks() != null, request.watched()),          request.budgetMillis(),
           figures -> {
             serving.remove(request.id());
             platform.network().send(from, new Gathered(request.id(), figures));
@@ -192,18 +181,11 @@ final class StatsTree {
 
   private void start(
       List<List<Integer>> trees,
-      boolean withOwn,
-      boolean withTypes,
-      String queue,
-      boolean checksDisks,
-      long budgetMillis,
-      Consumer<Figures> done) {
-    Sum sum =
-        new Sum(
-            withTypes, queue, checksDisks, platform.clock().monotonicMillis() + budgetMillis, done);
+boolean withOwn, Wanted wanted, long budgetMillis, Consumer<Figures> done) {
+    Sum sum = new Sum(wanted, platform.clock().monotonicMillis() + budgetMillis, done);
     sum.branchesOpen++;
     trees.forEach(nodes -> fanOut(sum, nodes));
-    if (withOwn && checksDisks) {
+    if (withOwn && wanted.checksDisks()) {
       sum.branchesOpen++;
       diskCheck.ask(works -> {
         if (works) {
@@ -212,12 +194,18 @@ final class StatsTree {
         closeBranch(sum);
       });
     } else if (withOwn) {
-      sum.parts.add(Figures.of(tiers.stats(withTypes)).within(queue));
+      sum.parts.add(Figures.of(tiers.stats(wanted.withTypes())).within(wanted.queue()));
     }
-    if (withOwn && withTypes) {
+    if (withOwn && wanted.watched() != null) {
       sum.branchesOpen++;
-      tiers.readTypes(
-          queue,
+      tiers.takeCensus(wanted.watched(), readings -> {
+        sum.parts.add(Figures.of(readings));
+        closeBranch(sum);
+      });
+    }
+    if (withOwn && wanted.withTypes()) {
+      sum.branchesOpen++;
+      tiers.readTypes(wanted.queue(),
           shards -> {
             shards.forEach(types -> sum.parts.add(Figures.of(types)));
             closeBranch(sum);
@@ -245,6 +233,7 @@ final class StatsTree {
     long nowMillis = platform.clock().monotonicMillis();
     // Even a node that is under way is asked again, as its answer may have been lost.
     branch.resendAtMillis = nowMillis + RESEND_MILLIS;
+    Wanted wanted = branch.sum.wanted;
     platform
         .network()
         .send(
@@ -252,17 +241,20 @@ final class StatsTree {
             new Gather(
                 id,
                 List.copyOf(branch.nodes.subList(1, branch.nodes.size())),
-                branch.sum.withTypes,
-                branch.sum.queue,
+                wanted.withTypes(),
+                wanted.queue(),
                 branch.sum.deadlineMillis - nowMillis - LEVEL_MILLIS,
-                branch.sum.checksDisks ? true : null));
+                wanted.checksDisks() ? true : null, wanted.watched()));
   }
 
   private void closeBranch(Sum sum) {
     if (--sum.branchesOpen > 0) {
       return;
     }
-    if (sum.withTypes) {
+    List<TypeName> watched = sum.wanted.watched();
+    if (watched != null) {
+      platform.background().run(Background.Pool.READ, () -> Figures.sumOfCensuses(sum.parts, watched), sum.done);
+    } else if (sum.wanted.withTypes()) {
       platform.background().run(Background.Pool.READ, () -> Figures.sum(sum.parts), sum.done);
     } else {
       sum.done.accept(Figures.sum(sum.parts));

@@ -75,17 +75,33 @@ final class StoredFile<T> {
 
   /** Atomic and durable. Writes of one file must not overlap. */
   void write(Disk disk, int format, T value) throws IOException {
+    replace(disk, format, codec.encode(value), /* syncs= */ true);
+    disk.syncFolder(FOLDER);
+  }
+
+  /** For a file that a power cut may take. Returns false, and leaves none, if it is too large. */
+  boolean writeUnsynced(Disk disk, int format, T value, long bytesMax) throws IOException {
     byte[] body = codec.encode(value);
+    if (body.length > bytesMax) {
+      disk.delete(path());
+      return false;
+    }
+    replace(disk, format, body, /* syncs= */ false);
+    return true;
+  }
+
+  private void replace(Disk disk, int format, byte[] body, boolean syncs) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length);
     bytes.putInt(0).putInt(format).put(body).putInt(0, checksum(bytes)).flip();
     String temporary = path() + ".new";
     disk.delete(temporary);
     try (DiskFile file = disk.open(temporary)) {
       file.write(0, bytes);
-      file.sync();
+      if (syncs) {
+        file.sync();
+      }
     }
     disk.rename(temporary, path());
-    disk.syncFolder(FOLDER);
   }
 
   /** A full disk only delays a write. After any other failure the node must stop. */

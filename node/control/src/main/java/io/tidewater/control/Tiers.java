@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.Reading;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.consensus.Group;
 import io.tidewater.platform.Activity;
 import io.tidewater.protocol.InForce;
@@ -63,6 +65,11 @@ public interface Tiers {
 
   /** Without the types of its shards. */
   NodeStats stats(boolean withTypes);
+
+  /** A few readings of its queues and its types in trouble, and of those that are watched. */
+  default void takeCensus(List<TypeName> watched, Consumer<List<Reading>> done) {
+    done.accept(List.of());
+  }
 
   /** The types of each shard that it leads: one queue's, or all. */
   default void readTypes(String queue, Consumer<List<TypeList>> done) {

@@ -49,6 +49,7 @@ class TokensTest {
 
   private static final String SUPPORT = "the-support-desks-secret";
   private static final String OWNER = "the-owners-own-secret";
+  private static final String HISTORIAN = "the-historians-own-secret";
   private static final String SELDOM = "a-secret-that-is-seldom-used";
   private static final String LEAVER = "a-secret-that-is-removed";
 
@@ -80,6 +81,7 @@ class TokensTest {
                     List.of(),
                     List.of(),
                     List.of("seen")),
+new TokenFile.Entry("historian", HISTORIAN, List.of(), List.of(), List.of(), List.of("bygone"), List.of()),
                 new TokenFile.Entry("owner", OWNER, owned, owned, owned, owned, List.of()),
                 new TokenFile.Entry(
                     "seldom", SELDOM, all, List.of(), List.of(), List.of(), List.of()),
@@ -160,6 +162,21 @@ class TokensTest {
     as(WORKER).call("PUT", "/v1/policies/mail/t", "{'paused':true}").error(403);
     assertThat(as(WORKER).report(as(WORKER).lease("mail", 1).getFirst(), "complete", ""))
         .isEqualTo("ok");
+  }
+
+  @Test
+  void theHistoryHasOnlyATokensOwnQueues() throws Exception {
+    Api operator = as(cluster.access().token());
+    operator.post("/v1/jobs", "{'jobs':[{'queue':'bygone','type':'t'},{'queue':'foreign','type':'t'}]}").ok();
+    Api.eventually(() ->
+        assertThat(operator.get("/v1/history").ok().get("episodes").toString()).contains("bygone", "foreign"));
+
+    anonymous.get("/v1/history").error(401);
+    operator.get("/v1/history?after_ms=yesterday").error(400);
+    assertThat(as(HISTORIAN).get("/v1/history").text()).contains("bygone").doesNotContain("foreign");
+    try (Tidewater client = Tidewater.builder(cluster.addresses()).token(HISTORIAN).tls(tls).connect()) {
+      assertThat(client.admin().async().history(0).get().toString()).contains("bygone").doesNotContain("foreign");
+    }
   }
 
   @Test

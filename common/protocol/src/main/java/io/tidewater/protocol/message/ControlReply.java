@@ -1,5 +1,6 @@
 package io.tidewater.protocol.message;
 
+import io.tidewater.protocol.History;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
@@ -76,6 +77,9 @@ public sealed interface ControlReply extends Reply {
 
   @Tag(68)
   record Stats(long requestId, ClusterStats stats) implements ControlReply {}
+
+  @Tag(976)
+  record Past(long requestId, History history) implements ControlReply {}
 
   @Tag(69)
   record Nodes(long requestId, NodeList list) implements ControlReply {}

@@ -100,6 +100,10 @@ public sealed interface ControlRequest extends Request {
     }
   }
 
+  /** Answered by {@link ControlReply.Past}. It needs only one node of the control group. */
+  @Tag(975)
+  record GetHistory(long requestId, long afterMillis) implements ControlRequest {}
+
   /** Answered by {@link ControlReply.Nodes}. */
   @Tag(55)
   record ListNodes(long requestId) implements ForLeader {}

@@ -1,5 +1,7 @@
 package io.tidewater.log.lead;
 
+import java.util.List;
+import io.tidewater.platform.Census;
 import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.protocol.TypeName;
 import java.util.IdentityHashMap;
@@ -13,7 +15,7 @@ import java.util.stream.LongStream;
  */
 final class Counters {
   private static final long FORGET_MILLIS = 600_000;
-  private static final int BYTES_PER_TYPE = 460;
+  private static final int BYTES_PER_TYPE = 484;
   private static final int INSTANCES_PER_TYPE = 3;
 
   private static final int TYPES_MIN = 1_024;
@@ -29,8 +31,19 @@ final class Counters {
 
     private long touchedInTick;
 
+    // As the last census saw them.
+    private long enqueuedBefore;
+    private long completedBefore;
+    private long failedBefore;
+
     private Counts(TypeName name) {
       super(name);
+    }
+
+    private void markSeen() {
+      enqueuedBefore = enqueued;
+      completedBefore = completed;
+      failedBefore = failed;
     }
 
     void countEnqueued() {
@@ -62,6 +75,11 @@ final class Counters {
   private long ticks;
   private long forgotInTick;
   private long forgotAtMillis;
+  private long tickedAtMillis;
+  private long censusAtMillis;
+
+  /** Has what no census had seen of the types that were forgotten. */
+  private final Counts forgotten = new Counts(TypeName.OTHERS);
 
   Counts of(TypeName name) {
     Counts counts = byType.rowOf(name);
@@ -87,7 +105,26 @@ final class Counters {
     byType.forEach(visitor);
   }
 
+  /** Tells it the rates since the last census. */
+  void enrol(Census census) {
+    double seconds = Math.max(1, (tickedAtMillis - censusAtMillis) / 1e3);
+    censusAtMillis = tickedAtMillis;
+    Consumer<Counts> visitor = counts -> {
+      long enqueued = counts.enqueued - counts.enqueuedBefore;
+      long completed = counts.completed - counts.completedBefore;
+      long failed = counts.failed - counts.failedBefore;
+      if (enqueued + completed + failed > 0) {
+        census.addRates(counts.name(), enqueued / seconds, completed / seconds, failed / seconds);
+counts.markSeen();
+      }
+    };
+    visitor.accept(forgotten);
+    census.walk(byType.rows(), visitor);
+  }
+
   void tick(long nowMillis, long bytesMax) {
+    tickedAtMillis = nowMillis;
+    censusAtMillis = ticks == 0 ? nowMillis : censusAtMillis;
     ticks++;
     long typesMax = Math.max(TYPES_MIN, bytesMax / BYTES_PER_TYPE);
     if (byType.size() > typesMax) {
@@ -110,7 +147,16 @@ final class Counters {
   }
 
   private void forgetIf(Predicate<Counts> test) {
-    byType.removeIf(test);
+    byType.removeIf(counts -> {
+      boolean goes = test.test(counts);
+      if (goes) {
+        forgotten.enqueued += counts.enqueued - counts.enqueuedBefore;
+        forgotten.completed += counts.completed - counts.completedBefore;
+        forgotten.failed += counts.failed - counts.failedBefore;
+        counts.markSeen();
+      }
+      return goes;
+    });
     byInstance = new IdentityHashMap<>();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.platform.Census;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
@@ -72,6 +73,9 @@ public final class ShardLeader implements Issuer.Host {
      * Visits each type with the time when its oldest job that waits in the log fell due, if known.
      */
     void forEachOldestDue(ObjLongConsumer<TypeName> visitor);
+
+    /** Tells the census the same. */
+    default void enrol(Census census) {}
 
     /** Runs the action once no dispatcher can start a job that has left the shard by now. */
     default void afterDrops(Runnable action) {
@@ -434,6 +438,13 @@ public final class ShardLeader implements Issuer.Host {
   /** Also those that only the disk has: of one queue, or with an empty name of all. */
   public void readTypes(String queue, Consumer<TypeList> done) {
     new TypeStats(store, relay(), counters).read(queue, done);
+  }
+
+  public void enrol(Census census) {
+    counters.enrol(census);
+    store.enrol(census);
+    // It is visited first, and says which types are worth counting.
+    relay().enrol(census);
   }
 
   public Activity.Mean commitTime() {

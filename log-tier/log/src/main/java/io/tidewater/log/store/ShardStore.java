@@ -2,6 +2,7 @@ package io.tidewater.log.store;
 
 import static io.tidewater.platform.Invariant.check;
 
+import io.tidewater.platform.Census;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.store.cold.ColdJobs;
@@ -511,6 +512,26 @@ public final class ShardStore {
     hot.forEachDue(
         storage.platform().clock().wallMillis(), name -> ofHot.merge(name, 1L, Long::sum));
     ofHot.forEach(visitor::accept);
+  }
+
+  /** The jobs of types that only the index knows are counted under {@link TypeName#OTHERS}. */
+  public void enrol(Census census) {
+    BiConsumer<TypeName, Tally> count =
+        (name, tally) -> census.addJobs(name, tally.unfinished(), tally.timed(), tally.leased());
+    Cut cut = handedOverAt();
+    boolean isWhole = cold.lanes().isWhole();
+    if (!isWhole) {
+      count.accept(TypeName.OTHERS, cut == null ? cold.total() : cold.lanes().totalBelowCut());
+    }
+    census.walk(cold.lanes().cached(), lane -> {
+      Tally tally = lane.below(cut);
+      census.addJobs(lane.name(), tally.unfinished(), tally.timed() - due.countOf(lane), tally.leased());
+      if (!isWhole) {
+        count.accept(TypeName.OTHERS, Tally.ZERO.minus(tally));
+      }
+    });
+    hot.lanes().walk(census, count);
+    hot.estimateDue(storage.platform().clock().wallMillis(), (name, jobs) -> census.addJobs(name, 0, -jobs, 0));
   }
 
   public long unfinishedCount() {

@@ -69,6 +69,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("POST", "/v1/retry-now", BulkApi.RETRY_NOW::run),
         new Endpoint("GET", "/v1/backup", backups::backUp),
         new Endpoint("POST", "/v1/restore", Set.of("merge", "dry_run"), backups::restore),
+        new Endpoint("GET", "/v1/history", Set.of("after_ms"), new StatsApi(heavyWork)::history),
         new Endpoint("GET", "/v1/stats", Set.of("types", "partial"), new StatsApi(heavyWork)::get));
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.gateway.api;
 
+import io.tidewater.gateway.json.HistoryForms;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.StatsForms;
@@ -34,10 +35,21 @@ record StatsApi(Executor heavyWork) {
             heavyWork);
   }
 
-  private static List<TypeSummary> visibleTypes(Call call, ClusterStats stats, Topology topology) {
+  CompletableFuture<Response> history(Call call) {
+    return call.cluster().admin().history(call.time("after_ms", 0))
+        .thenApplyAsync(
+            history -> Response.of(Response.JSON, HistoryForms.of(history.within(queue -> isVisible(call, queue))).toBytes()),
+            heavyWork);
+  }
+
+  private static boolean isVisible(Call call, String queue) {
     Token token = call.cluster().token();
+    return token == null || token.allowsAnything(queue);
+  }
+
+  private static List<TypeSummary> visibleTypes(Call call, ClusterStats stats, Topology topology) {
     return TypeSummary.of(stats, topology).stream()
-        .filter(type -> token == null || token.allowsAnything(type.name().queue()))
+        .filter(type -> isVisible(call, type.name().queue()))
         .toList();
   }
 }

@@ -370,6 +370,19 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Stats"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: history
+      summary: The last six hours of the queues, and of the types that were in trouble
+      parameters:
+        - {name: after_ms, in: query, description: Only what has been added or changed since this time, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The history of the queues on which the token has a right
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/History"}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: health
@@ -759,9 +772,61 @@ components:
         bytes: *long
         oldest_age_ms: *long
         mean_run_us: *long
-        cause: {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung]}
+        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung]}
         enqueued: *long
         completed: *long
         failed: *long
         removed: *long
         aged_out: {type: integer, format: int64, description: Those of the removed that were dead letters past keep_dead_ms}
+    History:
+      type: object
+      additionalProperties: false
+      required: [samples, episodes]
+      properties:
+        samples: {type: array, description: In order of time, items: {$ref: "#/components/schemas/Sample"}}
+        episodes: {type: array, description: In order of their beginnings, items: {$ref: "#/components/schemas/Episode"}}
+    Sample:
+      type: object
+      additionalProperties: false
+      required: [time_ms, span_ms, partial, refusing, silent_nodes, queues]
+      properties:
+        time_ms: *long
+        span_ms: {type: integer, format: int64, description: "The time that it stands for. A long span has the means, and the greatest age"}
+        partial: {type: boolean, description: "It may lack jobs, as when a shard had no leader"}
+        refusing: {type: boolean, description: Enqueues were being refused for the disk quota or a queue's}
+        silent_nodes: {type: array, items: {type: integer}, description: Up to eight nodes that did not answer}
+        queues: {type: array, items: {$ref: "#/components/schemas/QueueSample"}}
+    QueueSample:
+      type: object
+      additionalProperties: false
+      properties:
+        queue: {type: string, description: "`*` is the sum of those that are not listed"}
+        waiting: *long
+        delayed: *long
+        running: *long
+        oldest_age_ms: *long
+        enqueued_per_s: {type: number, format: double}
+        completed_per_s: {type: number, format: double}
+        failed_per_s: {type: number, format: double}
+    Episode:
+      type: object
+      description: A time in which a type was behind, failing or hung
+      additionalProperties: false
+      properties:
+        queue: {type: string}
+        type: {type: string}
+        began_at_ms: *long
+        last_seen_at_ms: {type: integer, format: int64, description: The time of the last sample that found it so}
+        max_waiting: *long
+        max_age_ms: *long
+        max_mean_run_us: *long
+        causes:
+          type: array
+          description: Each once, in the order in which they appeared
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              cause: *cause
+              first_seen_at_ms: *long
+              last_seen_at_ms: *long

@@ -129,6 +129,7 @@ final class ClientLink implements Link {
   private static boolean hasLargeReply(Request request) {
     return switch (request) {
       case ShardRequest.Lookup _, ShardRequest.Cancel _, ShardRequest.Sweep _ -> true;
+      case ControlRequest.GetHistory _ -> true;
       case ControlRequest.GetStats stats -> stats.withTypes();
       default -> false;
     };

@@ -90,6 +90,8 @@ final class Detours implements Network {
         || message instanceof ControlMessage.Gather
         || message instanceof ControlMessage.Gathering
         || message instanceof ControlMessage.Gathered
+        || message instanceof ControlMessage.Recall
+        || message instanceof ControlMessage.Recalled
         || message instanceof ControlMessage.RiskAccepted;
   }
 

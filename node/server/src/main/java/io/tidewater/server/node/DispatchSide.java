@@ -1,5 +1,8 @@
 package io.tidewater.server.node;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import io.tidewater.platform.Census;
 import io.tidewater.dispatch.Dispatcher;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats;
@@ -23,6 +26,7 @@ import java.util.Map;
  * as messages. The lock is for the other half's rare calls.
  */
 public final class DispatchSide implements Side {
+  private final Queue<Census> censuses = new ConcurrentLinkedQueue<>();
   private final Dispatcher dispatcher;
   private final LagTolerance lagTolerance;
   private final Detours detours;
@@ -83,6 +87,10 @@ public final class DispatchSide implements Side {
   public synchronized void tick() {
     dispatcher.tick();
     lagTolerance.tick();
+    Census first = censuses.peek();
+    if (first != null && first.advance()) {
+      censuses.remove();
+    }
   }
 
   @Override
@@ -92,7 +100,7 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized boolean isAtRest() {
-    return dispatcher.isAtRest();
+    return censuses.isEmpty() && dispatcher.isAtRest();
   }
 
   @Override
@@ -145,6 +153,12 @@ public final class DispatchSide implements Side {
 
   synchronized List<NodeStats.DispatchType> typeStats() {
     return dispatcher.typeStats();
+  }
+
+  /** It waits for no lock, as all the work is left to this side's ticks. */
+  void take(Census census) {
+    census.walk(List.of(dispatcher), each -> each.enrol(census));
+    censuses.add(census);
   }
 
   synchronized Map<String, QueueLoad> queueLoads() {

@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.Reading;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.consensus.Group;
 import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
@@ -23,6 +25,7 @@ record LocalTiers(
     RelayTier relays,
     DispatchSide dispatcher,
     Detours detours,
+    Censuses censuses,
     Function<Boolean, NodeStats> nodeStats)
     implements Tiers {
   @Override
@@ -118,6 +121,11 @@ record LocalTiers(
   @Override
   public NodeStats stats(boolean withTypes) {
     return nodeStats.apply(withTypes);
+  }
+
+  @Override
+  public void takeCensus(List<TypeName> watched, Consumer<List<Reading>> done) {
+    censuses.take(watched, done);
   }
 
   @Override

@@ -69,6 +69,7 @@ public final class Node implements Side {
   private final DispatchSide dispatcher;
   private final Side logSide = new LogSide();
   private final Control control;
+  private final Censuses censuses;
   private final Detours detours;
   private final Network network;
   private final Witness witness;
@@ -106,8 +107,9 @@ public final class Node implements Side {
             settings.zone(),
             settings.log(),
             settings.dispatch());
+    censuses = new Censuses(platform, log, dispatcher);
     var tiers =
-        new LocalTiers(log, relays, dispatcher, detours, withTypes -> stats(withTypes, List.of()));
+        new LocalTiers(log, relays, dispatcher, detours, censuses, withTypes -> stats(withTypes, List.of()));
     control =
         new Control(
             platform, consensus, book, member, settings.pacing(), settings.holdsFormat(), tiers);
@@ -298,6 +300,7 @@ public final class Node implements Side {
       return !stop.hasBegun()
           && consensus.isAtRest()
           && relays.isAtRest()
+          && censuses.isAtRest()
           && witness.isAtRest()
           && reach.isAtRest()
           && shortage.isAtRest();
@@ -378,6 +381,7 @@ public final class Node implements Side {
       log.tick();
       control.tick();
       relays.tick();
+      censuses.tick();
       witness.tick();
       reach.tick();
       router.tick();

@@ -23,6 +23,7 @@ final class Rules {
     return switch (request) {
       case ControlRequest.FetchMap _,
           ControlRequest.GetStats _,
+          ControlRequest.GetHistory _,
           WorkerRequest.EndPoll _,
           Routing _ ->
           null;

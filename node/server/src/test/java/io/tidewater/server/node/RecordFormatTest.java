@@ -54,6 +54,7 @@ class RecordFormatTest {
           "log.store.index.Rows$Stored",
           "log.store.index.SlotTable$Summary",
           "log.store.lines.LineTable$Row",
+          "protocol.History",
           "protocol.Job",
           "protocol.LeaseToken",
           "protocol.MapDelta");

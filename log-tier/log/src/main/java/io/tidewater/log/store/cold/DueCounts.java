@@ -148,10 +148,14 @@ public final class DueCounts {
 
   public void forEach(ObjLongConsumer<TypeName> visitor) {
     for (Rows.Lane lane : cold.lanes().cached()) {
-      Mark mark = marks == null ? null : marks.get(lane.number());
-      if (mark != null && mark.count() > 0) {
-        visitor.accept(lane.name(), mark.count());
+      if (countOf(lane) > 0) {
+        visitor.accept(lane.name(), countOf(lane));
       }
     }
+  }
+
+  public long countOf(Rows.Lane lane) {
+    Mark mark = marks == null ? null : marks.get(lane.number());
+    return mark == null ? 0 : Math.max(0, mark.count());
   }
 }

@@ -2,6 +2,7 @@ package io.tidewater.log.store.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
@@ -87,6 +88,10 @@ public final class TypeTable<R extends TypeTable.Row> {
 
   public int size() {
     return oldestFirst.size();
+  }
+
+  public List<R> rows() {
+    return Collections.unmodifiableList(oldestFirst);
   }
 
   public void forEach(Consumer<R> visitor) {

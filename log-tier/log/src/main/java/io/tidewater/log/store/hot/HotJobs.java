@@ -8,6 +8,7 @@ import static io.tidewater.log.store.hot.HotPage.LENGTH;
 import static io.tidewater.log.store.hot.HotPage.SEQUENCE;
 import static io.tidewater.log.store.hot.HotPage.WAL_POSITION;
 
+import java.util.function.ObjLongConsumer;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * object, so a backlog gives the garbage collector nothing to copy or trace.
  */
 public final class HotJobs {
+  private static final int STATUSES_SAMPLED = 1_024;
   private static final int BYTES_PER_STATUS = 200;
 
   /** For the front of its line, which any replica may come to need. */
@@ -419,16 +421,28 @@ public final class HotJobs {
 
   /** Visits the type of each job that waits with a status, and is due. */
   public void forEachDue(long nowMillis, Consumer<TypeName> visitor) {
-    statuses.forEachLong((sequence, changed) -> {
-      if (changed.status().kind() == Status.Kind.WAITING
-          && changed.status().atMillis() <= nowMillis) {
-        HotPage page = pages.get(pageOf(sequence));
-        int row = page.rowOf(sequence);
-        if (page.get(row, HASH) <= lastOwnHash) {
-          visitor.accept(nameAt(page, row));
-        }
+    statuses.forEachLong((sequence, changed) -> visitIfDue(sequence, changed.status(), nowMillis, visitor));
+  }
+
+  /** The same in bounded time: where many jobs have a status, a few stand for several each. */
+  public void estimateDue(long nowMillis, ObjLongConsumer<TypeName> visitor) {
+    int weight = Math.ceilDiv(statuses.size(), STATUSES_SAMPLED);
+    var each = statuses.entrySet().iterator();
+    for (int left = statuses.size(); left > 0; left -= weight) {
+      Status status = each.next().getValue().status();
+      int jobs = Math.min(weight, left);
+      visitIfDue(each.getLongKey(), status, nowMillis, name -> visitor.accept(name, jobs));
+    }
+  }
+
+  private void visitIfDue(long sequence, Status status, long nowMillis, Consumer<TypeName> visitor) {
+    if (status.kind() == Status.Kind.WAITING && status.atMillis() <= nowMillis) {
+      HotPage page = pages.get(pageOf(sequence));
+      int row = page.rowOf(sequence);
+      if (page.get(row, HASH) <= lastOwnHash) {
+        visitor.accept(nameAt(page, row));
       }
-    });
+    }
   }
 
   public long salvagedCount() {

@@ -1,5 +1,6 @@
 package io.tidewater.log.store.hot;
 
+import io.tidewater.platform.Census;
 import io.tidewater.log.store.entry.RunningTally;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
@@ -167,6 +168,15 @@ public final class HotLanes {
   /** Without strays. */
   public Tally owned() {
     return total().minus(strays.tally());
+  }
+
+  /** As {@link #forEach}, at the census's pace. */
+  public void walk(Census census, BiConsumer<TypeName, Tally> visitor) {
+    census.walk(byName.rows(), lane -> {
+      if (lane.jobs > 0) {
+        visitor.accept(lane.name(), lane.owned());
+      }
+    });
   }
 
   /** Without strays. */

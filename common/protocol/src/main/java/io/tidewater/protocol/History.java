@@ -1,0 +1,82 @@
+package io.tidewater.protocol;
+
+import io.tidewater.protocol.NodeStats.Cause;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The cluster's last hours. Samples are in order of time, and episodes of their beginnings. */
+public record History(List<Sample> samples, List<Episode> episodes) {
+  public static final History EMPTY = new History(List.of(), List.of());
+  public static final String FEATURE = "the history";
+  public static final long SAMPLE_MILLIS = 10_000;
+
+  /**
+   * The cluster at one time, or for an old sample over the span that ends then.
+   *
+   * @param partial it may lack some jobs, as when a shard had no leader
+   * @param silent the first few of the nodes that did not answer
+   */
+  public record Sample(
+      long timeMillis,
+      long spanMillis,
+      boolean partial,
+      boolean refusing,
+      List<Integer> silent,
+      List<Flow> queues) {
+
+    Sample within(Predicate<String> isVisible) {
+      List<Flow> shown = queues.stream().filter(flow -> isVisible.test(flow.queue())).toList();
+      boolean amongOthers =
+          shown.isEmpty() && queues.stream().anyMatch(flow -> flow.queue().equals(TypeName.ANY));
+      return new Sample(timeMillis, spanMillis, partial || amongOthers, refusing, silent, shown);
+    }
+  }
+
+  /** One queue, or under the name {@code *} all that are not listed. Rates are jobs a second. */
+  public record Flow(
+      String queue,
+      long waiting,
+      long delayed,
+      long running,
+      long oldestAgeMillis,
+      double enqueued,
+      double completed,
+      double failed) {}
+
+  /**
+   * A time in which a type was behind, failing or hung, with the worst that was seen of it.
+   *
+   * @param seenAtMillis of the last sample that found it so
+   * @param causes each once, in the order in which they appeared
+   */
+  public record Episode(
+      TypeName name,
+      long beganAtMillis,
+      long seenAtMillis,
+      List<Spell> causes,
+      long waitingMax,
+      long ageMillisMax,
+      long meanRunMicrosMax) {}
+
+  /** The times of the first and the last sample that gave this cause. */
+  public record Spell(Cause cause, long firstAtMillis, long lastAtMillis) {}
+
+  /** What has been added or changed since then. */
+  public History after(long millis) {
+    return new History(
+        samples.stream().filter(sample -> sample.timeMillis() > millis).toList(),
+        episodes.stream().filter(episode -> episode.seenAtMillis() > millis).toList());
+  }
+
+  /** With only some queues. */
+  public History within(Predicate<String> isVisible) {
+    return new History(
+        samples.stream().map(sample -> sample.within(isVisible)).toList(),
+        episodes.stream().filter(episode -> isVisible.test(episode.name().queue())).toList());
+  }
+
+  /** The time of the last sample, or 0. */
+  public long endMillis() {
+    return samples.isEmpty() ? 0 : samples.get(samples.size() - 1).timeMillis();
+  }
+}
