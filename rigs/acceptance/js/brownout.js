@@ -55,17 +55,19 @@ setInterval(() => {
 }, 20);
 
 await sleep(10_000);
-const browser = await launch();
-const page = await browser.newPage({ viewport: { width: 1500, height: 1000 }, colorScheme: 'dark' });
-await page.goto(base);
 waits.before = [];
-await sleep(20_000);
+await sleep(60_000);
 phase = 'during';
-await sleep(45_000);
+await sleep(150_000);
 for (const [name, list] of Object.entries(waits)) {
   const at = (share) => list.sort((a, b) => a - b)[Math.floor(share * (list.length - 1))];
   console.log(`${name}: ${list.length} healthy jobs waited p50 ${at(0.5)} ms, p99 ${at(0.99)} ms, at most ${at(1)} ms`);
 }
+// As someone who has been paged does, it opens the page late.
+const browser = await launch();
+const page = await browser.newPage({ viewport: { width: 1500, height: 1000 }, colorScheme: 'dark' });
+await page.goto(base);
+await sleep(10_000);
 await page.screenshot({ path: process.argv[2], fullPage: true });
 await browser.close();
 process.exit();

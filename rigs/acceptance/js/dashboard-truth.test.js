@@ -1,14 +1,17 @@
 // What the page says and does when things go wrong. Statistics that are hard to bring about are edited on their way in.
 import assert from 'node:assert/strict';
 import { after, afterEach, before, beforeEach, test } from 'node:test';
-import { base, call, launch } from './support.js';
+import { base, call, hideHistory, launch } from './support.js';
 
 const queue = 'truth';
 let browser;
 let page;
 
 before(async () => (browser = await launch()));
-beforeEach(async () => (page = await browser.newPage()));
+beforeEach(async () => {
+  page = await browser.newPage();
+  await hideHistory(page);
+});
 afterEach(async () => {
   await page.unrouteAll({ behavior: 'ignoreErrors' });
   await page.close();

@@ -1,7 +1,7 @@
 // The page's verdicts and forecasts over minutes of made-up statistics, and its use by touch.
 import assert from 'node:assert/strict';
 import { after, afterEach, before, beforeEach, test } from 'node:test';
-import { base, call, launch } from './support.js';
+import { base, call, hideHistory, launch } from './support.js';
 
 const queue = 'verdicts';
 const MB = 2 ** 20;
@@ -12,6 +12,7 @@ before(async () => (browser = await launch()));
 beforeEach(async () => {
   page = await browser.newPage({ viewport: { width: 390, height: 800 }, hasTouch: true });
   page.setDefaultTimeout(15_000);
+  await hideHistory(page);
 });
 afterEach(async () => {
   await page.unrouteAll({ behavior: 'ignoreErrors' });

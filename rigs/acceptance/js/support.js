@@ -23,3 +23,6 @@ export const launch = () =>
       '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1',
     ],
   });
+
+/** Earlier tests' incidents would move the page about as they come and go. */
+export const hideHistory = (page) => page.route(/v1\/history/, (route) => route.fulfill({ json: { samples: [], episodes: [] } }));

@@ -17,17 +17,22 @@ final class Pages {
       List.of(
           "aim",
           "api",
+          "causes",
           "chart",
+          "charts",
           "cluster",
           "dead",
           "dom",
           "format",
+          "incidents",
           "job",
           "level",
           "limits",
           "listings",
           "main",
+          "past",
           "summary",
+          "timeline",
           "trends",
           "types");
 

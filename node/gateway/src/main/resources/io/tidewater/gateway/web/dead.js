@@ -1,6 +1,6 @@
 import { call } from './api.js';
 import { $, el, focusedKey, link, redraw, row, typeName } from './dom.js';
-import { count, plural } from './format.js';
+import { count, dateAndTime, plural } from './format.js';
 import { redriveOne, showJob } from './job.js';
 
 const PAGE = 8;
@@ -85,7 +85,7 @@ function draw(summary) {
           typeName(job),
           el('span', { title: job.error ?? '' }, job.error ?? ''),
           job.attempts,
-          new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
+          dateAndTime(job.died_at_ms),
           link('Redrive', () => redrive(job)),
         ),
       ),

@@ -49,4 +49,7 @@ export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, te
 
 export const link = (text, action) => el('button', { className: 'link', onclick: (event) => isAimed(event) && action() }, text);
 export const row = (key, ...cells) => el('tr', { key }, ...cells.map((cell) => el('td', {}, cell)));
-export const typeName = ({ queue, type }) => el('span', { title: `${type} in ${queue}` }, el('b', {}, type), el('small', {}, queue));
+
+/** A long one breaks after a dot. */
+export const boldName = (name) => el('b', {}, ...name.split(/(?<=\.)/).flatMap((part) => [part, el('wbr')]));
+export const typeName = ({ queue, type }) => el('span', { title: `${type} in ${queue}` }, boldName(type), el('small', {}, queue));

@@ -19,3 +19,11 @@ export function bytes(value) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, value)) / 10));
   return `${round(value / 1024 ** power)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB'][power]}`;
 }
+
+/** A local time of day, with its date if it was long before `now`. */
+export function clock(time, now = time) {
+  const date = now - time > 12 * 3_600_000 ? { day: 'numeric', month: 'short' } : {};
+  return new Date(time).toLocaleString('en-GB', { ...date, hour: '2-digit', minute: '2-digit', second: '2-digit' });
+}
+
+export const dateAndTime = (time) => new Date(time).toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' });

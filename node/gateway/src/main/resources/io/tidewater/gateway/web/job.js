@@ -1,17 +1,23 @@
 import { call, segment } from './api.js';
-import { $, el, link } from './dom.js';
+import { $, el, link, pill } from './dom.js';
+import { dateAndTime } from './format.js';
 
 const PAYLOAD_CHARS_SHOWN = 20_000;
+const STATE_TONES = { completed: 'good', dead: 'bad', blocked: 'second' };
 const dialog = $('#job');
+
+/** As its producer gave it. The cluster puts a hash and the order key before that. */
+export const givenId = ({ id, order_key }) => (order_key ? id.slice(`~01234567~${order_key}~`.length) : id);
 
 const pairsOf = (pairs) => pairs.flatMap(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]);
 
-function show(title, { note = '', fields = [], headers = [], payload = '' } = {}) {
+function show(title, { note = '', fields = [], headers = [], caption = '', payload = '' } = {}) {
   dialog.querySelector('h2').textContent = title;
   dialog.querySelector('p').textContent = note;
   dialog.querySelector('dl').replaceChildren(...pairsOf(fields));
   $('#job-headers dl').replaceChildren(...pairsOf(headers));
   $('#job-headers').hidden = headers.length === 0;
+  Object.assign($('#job-caption'), { hidden: !payload, textContent: caption });
   dialog.querySelector('pre').textContent = payload.length > PAYLOAD_CHARS_SHOWN ? `${payload.slice(0, PAYLOAD_CHARS_SHOWN)}…` : payload;
   $('#job-action').hidden = true;
   dialog.showModal();
@@ -49,14 +55,23 @@ async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
 }
 
 export function showJob(job, onCancelled) {
-  const { id, payload, payload_base64, headers = {}, behind, result, result_base64, ...rest } = job;
-  const fields = Object.entries(rest).map(([name, value]) =>
-    /_(at|until)_ms$/.test(name) ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value],
-  );
-  if (behind) fields.push(['waits behind', link(behind, () => lookUp(behind, job.queue))]);
-  if (payload_base64) fields.push(['payload', 'shown in Base64']);
-  if (result ?? result_base64) fields.push(['result', result ? 'shown below' : 'shown in Base64']);
-  show(id, { fields, headers: Object.entries(headers), payload: payload ?? payload_base64 ?? result ?? result_base64 });
+  const { id, key, state, payload, payload_base64, headers = {}, behind, result, result_base64, ...rest } = job;
+  const fields = [
+    ['state', pill(state, STATE_TONES[state] ?? 'accent')],
+    ...(behind ? [['waits behind', link(behind, () => lookUp(behind, job.queue))]] : []),
+    ...Object.entries(rest).map(([name, value]) =>
+      /_(at|until)_ms$/.test(name) ? [name.slice(0, -3), dateAndTime(value)] : [name, value],
+    ),
+    ...(job.order_key ? [['full ID', id]] : []),
+    ['key', key],
+  ];
+  const kind = (payload ?? payload_base64) === undefined ? 'Result' : 'Payload';
+  show(givenId(job), {
+    fields: fields.map(([name, value]) => [name.replaceAll('_', ' '), value]),
+    headers: Object.entries(headers),
+    caption: (payload_base64 ?? result_base64) ? `${kind}, in Base64` : kind,
+    payload: payload ?? payload_base64 ?? result ?? result_base64,
+  });
   if (job.state === 'dead') offer('Redrive', () => redriveOne(job).then(([, outcome]) => show(outcome)));
   else if (!job.finished_at_ms) offer('Cancel job', () => cancel(job, onCancelled));
 }

@@ -1,19 +1,31 @@
-// The workers, and a type's waiting jobs. Both are read only when asked for, as they cost the cluster work.
+// Lists in a dialog. Workers and waiting jobs are read only when asked for, as they cost the cluster work.
 import { call } from './api.js';
-import { $, el, link, pill, row } from './dom.js';
-import { count, duration, plural } from './format.js';
-import { lookUp, showJob } from './job.js';
+import { causePill } from './causes.js';
+import { $, boldName, el, link, pill, row } from './dom.js';
+import { clock, count, dateAndTime, duration, plural } from './format.js';
+import { givenId, lookUp, showJob } from './job.js';
 
 const PAGE = 20;
 const dialog = $('#listing');
 let opened = 0;
 
+const say = (text) => (dialog.querySelector('p').textContent = text);
+
+/** Opens an empty list, and returns its number. */
+function begin(title, headings) {
+  dialog.querySelector('h2').textContent = title;
+  dialog.querySelector('thead tr').replaceChildren(...headings.map((heading) => el('th', {}, heading)));
+  dialog.querySelector('tbody').replaceChildren();
+  $('#listing-more').hidden = true;
+  dialog.showModal();
+  return ++opened;
+}
+
 /** `query` is for the API's `path`, whose reply lists `field`. */
 function open({ title, noun, path, field, query, headings, cellsOf }) {
-  const ticket = ++opened;
+  const ticket = begin(title, headings);
   const body = dialog.querySelector('tbody');
   const more = $('#listing-more');
-  const say = (text) => (dialog.querySelector('p').textContent = text);
 
   async function load(cursor) {
     more.hidden = true;
@@ -37,11 +49,7 @@ function open({ title, noun, path, field, query, headings, cellsOf }) {
     }
   }
 
-  dialog.querySelector('h2').textContent = title;
-  dialog.querySelector('thead tr').replaceChildren(...headings.map((heading) => el('th', {}, heading)));
-  body.replaceChildren();
   say('Loading…');
-  dialog.showModal();
   load();
 }
 
@@ -52,16 +60,17 @@ export function showWaiting({ queue, type }, tenant) {
     path: 'waiting',
     field: 'jobs',
     query: { queue, type, ...(tenant && { tenant }) },
-    headings: ['Job', 'Tenant', 'Priority', 'State', 'Last error', 'Attempts', 'Due'],
+    headings: ['Job', 'Order key', 'Tenant', 'Priority', 'State', 'Last error', 'Attempts', 'Due'],
     cellsOf: (job, drop) => [
       // Only a look-up says what a job waits behind.
-      link(job.id, () => (job.state === 'blocked' ? lookUp(job.id, job.queue, { onCancelled: drop }) : showJob(job, drop))),
+      link(givenId(job), () => (job.state === 'blocked' ? lookUp(job.id, job.queue, { onCancelled: drop }) : showJob(job, drop))),
+      job.order_key ?? '',
       job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant)) : '',
       job.priority,
       job.state,
       job.error ?? '',
       job.attempts,
-      new Date(job.next_attempt_at_ms ?? job.due_at_ms).toLocaleString(),
+      dateAndTime(job.next_attempt_at_ms ?? job.due_at_ms),
     ],
   });
 }
@@ -81,6 +90,29 @@ export function showWorkers({ queue }) {
       `${count(worker.running)} of ${count(worker.slots)}`,
     ],
   });
+}
+
+export function showEpisodes(episodes, now) {
+  begin(`Types in the incident in ${episodes[0].queue}`, [
+    'Type',
+    'Causes, in order',
+    'Began',
+    'Last seen',
+    'Most waiting',
+    'Longest wait',
+  ]);
+  const rowOf = (episode) =>
+    row(
+      undefined,
+      boldName(episode.type),
+      el('span', { className: 'pills' }, ...episode.causes.map(({ cause }) => causePill(cause))),
+      clock(episode.began_at_ms, now),
+      clock(episode.last_seen_at_ms, now),
+      count(episode.max_waiting),
+      duration(episode.max_age_ms),
+    );
+  dialog.querySelector('tbody').append(...episodes.map(rowOf));
+  say('Where many types fall behind at once, only the worst are recorded.');
 }
 
 $('#show-workers').onclick = () => showWorkers({});

@@ -1,8 +1,12 @@
 import { call, isSigningIn } from './api.js';
+import { showCharts } from './charts.js';
 import { showCluster, showHealth } from './cluster.js';
 import { followDead } from './dead.js';
 import { duration } from './format.js';
+import { clusterIncidents, typeIncidents } from './incidents.js';
+import { chartPoints, followPast, past, recallCauses } from './past.js';
 import { showSummary } from './summary.js';
+import { headlineOf, showTimeline } from './timeline.js';
 import { Trends } from './trends.js';
 import { doubtTypes, showTypes } from './types.js';
 
@@ -22,6 +26,12 @@ function showStale(reason) {
   document.body.className = 'stale';
 }
 
+function showPast(now) {
+  const incidents = [...typeIncidents(past.episodes), ...clusterIncidents(past.samples)];
+  showCharts(chartPoints(trends.history), headlineOf(incidents)?.from);
+  if (!pressed) showTimeline(incidents, now);
+}
+
 async function refresh() {
   let tookMs = 0;
   const silence = setInterval(() => isSigningIn() || showStale('This node is not answering.'), SILENCE_MS);
@@ -30,8 +40,11 @@ async function refresh() {
     tookMs = performance.getEntriesByType('resource').findLast(({ name }) => name.includes('/stats?'))?.duration ?? 0;
     performance.clearResourceTimings();
     shownAt = Date.now();
+    recallCauses(stats.types);
     trends.add(stats);
-    showSummary(stats, trends.history);
+    showSummary(stats);
+    showPast(stats.time_ms);
+    followPast().then((asked) => asked && showPast(stats.time_ms));
     showCluster(stats);
     if (!pressed) showTypes(stats.types, stats.missing_shards.length === 0);
     if (!pressed) followDead(stats);

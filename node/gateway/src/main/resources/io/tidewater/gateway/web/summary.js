@@ -1,4 +1,3 @@
-import { drawChart } from './chart.js';
 import { $ } from './dom.js';
 import { bytes, count, duration, plural } from './format.js';
 import { isBehind, isNearlyFull, storesJobs, sum } from './trends.js';
@@ -12,7 +11,7 @@ function figure(id, value, note, tone = '') {
   Object.assign(box.querySelector('p'), { textContent: note, title: note });
 }
 
-export function showSummary(stats, history) {
+export function showSummary(stats) {
   const { types } = stats;
   const behind = types.filter(isBehind).sort((a, b) => b.oldest_age_ms - a.oldest_age_ms);
   if (stats.missing_shards.length > 0) {
@@ -33,27 +32,6 @@ export function showSummary(stats, history) {
   showClearing(stats, behind);
   showFilling(stats);
   figure('#dead-count', count(stats.dead), `in ${plural(types.filter((type) => type.dead > 0).length, 'type')}`, stats.dead ? 'bad' : '');
-
-  drawChart(
-    $('#rate-chart'),
-    history,
-    [
-      ['enqueued', 'in', 'second'],
-      ['completed', 'done', 'accent'],
-      ['failed', 'failed', 'bad'],
-    ],
-    count,
-  );
-  drawChart(
-    $('#backlog-chart'),
-    history,
-    [
-      ['waiting', 'waiting', 'accent'],
-      ['delayed', 'delayed', 'second'],
-    ],
-    count,
-  );
-  drawChart($('#age-chart'), history, [['oldest', 'age', 'warn']], duration);
 }
 
 function showClearing({ clearsInMs, growthPerSecond, types, atQuota }, behind) {

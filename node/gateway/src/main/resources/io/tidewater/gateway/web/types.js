@@ -1,3 +1,4 @@
+import { CAUSES, causePill } from './causes.js';
 import { showDeadOf } from './dead.js';
 import { $, el, focusedKey, link, pill, redraw, row, typeName } from './dom.js';
 import { count, duration, plural } from './format.js';
@@ -7,21 +8,6 @@ import { isBehind, keyOf } from './trends.js';
 
 const PAGE = 12;
 const TOUCH_HOLD_MS = 10_000;
-const CAUSES = {
-  slow_handlers: ['Slow handlers', 'warn'],
-  workers_busy: ['Workers busy', 'warn'],
-  no_workers: ['No workers', 'bad'],
-  rate_limit: ['Rate limit', 'second'],
-  concurrency_limit: ['Concurrency limit', 'second'],
-  paused: ['Paused', 'second'],
-  failing: ['Failing', 'bad'],
-  hung: ['Hung handlers', 'bad'],
-  slots_hung: ['Slots held by hung jobs', 'bad'],
-  on_trial: ['On trial', 'warn'],
-  backed_off: ['Backed off', 'warn'],
-  order_keys: ['Behind order keys', 'second'],
-  none: ['Catching up', 'accent'],
-};
 
 const view = {
   types: [],
@@ -95,7 +81,7 @@ function draw(holdsStill) {
 /** Figures that are old, or lack a shard, cannot show that a type is doing well. */
 function verdictOf(cause) {
   if (!view.isSure && (!cause || cause === 'none')) return pill('Unknown', 'warn');
-  return cause ? pill(...CAUSES[cause]) : pill('Keeping up', 'good');
+  return cause ? causePill(cause) : pill('Keeping up', 'good');
 }
 
 function rowOf(type) {

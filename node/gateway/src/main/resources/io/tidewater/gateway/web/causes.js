@@ -1,0 +1,23 @@
+import { pill } from './dom.js';
+
+const MEND = 'Look at what the handler calls.';
+const POLICY = 'Its own policy holds it back.';
+
+/** Each is a label, a tone, and what it means to someone who has just been paged. */
+export const CAUSES = {
+  slow_handlers: ['Slow handlers', 'warn', `Its jobs run far longer than they did. ${MEND}`],
+  workers_busy: ['Workers busy', 'warn', 'Every worker that handles it is occupied. More workers would help.'],
+  no_workers: ['No workers', 'bad', 'No worker that handles it is connected. Start one.'],
+  rate_limit: ['Rate limit', 'second', POLICY],
+  concurrency_limit: ['Concurrency limit', 'second', POLICY],
+  paused: ['Paused', 'second', POLICY],
+  failing: ['Failing', 'bad', `Its jobs keep failing. ${MEND}`],
+  hung: ['Hung handlers', 'bad', `Its running jobs do not come back. ${MEND}`],
+  slots_hung: ['Slots held by hung jobs', 'bad', "Other types' hung jobs hold its workers."],
+  on_trial: ['On trial', 'warn', 'One of its jobs is overdue, and a few more are being tried.'],
+  backed_off: ['Backed off', 'warn', `It completes more with fewer jobs at once. ${MEND}`],
+  order_keys: ['Behind order keys', 'second', ''],
+  none: ['Catching up', 'accent', 'Nothing holds it back.'],
+};
+
+export const causePill = (cause) => pill(...CAUSES[cause]);

@@ -1,0 +1,79 @@
+// Tells the history as incidents: the types that fell behind together, and the cluster's own faults.
+import { goesOn, SAMPLE_MS } from './past.js';
+
+/** Such a type can hold up others. */
+const CULPRITS = new Set(['slow_handlers', 'hung', 'backed_off']);
+
+/** Such a type may have been held up by others. */
+const CASUALTIES = new Set(['workers_busy', 'slots_hung', 'on_trial', 'none']);
+
+/** Troubles that begin this close together are one. */
+const TOGETHER_MS = 60_000;
+
+/** It takes a few of a type's jobs to tell that it is slow. */
+const DIAGNOSIS_MS = 30_000;
+
+/** Adds the one `cause` that best explains it. A type that turned slow long after it fell behind dates from then. */
+function diagnose(episode) {
+  const end = episode.last_seen_at_ms;
+  const lasting = episode.causes.filter((each) => each.last_seen_at_ms > each.first_seen_at_ms || each.last_seen_at_ms === end);
+  const early = lasting.filter((each) => each.first_seen_at_ms - lasting[0].first_seen_at_ms <= DIAGNOSIS_MS);
+  const own = early.find(({ cause }) => !CASUALTIES.has(cause));
+  const prevails = (each) => each.last_seen_at_ms - each.first_seen_at_ms > end - each.last_seen_at_ms;
+  const later = lasting.find((each) => CULPRITS.has(each.cause) && prevails(each));
+  if (!own && later) return { ...episode, cause: later.cause, began_at_ms: later.first_seen_at_ms };
+  return { ...episode, cause: (own ?? early.at(-1) ?? episode.causes[0])?.cause ?? 'none' };
+}
+
+const isAboutSlots = ({ cause }) => CULPRITS.has(cause) || CASUALTIES.has(cause);
+const endOf = (episodes) => Math.max(...episodes.map((each) => each.last_seen_at_ms));
+
+function belongs(episode, group) {
+  const isClose = episode.began_at_ms - group.at(-1).began_at_ms <= TOGETHER_MS;
+  if (episode.queue !== group[0].queue || episode.began_at_ms > endOf(group)) return false;
+  if (!isAboutSlots(episode)) return isClose && episode.cause === group[0].cause;
+  const isSlowAlready = group.some((each) => CULPRITS.has(each.cause) && each.last_seen_at_ms >= episode.began_at_ms);
+  return isAboutSlots(group[0]) && (isClose || isSlowAlready || CASUALTIES.has(episode.cause));
+}
+
+/** Of the culprits that came first, or of all if there is none, the one with the most jobs. */
+function leadOf(episodes) {
+  const culprits = episodes.filter(({ cause }) => CULPRITS.has(cause));
+  const suspects = culprits.length > 0 ? culprits : episodes;
+  return suspects
+    .filter((each) => each.began_at_ms - suspects[0].began_at_ms <= SAMPLE_MS)
+    .sort((a, b) => b.max_waiting - a.max_waiting)[0];
+}
+
+/** Each has its `episodes`, and the `lead` with which it began. */
+export function typeIncidents(episodes) {
+  const groups = [];
+  for (const episode of episodes.map(diagnose).sort((a, b) => a.began_at_ms - b.began_at_ms)) {
+    const group = groups.findLast((each) => belongs(episode, each));
+    if (group) group.push(episode);
+    else groups.push([episode]);
+  }
+  return groups.map((group) => ({
+    from: group[0].began_at_ms,
+    to: endOf(group),
+    goesOn: group.some(goesOn),
+    lead: leadOf(group),
+    episodes: group,
+  }));
+}
+
+/** Each has a `fault`, in words. */
+export function clusterIncidents(samples) {
+  const all = [];
+  let open = new Map();
+  for (const { time_ms, refusing, silent_nodes } of samples) {
+    const faults = [...(refusing ? ['Enqueues refused'] : []), ...silent_nodes.map((id) => `Node ${id} not answering`)];
+    const before = open;
+    open = new Map(faults.map((fault) => [fault, before.get(fault) ?? { fault, from: time_ms }]));
+    for (const [fault, incident] of open) {
+      if (!before.has(fault)) all.push(incident);
+      Object.assign(incident, { to: time_ms, goesOn: time_ms === samples.at(-1).time_ms });
+    }
+  }
+  return all;
+}
