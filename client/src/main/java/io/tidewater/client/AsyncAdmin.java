@@ -1,6 +1,5 @@
 package io.tidewater.client;
 
-import io.tidewater.protocol.History;
 import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
@@ -9,6 +8,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.History;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
@@ -234,13 +234,15 @@ public final class AsyncAdmin {
 
   /** The cluster's last hours, or with a time other than 0 what has been added since then. */
   public CompletableFuture<History> history(long afterMillis) {
-    return topology().thenCompose(now -> {
-      String lack = now.lacksFormat(History.FEATURE);
-      return lack != null
-          ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, lack))
-          : ask(ControlReply.Past.class, id -> new ControlRequest.GetHistory(id, afterMillis))
-              .thenApply(ControlReply.Past::history);
-    });
+    return topology()
+        .thenCompose(now -> {
+          String lack = now.lacksFormat(History.FEATURE);
+          return lack != null
+              ? CompletableFuture.failedFuture(
+                  new TidewaterException.NotDone(Failure.INVALID, lack))
+              : ask(ControlReply.Past.class, id -> new ControlRequest.GetHistory(id, afterMillis))
+                  .thenApply(ControlReply.Past::history);
+        });
   }
 
   public CompletableFuture<WorkerView.Page> workers(

@@ -43,8 +43,18 @@ public final class Census {
 
     Reading named(TypeName name) {
       return new Reading(
-          name, unfinished, delayed, leased, running, buffered, ageMillis, meanRunMicros, cause,
-          enqueued, completed, failed);
+          name,
+          unfinished,
+          delayed,
+          leased,
+          running,
+          buffered,
+          ageMillis,
+          meanRunMicros,
+          cause,
+          enqueued,
+          completed,
+          failed);
     }
   }
 

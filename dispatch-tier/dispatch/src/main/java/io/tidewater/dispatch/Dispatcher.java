@@ -1,6 +1,5 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.platform.Census;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -28,6 +27,7 @@ import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.dispatch.worker.Takers;
 import io.tidewater.dispatch.worker.Workers;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -283,11 +283,16 @@ public final class Dispatcher implements Component {
 
   /** Has the census visit the types that are here. */
   public void enrol(Census census) {
-    census.walk(catalog.queues(), queue -> census.walk(queue.types().values(), type -> {
-      if (type.equals(queue.types().get(type.name()))) {
-        census.add(TypeStats.of(type, null, 0, now()));
-      }
-    }));
+    census.walk(
+        catalog.queues(),
+        queue ->
+            census.walk(
+                queue.types().values(),
+                type -> {
+                  if (type.equals(queue.types().get(type.name()))) {
+                    census.add(TypeStats.of(type, null, 0, now()));
+                  }
+                }));
   }
 
   /** For each queue with a load here. Its rate is {@link JobQueue#loadPerSecond}. */

@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import io.tidewater.platform.Census;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -27,6 +26,7 @@ import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.kept.KeptSegments;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;

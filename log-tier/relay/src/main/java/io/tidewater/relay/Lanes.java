@@ -1,9 +1,9 @@
 package io.tidewater.relay;
 
-import io.tidewater.platform.Census;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
@@ -167,11 +167,16 @@ final class Lanes {
 
   /** Leaves out the lanes that have been forgotten by their turn. */
   void walk(Census census, Consumer<Lane> visitor) {
-    census.walk(queues.values(), queue -> census.walk(queue.lanes(), lane -> {
-      if (lane.equals(queue.existingLane(lane.name()))) {
-        visitor.accept(lane);
-      }
-    }));
+    census.walk(
+        queues.values(),
+        queue ->
+            census.walk(
+                queue.lanes(),
+                lane -> {
+                  if (lane.equals(queue.existingLane(lane.name()))) {
+                    visitor.accept(lane);
+                  }
+                }));
   }
 
   void topologyChanged() {

@@ -1,11 +1,11 @@
 package io.tidewater.relay;
 
-import io.tidewater.platform.Census;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.TenantReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Position;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
@@ -241,11 +241,13 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void enrol(Census census) {
     long now = platform.clock().wallMillis();
-    lanes.walk(census, lane -> {
-      if (!stopped) {
-        census.noteOldest(lane.name(), lane.oldestDueAtMillis(now));
-      }
-    });
+    lanes.walk(
+        census,
+        lane -> {
+          if (!stopped) {
+            census.noteOldest(lane.name(), lane.oldestDueAtMillis(now));
+          }
+        });
   }
 
   @Override

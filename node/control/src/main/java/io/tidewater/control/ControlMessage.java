@@ -1,13 +1,13 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.History;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.History;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -214,7 +214,7 @@ public sealed interface ControlMessage extends Message {
       String queue,
       long budgetMillis,
       @Extension(value = 403, advisory = true) @Nullable Boolean checksDisks,
- @Extension(975) @Nullable List<TypeName> watched)
+      @Extension(975) @Nullable List<TypeName> watched)
       implements ControlMessage {}
 
   /** The receiver of a {@link Gather} is alive, so nobody need take over its part. */

@@ -1,12 +1,12 @@
 package io.tidewater.control;
 
 import io.tidewater.control.history.Readings;
-import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
@@ -36,9 +36,13 @@ public record Figures(
     List<LogType> logTypes,
     List<DispatchType> dispatchTypes,
     @Extension(value = 545, advisory = true) byte @Nullable [] unlistedFrom,
- @Extension(976) @Nullable List<Reading> readings) {
+    @Extension(976) @Nullable List<Reading> readings) {
 
-  Figures(List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes, byte @Nullable [] unlistedFrom) {
+  Figures(
+      List<NodeStats> nodes,
+      List<LogType> logTypes,
+      List<DispatchType> dispatchTypes,
+      byte @Nullable [] unlistedFrom) {
     this(nodes, logTypes, dispatchTypes, unlistedFrom, null);
   }
 
@@ -96,7 +100,9 @@ public record Figures(
     return new Figures(
         inOrder(Stream.concat(nodes.stream(), more.stream())),
         logTypes,
-dispatchTypes, unlistedFrom, readings);
+        dispatchTypes,
+        unlistedFrom,
+        readings);
   }
 
   private static List<NodeStats> inOrder(Stream<NodeStats> nodes) {

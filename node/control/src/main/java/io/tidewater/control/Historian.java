@@ -21,8 +21,8 @@ import java.util.Set;
 
 /**
  * Keeps the history going. The control group's nodes are its <em>keepers</em>, but need no leader
- * or majority for that: in each span they take turns to ask the others for news, and the first
- * that finds no sample takes it. Any node asks them likewise before it answers a client.
+ * or majority for that: in each span they take turns to ask the others for news, and the first that
+ * finds no sample takes it. Any node asks them likewise before it answers a client.
  */
 final class Historian {
   private static final long TURN_MILLIS = 1_800;
@@ -59,13 +59,16 @@ final class Historian {
     } else if (waiting.size() >= WAITING_MAX) {
       client.send(new Refusal.Redirect(id, 0, cache.version()));
     } else {
-      afterNews(
-          () -> client.send(new ControlReply.Past(id, copy.history().after(request.afterMillis()))));
+      afterNews(() ->
+          client.send(new ControlReply.Past(id, copy.history().after(request.afterMillis()))));
     }
   }
 
   void receive(int from, Recall request) {
-    platform.network().send(from, new Recalled(request.afterMillis(), copy.history().after(request.afterMillis())));
+    platform
+        .network()
+        .send(
+            from, new Recalled(request.afterMillis(), copy.history().after(request.afterMillis())));
   }
 
   void receive(int from, Recalled news) {

@@ -1,13 +1,12 @@
 package io.tidewater.control;
 
-import java.util.function.BiConsumer;
-import io.tidewater.protocol.ClusterStats;
-import io.tidewater.protocol.Reading;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.control.StatsTree.Wanted;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.TypeList;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -29,8 +29,7 @@ import java.util.function.Consumer;
 final class Inquiries {
   private static final int WAITING_MAX = 1_024;
 
-  private record Scope(
-      boolean wholeCluster, Wanted wanted) {}
+  private record Scope(boolean wholeCluster, Wanted wanted) {}
 
   private record Question(Consumer<Figures> answer) {}
 
@@ -105,7 +104,11 @@ final class Inquiries {
   /** One at a time. */
   void takeCensus(List<TypeName> watched, BiConsumer<ClusterStats, List<Reading>> done) {
     Scope all = new Scope(true, new Wanted(false, "", false, watched));
-    Consumer<Figures> answer = figures -> done.accept(figures.toReply(0, cache.topology(), nodesIn(all)).stats(), figures.readingsOrNone());
+    Consumer<Figures> answer =
+        figures ->
+            done.accept(
+                figures.toReply(0, cache.topology(), nodesIn(all)).stats(),
+                figures.readingsOrNone());
     gather(all, List.of(new Question(answer)));
   }
 
@@ -116,7 +119,8 @@ final class Inquiries {
     asked.add(platform.self());
     tree.gather(
         List.copyOf(asked),
-scope.wanted(),        figures -> {
+        scope.wanted(),
+        figures -> {
           questions.forEach(question -> question.answer().accept(figures));
           List<Question> next = waiting.remove(scope);
           if (next != null && !next.isEmpty()) {

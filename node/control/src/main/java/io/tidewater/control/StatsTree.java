@@ -1,13 +1,12 @@
 package io.tidewater.control;
 
-import org.jspecify.annotations.Nullable;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.control.ControlMessage.Gather;
 import io.tidewater.control.ControlMessage.Gathered;
 import io.tidewater.control.ControlMessage.Gathering;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums the stats of many nodes in a tree, so that no node adds up more than a few lists of types.
@@ -29,7 +29,8 @@ final class StatsTree {
   private static final long SILENCE_MILLIS_A_NODE = 5;
 
   /** What each node is to give. See {@link Gather}. */
-  record Wanted(boolean withTypes, String queue, boolean checksDisks, @Nullable List<TypeName> watched) {
+  record Wanted(
+      boolean withTypes, String queue, boolean checksDisks, @Nullable List<TypeName> watched) {
     static Wanted stats(boolean withTypes, String queue) {
       return new Wanted(withTypes, queue, false, null);
     }
@@ -82,7 +83,9 @@ final class StatsTree {
    * Later hands over the summed figures of those nodes that answer. This one must be among them.
    */
   void gather(List<Integer> nodes, Wanted wanted, Consumer<Figures> done) {
-    if (wanted.withTypes() && 2 * cache.map().shards().size() < nodes.size() && nodes.size() > FAN_OUT + 1) {
+    if (wanted.withTypes()
+        && 2 * cache.map().shards().size() < nodes.size()
+        && nodes.size() > FAN_OUT + 1) {
       gather(nodes, Wanted.stats(false, wanted.queue()), bare -> gatherTypes(bare, wanted, done));
       return;
     }
@@ -112,7 +115,8 @@ final class StatsTree {
     start(
         List.of(dispatchers, leaders),
         /* withOwn= */ false,
-wanted,        BUDGET_MILLIS,
+        wanted,
+        BUDGET_MILLIS,
         figures -> done.accept(figures.with(others)));
   }
 
@@ -122,7 +126,12 @@ wanted,        BUDGET_MILLIS,
       start(
           List.of(request.others()),
           /* withOwn= */ true,
-new Wanted(request.withTypes(), request.queue(), request.checksDisks() != null, request.watched()),          request.budgetMillis(),
+          new Wanted(
+              request.withTypes(),
+              request.queue(),
+              request.checksDisks() != null,
+              request.watched()),
+          request.budgetMillis(),
           figures -> {
             serving.remove(request.id());
             platform.network().send(from, new Gathered(request.id(), figures));
@@ -181,7 +190,10 @@ new Wanted(request.withTypes(), request.queue(), request.checksDisks() != null, 
 
   private void start(
       List<List<Integer>> trees,
-boolean withOwn, Wanted wanted, long budgetMillis, Consumer<Figures> done) {
+      boolean withOwn,
+      Wanted wanted,
+      long budgetMillis,
+      Consumer<Figures> done) {
     Sum sum = new Sum(wanted, platform.clock().monotonicMillis() + budgetMillis, done);
     sum.branchesOpen++;
     trees.forEach(nodes -> fanOut(sum, nodes));
@@ -198,14 +210,17 @@ boolean withOwn, Wanted wanted, long budgetMillis, Consumer<Figures> done) {
     }
     if (withOwn && wanted.watched() != null) {
       sum.branchesOpen++;
-      tiers.takeCensus(wanted.watched(), readings -> {
-        sum.parts.add(Figures.of(readings));
-        closeBranch(sum);
-      });
+      tiers.takeCensus(
+          wanted.watched(),
+          readings -> {
+            sum.parts.add(Figures.of(readings));
+            closeBranch(sum);
+          });
     }
     if (withOwn && wanted.withTypes()) {
       sum.branchesOpen++;
-      tiers.readTypes(wanted.queue(),
+      tiers.readTypes(
+          wanted.queue(),
           shards -> {
             shards.forEach(types -> sum.parts.add(Figures.of(types)));
             closeBranch(sum);
@@ -244,7 +259,8 @@ boolean withOwn, Wanted wanted, long budgetMillis, Consumer<Figures> done) {
                 wanted.withTypes(),
                 wanted.queue(),
                 branch.sum.deadlineMillis - nowMillis - LEVEL_MILLIS,
-                wanted.checksDisks() ? true : null, wanted.watched()));
+                wanted.checksDisks() ? true : null,
+                wanted.watched()));
   }
 
   private void closeBranch(Sum sum) {
@@ -253,7 +269,9 @@ boolean withOwn, Wanted wanted, long budgetMillis, Consumer<Figures> done) {
     }
     List<TypeName> watched = sum.wanted.watched();
     if (watched != null) {
-      platform.background().run(Background.Pool.READ, () -> Figures.sumOfCensuses(sum.parts, watched), sum.done);
+      platform
+          .background()
+          .run(Background.Pool.READ, () -> Figures.sumOfCensuses(sum.parts, watched), sum.done);
     } else if (sum.wanted.withTypes()) {
       platform.background().run(Background.Pool.READ, () -> Figures.sum(sum.parts), sum.done);
     } else {

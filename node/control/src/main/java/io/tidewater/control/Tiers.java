@@ -1,14 +1,14 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.Reading;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.consensus.Group;
 import io.tidewater.platform.Activity;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
+import io.tidewater.protocol.TypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -81,7 +81,14 @@ class TokensTest {
                     List.of(),
                     List.of(),
                     List.of("seen")),
-new TokenFile.Entry("historian", HISTORIAN, List.of(), List.of(), List.of(), List.of("bygone"), List.of()),
+                new TokenFile.Entry(
+                    "historian",
+                    HISTORIAN,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of("bygone"),
+                    List.of()),
                 new TokenFile.Entry("owner", OWNER, owned, owned, owned, owned, List.of()),
                 new TokenFile.Entry(
                     "seldom", SELDOM, all, List.of(), List.of(), List.of(), List.of()),
@@ -167,15 +174,23 @@ new TokenFile.Entry("historian", HISTORIAN, List.of(), List.of(), List.of(), Lis
   @Test
   void theHistoryHasOnlyATokensOwnQueues() throws Exception {
     Api operator = as(cluster.access().token());
-    operator.post("/v1/jobs", "{'jobs':[{'queue':'bygone','type':'t'},{'queue':'foreign','type':'t'}]}").ok();
+    operator
+        .post("/v1/jobs", "{'jobs':[{'queue':'bygone','type':'t'},{'queue':'foreign','type':'t'}]}")
+        .ok();
     Api.eventually(() ->
-        assertThat(operator.get("/v1/history").ok().get("episodes").toString()).contains("bygone", "foreign"));
+        assertThat(operator.get("/v1/history").ok().get("episodes").toString())
+            .contains("bygone", "foreign"));
 
     anonymous.get("/v1/history").error(401);
     operator.get("/v1/history?after_ms=yesterday").error(400);
-    assertThat(as(HISTORIAN).get("/v1/history").text()).contains("bygone").doesNotContain("foreign");
-    try (Tidewater client = Tidewater.builder(cluster.addresses()).token(HISTORIAN).tls(tls).connect()) {
-      assertThat(client.admin().async().history(0).get().toString()).contains("bygone").doesNotContain("foreign");
+    assertThat(as(HISTORIAN).get("/v1/history").text())
+        .contains("bygone")
+        .doesNotContain("foreign");
+    try (Tidewater client =
+        Tidewater.builder(cluster.addresses()).token(HISTORIAN).tls(tls).connect()) {
+      assertThat(client.admin().async().history(0).get().toString())
+          .contains("bygone")
+          .doesNotContain("foreign");
     }
   }
 

@@ -1,10 +1,10 @@
 package io.tidewater.protocol.message;
 
-import io.tidewater.protocol.History;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.History;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.PolicyState;

@@ -1,8 +1,7 @@
 package io.tidewater.log.lead;
 
-import java.util.List;
-import io.tidewater.platform.Census;
 import io.tidewater.log.store.entry.TypeTable;
+import io.tidewater.platform.Census;
 import io.tidewater.protocol.TypeName;
 import java.util.IdentityHashMap;
 import java.util.function.Consumer;
@@ -109,15 +108,17 @@ final class Counters {
   void enrol(Census census) {
     double seconds = Math.max(1, (tickedAtMillis - censusAtMillis) / 1e3);
     censusAtMillis = tickedAtMillis;
-    Consumer<Counts> visitor = counts -> {
-      long enqueued = counts.enqueued - counts.enqueuedBefore;
-      long completed = counts.completed - counts.completedBefore;
-      long failed = counts.failed - counts.failedBefore;
-      if (enqueued + completed + failed > 0) {
-        census.addRates(counts.name(), enqueued / seconds, completed / seconds, failed / seconds);
-counts.markSeen();
-      }
-    };
+    Consumer<Counts> visitor =
+        counts -> {
+          long enqueued = counts.enqueued - counts.enqueuedBefore;
+          long completed = counts.completed - counts.completedBefore;
+          long failed = counts.failed - counts.failedBefore;
+          if (enqueued + completed + failed > 0) {
+            census.addRates(
+                counts.name(), enqueued / seconds, completed / seconds, failed / seconds);
+            counts.markSeen();
+          }
+        };
     visitor.accept(forgotten);
     census.walk(byType.rows(), visitor);
   }

@@ -1,6 +1,5 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.platform.Census;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
@@ -15,6 +14,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Activity;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;

@@ -2,7 +2,6 @@ package io.tidewater.log.store;
 
 import static io.tidewater.platform.Invariant.check;
 
-import io.tidewater.platform.Census;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.store.cold.ColdJobs;
@@ -37,6 +36,7 @@ import io.tidewater.log.store.lines.LineFilters;
 import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SqsCalls;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -523,15 +523,19 @@ public final class ShardStore {
     if (!isWhole) {
       count.accept(TypeName.OTHERS, cut == null ? cold.total() : cold.lanes().totalBelowCut());
     }
-    census.walk(cold.lanes().cached(), lane -> {
-      Tally tally = lane.below(cut);
-      census.addJobs(lane.name(), tally.unfinished(), tally.timed() - due.countOf(lane), tally.leased());
-      if (!isWhole) {
-        count.accept(TypeName.OTHERS, Tally.ZERO.minus(tally));
-      }
-    });
+    census.walk(
+        cold.lanes().cached(),
+        lane -> {
+          Tally tally = lane.below(cut);
+          census.addJobs(
+              lane.name(), tally.unfinished(), tally.timed() - due.countOf(lane), tally.leased());
+          if (!isWhole) {
+            count.accept(TypeName.OTHERS, Tally.ZERO.minus(tally));
+          }
+        });
     hot.lanes().walk(census, count);
-    hot.estimateDue(storage.platform().clock().wallMillis(), (name, jobs) -> census.addJobs(name, 0, -jobs, 0));
+    hot.estimateDue(
+        storage.platform().clock().wallMillis(), (name, jobs) -> census.addJobs(name, 0, -jobs, 0));
   }
 
   public long unfinishedCount() {

@@ -14,9 +14,9 @@ import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -62,7 +62,9 @@ final class Episodes {
   static List<Episode> thin(Stream<Episode> episodes, long nowMillis) {
     List<Episode> kept = new ArrayList<>();
     for (Episode next :
-        episodes.sorted(comparing(Episode::name).thenComparingLong(Episode::beganAtMillis)).toList()) {
+        episodes
+            .sorted(comparing(Episode::name).thenComparingLong(Episode::beganAtMillis))
+            .toList()) {
       boolean goesOn =
           !kept.isEmpty()
               && kept.getLast().name().equals(next.name())
@@ -77,8 +79,8 @@ final class Episodes {
   }
 
   /**
-   * One of the commonest kind, so that a thousand types with one trouble hide no other. Among
-   * them it is the shortest, so the first of an incident stay, and then the smallest.
+   * One of the commonest kind, so that a thousand types with one trouble hide no other. Among them
+   * it is the shortest, so the first of an incident stay, and then the smallest.
    */
   private static Episode leastMissed(List<Episode> all, long nowMillis) {
     List<Episode> alike = commonest(all, episode -> isOpen(episode, nowMillis));
@@ -102,7 +104,8 @@ final class Episodes {
   }
 
   private static Spell extend(Spell first, Spell next) {
-    return new Spell(first.cause(), first.firstAtMillis(), Math.max(first.lastAtMillis(), next.lastAtMillis()));
+    return new Spell(
+        first.cause(), first.firstAtMillis(), Math.max(first.lastAtMillis(), next.lastAtMillis()));
   }
 
   private static Episode join(Episode first, Episode next) {
@@ -114,7 +117,7 @@ final class Episodes {
         first.name(),
         first.beganAtMillis(),
         Math.max(first.seenAtMillis(), next.seenAtMillis()),
-List.copyOf(causes.values()),
+        List.copyOf(causes.values()),
         Math.max(first.waitingMax(), next.waitingMax()),
         Math.max(first.ageMillisMax(), next.ageMillisMax()),
         Math.max(first.meanRunMicrosMax(), next.meanRunMicrosMax()));

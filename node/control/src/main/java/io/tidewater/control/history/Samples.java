@@ -82,7 +82,7 @@ final class Samples {
         whole.isEmpty(),
         all.stream().anyMatch(Sample::refusing),
         all.stream().flatMap(each -> each.silent().stream()).distinct().limit(SILENT_MAX).toList(),
-fewOf(whole.stream().flatMap(each -> each.queues().stream()).toList(), whole.size()));
+        fewOf(whole.stream().flatMap(each -> each.queues().stream()).toList(), whole.size()));
   }
 
   /** The means of the leading queues over so many samples, and of the rest as one. */
@@ -93,7 +93,8 @@ fewOf(whole.stream().flatMap(each -> each.queues().stream()).toList(), whole.siz
     }
     List<Flow> named = queues.stream().filter(flow -> !flow.queue().equals(TypeName.ANY)).toList();
     Set<String> kept = Readings.leaders(named, RANKS, LEADERS).map(Flow::queue).collect(toSet());
-    return sums(flows.stream(), flow -> kept.contains(flow.queue()) ? flow.queue() : TypeName.ANY, samples);
+    return sums(
+        flows.stream(), flow -> kept.contains(flow.queue()) ? flow.queue() : TypeName.ANY, samples);
   }
 
   private static List<Flow> sums(Stream<Flow> flows, Function<Flow, String> name, int samples) {

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import io.tidewater.protocol.History;
 import io.tidewater.protocol.History.Episode;
 import io.tidewater.protocol.History.Flow;
-import io.tidewater.protocol.History.Spell;
 import io.tidewater.protocol.History.Sample;
+import io.tidewater.protocol.History.Spell;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.TypeName;
@@ -33,13 +33,15 @@ class HistoriesTest {
     }
 
     assertThat(history.samples()).hasSizeBetween(340, 360);
-    assertThat(now - history.samples().getFirst().timeMillis()).isCloseTo(6 * 3_600_000, within(120_000L));
+    assertThat(now - history.samples().getFirst().timeMillis())
+        .isCloseTo(6 * 3_600_000, within(120_000L));
     assertThat(history.samples()).allMatch(sample -> sample.queues().size() <= 17);
     assertThat(history.samples().getFirst().queues().stream().mapToDouble(Flow::enqueued).sum())
         .isCloseTo(20, within(0.001));
     assertThat(history.samples().getFirst().queues().stream().mapToLong(Flow::waiting).sum())
         .isCloseTo(60, within(8L));
-    assertThat(Histories.merge(List.of(history.after(now - 3_600_000), history), now)).isEqualTo(history);
+    assertThat(Histories.merge(List.of(history.after(now - 3_600_000), history), now))
+        .isEqualTo(history);
   }
 
   @Test
@@ -50,11 +52,13 @@ class HistoriesTest {
         Readings.sum(
             IntStream.range(0, 100_000)
                 .boxed()
-                .flatMap(i -> Stream.of(queue("q" + i, 2, 1), type("t" + i, Cause.NONE, 2_000 + i))),
+                .flatMap(
+                    i -> Stream.of(queue("q" + i, 2, 1), type("t" + i, Cause.NONE, 2_000 + i))),
             List.of(watched));
 
     assertThat(few).hasSizeLessThan(400);
-    assertThat(few.stream().filter(Reading::isOfQueue).mapToLong(Reading::waiting).sum()).isEqualTo(200_000);
+    assertThat(few.stream().filter(Reading::isOfQueue).mapToLong(Reading::waiting).sum())
+        .isEqualTo(200_000);
     assertThat(few).extracting(Reading::name).contains(watched, new TypeName("q", "t99999"));
   }
 
@@ -91,8 +95,12 @@ class HistoriesTest {
   void aQueueThatIsOnlyAmongTheOthersDoesNotPassForEmpty() {
     see(IntStream.range(0, 30).mapToObj(i -> queue("q" + i, 1 + i, i)));
 
-    assertThat(history.within("q0"::equals).samples()).extracting(Sample::partial).containsExactly(true);
-    assertThat(history.within("q29"::equals).samples()).extracting(Sample::partial).containsExactly(false);
+    assertThat(history.within("q0"::equals).samples())
+        .extracting(Sample::partial)
+        .containsExactly(true);
+    assertThat(history.within("q29"::equals).samples())
+        .extracting(Sample::partial)
+        .containsExactly(false);
   }
 
   private void see(Stream<Reading> all) {
@@ -116,7 +124,8 @@ class HistoriesTest {
   }
 
   private static Reading queue(String name, long jobs, double rate) {
-    return new Reading(new TypeName(name, TypeName.ANY), jobs, 0, 0, 0, 0, 0, 0, Cause.NONE, rate, 0, 0);
+    return new Reading(
+        new TypeName(name, TypeName.ANY), jobs, 0, 0, 0, 0, 0, 0, Cause.NONE, rate, 0, 0);
   }
 
   private static Reading type(String name, Cause cause, long ageMillis) {

@@ -1,7 +1,7 @@
 package io.tidewater.gateway.api;
 
-import io.tidewater.gateway.json.HistoryForms;
 import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.HistoryForms;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TypeSummary;
@@ -36,9 +36,14 @@ record StatsApi(Executor heavyWork) {
   }
 
   CompletableFuture<Response> history(Call call) {
-    return call.cluster().admin().history(call.time("after_ms", 0))
+    return call.cluster()
+        .admin()
+        .history(call.time("after_ms", 0))
         .thenApplyAsync(
-            history -> Response.of(Response.JSON, HistoryForms.of(history.within(queue -> isVisible(call, queue))).toBytes()),
+            history ->
+                Response.of(
+                    Response.JSON,
+                    HistoryForms.of(history.within(queue -> isVisible(call, queue))).toBytes()),
             heavyWork);
   }
 

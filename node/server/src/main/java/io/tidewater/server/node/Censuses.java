@@ -12,16 +12,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Has both tiers take a {@link Census}, each on its own thread, and sums them in the background. */
+/**
+ * Has both tiers take a {@link Census}, each on its own thread, and sums them in the background.
+ */
 final class Censuses {
   private record Pair(
-      List<TypeName> watched,
-      Census ofLog,
-      Census ofDispatcher,
-      Consumer<List<Reading>> done) {
+      List<TypeName> watched, Census ofLog, Census ofDispatcher, Consumer<List<Reading>> done) {
     List<Reading> sum() {
-      return Readings.sum(
-          Stream.concat(ofLog.readings(), ofDispatcher.readings()), watched);
+      return Readings.sum(Stream.concat(ofLog.readings(), ofDispatcher.readings()), watched);
     }
   }
 

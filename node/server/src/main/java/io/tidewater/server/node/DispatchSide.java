@@ -1,9 +1,7 @@
 package io.tidewater.server.node;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import io.tidewater.platform.Census;
 import io.tidewater.dispatch.Dispatcher;
+import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
@@ -20,6 +18,8 @@ import io.tidewater.protocol.message.WorkerRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The half of a node that serves workers. It may have a thread of its own, since jobs reach it only

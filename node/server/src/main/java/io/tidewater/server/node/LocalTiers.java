@@ -1,7 +1,5 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.Reading;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.consensus.Group;
 import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
@@ -9,8 +7,10 @@ import io.tidewater.platform.Activity;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.relay.RelayTier;
 import java.util.List;
 import java.util.Map;

@@ -109,7 +109,8 @@ public final class Node implements Side {
             settings.dispatch());
     censuses = new Censuses(platform, log, dispatcher);
     var tiers =
-        new LocalTiers(log, relays, dispatcher, detours, censuses, withTypes -> stats(withTypes, List.of()));
+        new LocalTiers(
+            log, relays, dispatcher, detours, censuses, withTypes -> stats(withTypes, List.of()));
     control =
         new Control(
             platform, consensus, book, member, settings.pacing(), settings.holdsFormat(), tiers);

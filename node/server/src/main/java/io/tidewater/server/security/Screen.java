@@ -29,7 +29,8 @@ final class Screen {
       case ShardReply.Page page -> page(token, page);
       case ControlReply.MapUpdate update -> withoutSchedules(update);
       case ControlReply.Stats stats -> stats(token, stats);
-      case ControlReply.Past past -> new ControlReply.Past(past.requestId(), past.history().within(token::allowsAnything));
+      case ControlReply.Past past ->
+          new ControlReply.Past(past.requestId(), past.history().within(token::allowsAnything));
       default -> reply;
     };
   }

@@ -9,8 +9,8 @@ import io.tidewater.control.ControlMessage;
 import io.tidewater.protocol.History;
 import io.tidewater.protocol.History.Episode;
 import io.tidewater.protocol.History.Flow;
-import io.tidewater.protocol.History.Spell;
 import io.tidewater.protocol.History.Sample;
+import io.tidewater.protocol.History.Spell;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.TypeName;
@@ -42,13 +42,16 @@ class HistoryTest {
 
     for (int node = 1; node <= 4; node++) {
       History history = historyAt(node);
-      assertThat(history.episodes()).extracting(each -> each.name().type()).containsExactly("first", "later");
+      assertThat(history.episodes())
+          .extracting(each -> each.name().type())
+          .containsExactly("first", "later");
       Episode first = history.episodes().getFirst();
       assertThat(first.beganAtMillis()).isCloseTo(beganAtMillis, within(200L));
       assertThat(first.seenAtMillis()).isEqualTo(history.endMillis());
       assertThat(first.causes()).extracting(Spell::cause).containsExactly(Cause.NO_WORKERS);
       assertThat(first.waitingMax()).isEqualTo(30);
-      assertThat(history.samples().stream().map(HistoryTest::waitingIn).distinct()).containsExactly(0L, 30L, 330L);
+      assertThat(history.samples().stream().map(HistoryTest::waitingIn).distinct())
+          .containsExactly(0L, 30L, 330L);
       assertThat(enqueuedIn(history)).isCloseTo(330, within(10.0));
     }
   }
@@ -119,10 +122,18 @@ class HistoryTest {
     LargeCluster.form(world, 40, 1L << 30);
     world.runFor(5_000);
     List<Message> sent = new ArrayList<>();
-    world.network().tap((_, _, message) -> switch (message) {
-      case ControlMessage.Gather _, ControlMessage.Gathering _, ControlMessage.Gathered _, ControlMessage.Recall _, ControlMessage.Recalled _ -> sent.add(message);
-      default -> true;
-    });
+    world
+        .network()
+        .tap((_, _, message) ->
+            switch (message) {
+              case ControlMessage.Gather _,
+                  ControlMessage.Gathering _,
+                  ControlMessage.Gathered _,
+                  ControlMessage.Recall _,
+                  ControlMessage.Recalled _ ->
+                  sent.add(message);
+              default -> true;
+            });
 
     world.runFor(SAMPLE_MILLIS);
 
@@ -133,7 +144,15 @@ class HistoryTest {
     jobs += count;
     cluster.enqueueAtOnce(
         IntStream.range(jobs - count, jobs)
-            .mapToObj(i -> new NewJob("j" + i, nameOf.apply(i).queue(), nameOf.apply(i).type(), 0, 0, Map.of(), new byte[1]))
+            .mapToObj(i ->
+                new NewJob(
+                    "j" + i,
+                    nameOf.apply(i).queue(),
+                    nameOf.apply(i).type(),
+                    0,
+                    0,
+                    Map.of(),
+                    new byte[1]))
             .toList());
   }
 

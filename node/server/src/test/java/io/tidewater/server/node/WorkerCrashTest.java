@@ -58,7 +58,9 @@ class WorkerCrashTest {
     assertThat(completedAtAttempt.values()).containsOnly(1);
     assertThat(poisonAttempts)
         .isEqualTo(
-            retries > 0 ? attemptsUntilChargedTwice() : Collections.nCopies(failovers ? runsUntilAlone() : 3, 1));
+            retries > 0
+                ? attemptsUntilChargedTwice()
+                : Collections.nCopies(failovers ? runsUntilAlone() : 3, 1));
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
   }
 

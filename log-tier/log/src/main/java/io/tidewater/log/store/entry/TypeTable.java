@@ -2,13 +2,13 @@ package io.tidewater.log.store.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Collections;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;

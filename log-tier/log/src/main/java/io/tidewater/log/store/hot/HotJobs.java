@@ -8,7 +8,6 @@ import static io.tidewater.log.store.hot.HotPage.LENGTH;
 import static io.tidewater.log.store.hot.HotPage.SEQUENCE;
 import static io.tidewater.log.store.hot.HotPage.WAL_POSITION;
 
-import java.util.function.ObjLongConsumer;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -421,7 +421,8 @@ public final class HotJobs {
 
   /** Visits the type of each job that waits with a status, and is due. */
   public void forEachDue(long nowMillis, Consumer<TypeName> visitor) {
-    statuses.forEachLong((sequence, changed) -> visitIfDue(sequence, changed.status(), nowMillis, visitor));
+    statuses.forEachLong(
+        (sequence, changed) -> visitIfDue(sequence, changed.status(), nowMillis, visitor));
   }
 
   /** The same in bounded time: where many jobs have a status, a few stand for several each. */
@@ -435,7 +436,8 @@ public final class HotJobs {
     }
   }
 
-  private void visitIfDue(long sequence, Status status, long nowMillis, Consumer<TypeName> visitor) {
+  private void visitIfDue(
+      long sequence, Status status, long nowMillis, Consumer<TypeName> visitor) {
     if (status.kind() == Status.Kind.WAITING && status.atMillis() <= nowMillis) {
       HotPage page = pages.get(pageOf(sequence));
       int row = page.rowOf(sequence);

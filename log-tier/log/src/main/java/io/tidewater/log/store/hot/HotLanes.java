@@ -1,11 +1,11 @@
 package io.tidewater.log.store.hot;
 
-import io.tidewater.platform.Census;
 import io.tidewater.log.store.entry.RunningTally;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.log.store.index.LaneRows;
+import io.tidewater.platform.Census;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
@@ -172,11 +172,13 @@ public final class HotLanes {
 
   /** As {@link #forEach}, at the census's pace. */
   public void walk(Census census, BiConsumer<TypeName, Tally> visitor) {
-    census.walk(byName.rows(), lane -> {
-      if (lane.jobs > 0) {
-        visitor.accept(lane.name(), lane.owned());
-      }
-    });
+    census.walk(
+        byName.rows(),
+        lane -> {
+          if (lane.jobs > 0) {
+            visitor.accept(lane.name(), lane.owned());
+          }
+        });
   }
 
   /** Without strays. */
