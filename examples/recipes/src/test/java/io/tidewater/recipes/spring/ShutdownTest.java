@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.SpringApplication;
+import org.springframework.context.Lifecycle;
 import org.springframework.context.support.GenericApplicationContext;
 
 final class ShutdownTest {
@@ -18,7 +19,7 @@ final class ShutdownTest {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final CountDownLatch maySend = new CountDownLatch(1);
 
-  private final class SlowMailer implements Mailer, AutoCloseable {
+  private final class SlowMailer implements Mailer, Lifecycle {
     @Override
     public void welcome(String address) throws InterruptedException {
       events.add("sending");
@@ -27,13 +28,21 @@ final class ShutdownTest {
     }
 
     @Override
-    public void close() {
-      events.add("closed");
+    public void start() {}
+
+    @Override
+    public void stop() {
+      events.add("stopped");
+    }
+
+    @Override
+    public boolean isRunning() {
+      return true;
     }
   }
 
   @Test
-  void aRunningJobCompletesBeforeTheBeansThatItUsesAreClosed() throws InterruptedException {
+  void aRunningJobCompletesBeforeTheBeansThatItUsesAreStopped() throws InterruptedException {
     var application = new SpringApplication(Application.class);
     application.addInitializers((GenericApplicationContext beans) ->
         beans.registerBean(SlowMailer.class, SlowMailer::new, bean -> bean.setPrimary(true)));
@@ -46,7 +55,7 @@ final class ShutdownTest {
     maySend.countDown();
     shutdown.join();
 
-    assertThat(events).containsExactly("sent", "closed");
+    assertThat(events).containsExactly("sent", "stopped");
     assertThat(node.client().admin().lookUp("mail", "welcome/ada")).isEmpty();
   }
 }
