@@ -75,6 +75,25 @@ final class NodePaceTest {
     assertThat(pace.beatNanos()).isEqualTo(beat);
   }
 
+  @Test
+  void callersWhomALongBeatHasSlowedBringItUnderTwoMilliseconds() {
+    var pace = new NodePace(3, () -> 0, () -> now);
+    List<Visitor> visitors = Stream.generate(Visitor::new).limit(1_000).toList();
+    int nodes = 15;
+    for (long visit = 1; visit <= 100; visit++) {
+      for (Visitor visitor : visitors) {
+        pace.heard(visitor, enqueue(visit * nodes, visit * nodes));
+        // After a slow start, each call takes a whole beat and a commit.
+        long callNanos = visit <= 10 ? 8_000_000 : pace.beatNanos() + 2_000_000;
+        now += nodes * callNanos / visitors.size();
+        pace.nextBeat(now, 1, now);
+      }
+      if (visit > 15) {
+        assertThat(pace.beatNanos()).isLessThan(2_000_000);
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 2097152", "6, 4194304", "30, 4194304"})
   void producersThatNeverWaitGetALongerBeatOnMoreNodes(int nodes, long beat) {

@@ -1,5 +1,6 @@
 package io.tidewater.relay;
 
+import io.tidewater.protocol.OrderedId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -95,7 +96,8 @@ final class RelayRig {
 
   void enqueue(String id, TypeName name, long delayMillis) {
     var job = new NewJob(id, name.queue(), name.type(), delayMillis, 0, Map.of(), new byte[10]);
-    assertThat(enqueue(job).status()).isEqualTo(EnqueueResult.Status.SAVED);
+    EnqueueResult result = enqueue(job);
+    assertThat(result).isEqualTo(OrderedId.keyOf(id) == null ? EnqueueResult.SAVED : EnqueueResult.SAVED.withSequence(Objects.requireNonNull(result.sequence())));
   }
 
   EnqueueResult enqueue(NewJob job) {

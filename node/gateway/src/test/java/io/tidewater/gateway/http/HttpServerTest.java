@@ -1,5 +1,6 @@
 package io.tidewater.gateway.http;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.tidewater.gateway.http.RawHttp.post;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,8 @@ class HttpServerTest {
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<RawHttp> clients = new CopyOnWriteArrayList<>();
   private final Set<Thread> answerers = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastAnswerer = new AtomicLong();
+  private final AtomicLong changesOfAnswerer = new AtomicLong();
   private boolean needsTokens;
   private volatile long temporaryBytes = Long.MAX_VALUE;
   private HttpServer server;
@@ -588,7 +591,12 @@ class HttpServerTest {
   void aConnectionThatKeepsMovingLosesNoRequestAndItsHangUpIsSeen() throws Exception {
     start();
     RawHttp client = connect().send(post("/echo", "0"));
-    for (int i = 0; i < 2_000; i++) {
+    for (int i = 0; i < 2_000 || changesOfAnswerer.get() < 100; i++) {
+      assertThat(i).as("requests, with %s moves", changesOfAnswerer).isLessThan(100_000);
+      if (i % 3 == 0) {
+        // Or else its turn among two loops could always fall on the first.
+        transport.nextThread();
+      }
       transport.useFirst(1 + i % 2);
       assertThat(client.send(post("/echo", "" + (i + 1))).reply().body()).isEqualTo("" + i);
     }
@@ -757,7 +765,11 @@ class HttpServerTest {
 
       @Override
       public CompletableFuture<Response> answer(Request request) {
-        answerers.add(Thread.currentThread());
+        Thread answerer = Thread.currentThread();
+        answerers.add(answerer);
+        if (lastAnswerer.getAndSet(answerer.threadId()) != answerer.threadId()) {
+          changesOfAnswerer.incrementAndGet();
+        }
         if ("valid".equals(head.headers().get("Signed"))) {
           request.vouch();
         }
