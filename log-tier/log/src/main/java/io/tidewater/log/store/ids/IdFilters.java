@@ -1,5 +1,6 @@
 package io.tidewater.log.store.ids;
 
+import java.util.function.Consumer;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.ids.IdRows.Guide;
 import io.tidewater.platform.Background;
@@ -11,7 +12,7 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's filters, which answer most look-ups of an absent ID from memory. */
-public final class IdFilters {
+public final class IdFilters extends TableFilters<IdTable, Guide> {
   /** A key that a table may have, and the hash of the ID that it stands for. */
   public record Probe(IdTable table, int @Nullable [] directory, long key, long hash) {}
 
@@ -42,74 +43,39 @@ public final class IdFilters {
   }
 
   private final IdRows rows;
-  private final FilterBudget budget;
   private final Background background;
-  private List<IdTable> all = List.of();
-  private final Long2ObjectHashMap<Guide> byTable = new Long2ObjectHashMap<>();
   private List<Filtered> filtered = List.of();
-  private long entries;
-  private boolean loading;
-  private boolean wanted;
 
   public IdFilters(IdRows rows, FilterBudget budget, Background background) {
+    super(budget);
     this.rows = rows;
-    this.budget = budget;
     this.background = background;
   }
+
 
   public List<Filtered> tables() {
     return filtered;
   }
 
-  public void want(boolean leading) {
-    wanted = leading;
-    update();
-  }
+  @Override
+  protected Object identityOf(IdTable table) { return table.id(); }
 
-  void use(List<IdTable> tables) {
-    all = tables;
-    update();
-  }
+  @Override
+  protected long entriesOf(IdTable table) { return table.entries(); }
 
-  private void update() {
-    List<IdTable> tables = wanted ? all : List.of();
-    long entriesNow = tables.stream().mapToLong(IdTable::entries).sum();
-    budget.count(entriesNow - entries);
-    entries = entriesNow;
-    byTable.keySet().retainAll(tables.stream().map(IdTable::id).toList());
+  @Override
+  protected int wordsOf(IdTable table) { return table.filterWords(); }
 
-    filtered = all.stream().map(table -> new Filtered(table, byTable.get(table.id()))).toList();
-    if (!loading) {
-      tables.stream()
-          .filter(this::needsFilter)
-          .min(Comparator.comparingLong(IdTable::entries))
-          .ifPresent(this::load);
-    }
-  }
-
-  private boolean needsFilter(IdTable table) {
-    Guide guide = byTable.get(table.id());
-    return guide == null || guide.filter().folds() < foldsFor(table);
-  }
-
-  private int foldsFor(IdTable table) {
-    return budget.foldsFor(table.entries(), table.filterWords());
-  }
+  @Override
+  protected int foldsOf(Guide guide) { return guide.filter().folds(); }
 
   /**
    * Enqueues read the disk until it is done, so it must not queue behind a backlog's reads. The
    * table may be deleted meanwhile, but only once nobody asks about it.
    */
-  private void load(IdTable table) {
-    loading = true;
-    int folds = foldsFor(table);
-    background.run(
-        Pool.PROMPT_READ,
-        () -> rows.readGuide(table, folds),
-        guide -> {
-          loading = false;
-          byTable.put(table.id(), guide);
-          update();
-        });
-  }
+  @Override
+  protected void read(IdTable table, int folds, Consumer<Guide> then) { background.run(Pool.PROMPT_READ, () -> rows.readGuide(table, folds), then); }
+
+  @Override
+  protected void publish(List<IdTable> tables) { filtered = tables.stream().map(table -> new Filtered(table, loadedOf(table))).toList(); }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.log.store.lines;
 
+import io.tidewater.log.store.ids.TableFilters;
+import java.util.function.Consumer;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.ids.IdFilter;
@@ -13,15 +15,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's filters, which tell from memory that a table lacks a line. */
-public final class LineFilters {
+public final class LineFilters extends TableFilters<LineTable, IdFilter> {
   /** The tables and their filters at one moment. Any thread may use it. */
   public static final class View {
     private final List<LineTable> tables;
     private final @Nullable IdFilter[] filters;
 
-    private View(List<LineTable> tables, Map<LineTable, IdFilter> byTable) {
+    private View(List<LineTable> tables, @Nullable IdFilter[] filters) {
       this.tables = tables;
-      filters = tables.stream().map(byTable::get).toArray(IdFilter[]::new);
+      this.filters = filters;
     }
 
     /** The tables that may have jobs of the line within a range of numbers, in order. */
@@ -41,17 +43,11 @@ public final class LineFilters {
     }
   }
 
-  private final FilterBudget budget;
   private final ReadGate gate;
-  private final Map<LineTable, IdFilter> byTable = new HashMap<>();
-  private List<LineTable> all = List.of();
-  private View view = new View(all, byTable);
-  private long lines;
-  private boolean loading;
-  private boolean wanted;
+  private View view = new View(List.of(), new IdFilter[0]);
 
   public LineFilters(FilterBudget budget, ReadGate gate) {
-    this.budget = budget;
+    super(budget);
     this.gate = gate;
   }
 
@@ -59,50 +55,21 @@ public final class LineFilters {
     return view;
   }
 
-  public void want(boolean leading) {
-    wanted = leading;
-    update();
-  }
+  @Override
+  protected Object identityOf(LineTable table) { return table; }
 
-  void use(List<LineTable> tables) {
-    all = tables;
-    update();
-  }
+  @Override
+  protected long entriesOf(LineTable table) { return table.row().lines(); }
 
-  private void update() {
-    List<LineTable> tables = wanted ? all : List.of();
-    long linesNow = tables.stream().mapToLong(table -> table.row().lines()).sum();
-    budget.count(linesNow - lines);
-    lines = linesNow;
-    byTable.keySet().retainAll(new HashSet<>(tables));
-    view = new View(all, byTable);
-    if (!loading) {
-      tables.stream()
-          .filter(this::needsFilter)
-          .min(Comparator.comparingInt(table -> table.row().lines()))
-          .ifPresent(this::load);
-    }
-  }
+  @Override
+  protected int wordsOf(LineTable table) { return table.filterWords(); }
 
-  private boolean needsFilter(LineTable table) {
-    IdFilter filter = byTable.get(table);
-    return filter == null || filter.folds() < foldsFor(table);
-  }
+  @Override
+  protected int foldsOf(IdFilter filter) { return filter.folds(); }
 
-  private int foldsFor(LineTable table) {
-    return budget.foldsFor(table.row().lines(), table.filterWords());
-  }
+  @Override
+  protected void read(LineTable table, int folds, Consumer<IdFilter> then) { gate.run(Pool.PROMPT_READ, () -> table.readFilter(folds), then); }
 
-  private void load(LineTable table) {
-    loading = true;
-    int folds = foldsFor(table);
-    gate.run(
-        Pool.PROMPT_READ,
-        () -> table.readFilter(folds),
-        filter -> {
-          loading = false;
-          byTable.put(table, filter);
-          update();
-        });
-  }
+  @Override
+  protected void publish(List<LineTable> tables) { view = new View(tables, tables.stream().map(this::loadedOf).toArray(IdFilter[]::new)); }
 }
