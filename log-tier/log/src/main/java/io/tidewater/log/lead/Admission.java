@@ -156,14 +156,8 @@ final class Admission {
     Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
     String problem = Limits.check(job);
-    if (problem == null && Limits.areLarge(job.headers())) {
-      problem = policies.get().topology().lacksFormat(Limits.LARGE_HEADERS);
-    }
-    if (problem == null && job.standing() != null) {
-      problem = policies.get().topology().lacksFormat(Standing.FEATURE);
-    }
-    if (problem == null && next.ids().get(i).isOrdered()) {
-      problem = policies.get().topology().lacksFormat("order_key");
+    if (problem == null) {
+      problem = JobFeatures.lacksFormat(policies, job.headers(), job.standing(), next.ids().get(i).isOrdered());
     }
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);

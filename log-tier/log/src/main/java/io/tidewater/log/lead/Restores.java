@@ -148,14 +148,8 @@ final class Restores {
                 Objects.requireNonNullElse(job.expiresInMillis(), 0L),
                 false,
                 job.standing()));
-    if (problem == null && Limits.areLarge(job.headers())) {
-      problem = policies.get().topology().lacksFormat(Limits.LARGE_HEADERS);
-    }
-    if (problem == null && job.standing() != null) {
-      problem = policies.get().topology().lacksFormat(Standing.FEATURE);
-    }
-    if (problem == null && OrderedId.isOne(job.id())) {
-      problem = policies.get().topology().lacksFormat("order_key");
+    if (problem == null) {
+      problem = JobFeatures.lacksFormat(policies, job.headers(), job.standing(), OrderedId.isOne(job.id()));
     }
     if (problem == null) {
       problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);
