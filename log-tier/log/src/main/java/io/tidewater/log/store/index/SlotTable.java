@@ -57,10 +57,6 @@ final class SlotTable {
       return Columns.search(rows(), row -> cells.get(LAST_KEY, row), key);
     }
 
-    long lastKeyOf(int row) {
-      return cells.get(LAST_KEY, row);
-    }
-
     int startOf(int row) {
       return row == 0 ? start : (int) cells.get(END, row - 1);
     }
