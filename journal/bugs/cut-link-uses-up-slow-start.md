@@ -6,4 +6,6 @@
 
 **Cause, from reading.** The claim to a start goes round the cut, but the lease's record does not. `Leases.stop` then counts the start as used, because an extension is pending.
 
-Nothing has been tried, and there is no test yet. [The bug that 025a3f52 fixed](slow-rate-counts-unused-start.md) had the same effect after a plain restart.
+**Test.** `UnusedStartTest.norDoesOneWhoseRecordACutLinkHeldUp` is expected to fail. The dispatcher answers the worker `unknown` and the shard `stale`, so only the shard knows that the job never started.
+
+No fix has been tried. Calling every such start unused could pass the rate, where the record arrived and only its answer was lost. [The bug that 025a3f52 fixed](slow-rate-counts-unused-start.md) had the same effect after a plain restart.

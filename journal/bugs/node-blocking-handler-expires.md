@@ -18,3 +18,6 @@ A crash between the write and the call errs the other way: the job runs, though 
 It no longer counts as a turn (`ConformanceTest.soDoShortOnesWhoseJobsCanExpire`). These renewals are also hardly batched: with empty handlers and jobs that can expire, Python workers were 3 to 7 times slower, and Node.js workers 2 to 3 times.
 
 **Tests.** `ConformanceTest.aNodeHandlerThatBlocksAtOnceHasToldOfItsStart` and `norDoesOneWhoseProcessDiesAsItsHandlerBegins`.
+
+**Open: the connections.** `aNodeWorkerTellsOfManyStartsOverAFewConnections` and `soDoesAPythonWorker` are expected to fail: 50 starts take 51 connections.
+Keeping fewer idle ones was not tried. A busy worker would then dial, and perhaps shake hands, before many of its starts.

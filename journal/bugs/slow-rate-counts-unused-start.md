@@ -23,6 +23,8 @@ Every replica keeps the last start of each slow rate that is waiting, and writes
 **What remains.** Tens of thousands of slow types that all have a job at once get through more slowly than before. On three cores that a test run shared, 6,943 of 40,000 had run after about half a minute,
 and one job of another queue waited 7.4 s. Before this fix all ran under that load, and without the load all still do. Each was one run. The cause is not traced, and there is no test yet.
 In the simulated world, with disks that take 50 ms, 5,000 such types all started in 4.3 s and 20,000 in 30 s. With no rate, 5,000 took 1.8 s. That is one seed, and too slow to run as a test.
+Slower disks do not make a small test of it. At 200 ms, 300 types took about twice as long as with no rate on four seeds, and 4,000 three times as long on one, which their extra commits may explain. On three other seeds the queue moved, which the probe did not follow.
+2,000 types took 10.6 s against 1.2, with 50 records refused, but 4.8 s against 1.6 when the same jobs were enqueued in other batches. A test would only have pinned that luck.
 If a dispatcher dies between a claim and its job's start, that start counts. Nothing can tell it from one whose job began just before.
 
 **Tests.** `UnusedStartTest`, of which five cases failed before. `SilentShardLimitTest.norDoPartitionsAndCrashesLetASlowRateBePassed` guards the rate, and `LoggedStartsTest` the shard's part.

@@ -1,5 +1,8 @@
 package io.tidewater.log;
 
+import io.tidewater.protocol.JobView;
+import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
@@ -28,6 +31,38 @@ class SlowLeaderDiskTest {
     assertThat(cluster.enqueue("a")).isEqualTo(EnqueueResult.Status.SAVED);
     assertThat(cluster.enqueue("a")).isEqualTo(EnqueueResult.Status.DUPLICATE);
     assertThat(cluster.world.nowMillis() - start).isLessThan(50);
+  }
+
+  @Test
+  void theOnlySurvivorsJobsStillWaitOnceTheRiskIsAccepted() {
+    assertThat(firstJobAfterOnlyTheLeaderSurvives(300)).isEqualTo(JobView.State.WAITING);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lagging-survivor-is-salvaged", withExceptions = AssertionError.class)
+  void soTheyDoThoughItsDiskLagged() {
+    // The crash must follow a checkpoint that is ahead of the log, and not every lag gives one.
+    assertThat(List.of(20_000, 50_000, 100_000, 200_000))
+        .map(SlowLeaderDiskTest::firstJobAfterOnlyTheLeaderSurvives)
+        .containsOnly(JobView.State.WAITING);
+  }
+
+  private static JobView.State firstJobAfterOnlyTheLeaderSurvives(int diskMicros) {
+    LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
+    cluster.lead(1);
+    cluster.enqueue("first");
+    cluster.world.runFor(1_000);
+    cluster.host(1).drive().setLatencyMicros(diskMicros);
+    cluster.enqueueAtOnce(PREFIX, 1_500);
+    cluster.world.runFor(500);
+    cluster.hosts.forEach(Host::crash);
+    cluster.host(1).drive().setLatencyMicros(300);
+    cluster.hosts.subList(1, 3).forEach(host -> host.drive().wipe());
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    Disasters.acceptRisk(cluster);
+    cluster.world.runFor(20_000);
+    return cluster.lookUp("first").getFirst().state();
   }
 
   /** The log is so small that it fills, and checkpoints must go on ahead of it. */

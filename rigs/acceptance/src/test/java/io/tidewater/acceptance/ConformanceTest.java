@@ -1,5 +1,9 @@
 package io.tidewater.acceptance;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Semaphore;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
@@ -400,6 +404,51 @@ class ConformanceTest {
       Api.eventually(() -> assertThat(unfinishedIn(queue)).isZero());
       Api.eventually(
           () -> assertThat(worker.said("start").size() - before + taken.size()).isEqualTo(100));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "node-blocking-handler-expires", withExceptions = AssertionError.class)
+  void aNodeWorkerTellsOfManyStartsOverAFewConnections() throws Exception {
+    assertThat(connectionsToTellOfFiftyStarts(Client.NODE)).isLessThanOrEqualTo(16);
+  }
+
+  @Test
+  @ExpectedToFail(value = "node-blocking-handler-expires", withExceptions = AssertionError.class)
+  void soDoesAPythonWorker() throws Exception {
+    assertThat(connectionsToTellOfFiftyStarts(Client.PYTHON)).isLessThanOrEqualTo(16);
+  }
+
+  /** Each job comes while the renewals of all earlier ones await their answers. */
+  private int connectionsToTellOfFiftyStarts(Client client) throws Exception {
+    var jobs = new AtomicInteger();
+    var turns = new Semaphore(1);
+    var allGiven = new CountDownLatch(1);
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.always(post -> {
+        if (post.body().contains("outcomes")) {
+          turns.release();
+          allGiven.await();
+          return post.deliver();
+        }
+        boolean _ = turns.tryAcquire(1, TimeUnit.SECONDS);
+        int job = jobs.incrementAndGet();
+        if (job <= 50) {
+          return new FaultyProxy.Reply(200, 
+        """
+        {"jobs":[{"id":"%1$d","lease":"%1$d","queue":"q","type":"t","payload":"sleep 600000",
+         "attempt":1,"lease_ms":600000,"max_run_ms":600000,"expires":true}]}\
+        """.formatted(job));
+        }
+        allGiven.countDown();
+        return post.deliver();
+      });
+      try (var _ = startAt(node.address(), client, "work", "q", 100, 600_000, 0)) {
+        if (!allGiven.await(2, TimeUnit.MINUTES)) {
+          throw new TimeoutException("the worker stopped polling after " + jobs + " jobs");
+        }
+        return node.connectionsSoFar();
+      }
     }
   }
 

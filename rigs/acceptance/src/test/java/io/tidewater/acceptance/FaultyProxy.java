@@ -1,5 +1,7 @@
 package io.tidewater.acceptance;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -48,6 +50,7 @@ final class FaultyProxy implements AutoCloseable {
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Set<InetSocketAddress> callers = ConcurrentHashMap.newKeySet();
   private final HttpServer server;
   private final String node;
   private volatile Fault otherwise = Post::deliver;
@@ -63,6 +66,10 @@ final class FaultyProxy implements AutoCloseable {
 
   String address() {
     return "127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  int connectionsSoFar() {
+    return callers.size();
   }
 
   void next(Fault fault) {
@@ -81,6 +88,7 @@ final class FaultyProxy implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
+      callers.add(exchange.getRemoteAddress());
       Reply reply = new Reply(200, "ok");
       if (exchange.getRequestMethod().equals("POST")) {
         byte[] sent = exchange.getRequestBody().readAllBytes();

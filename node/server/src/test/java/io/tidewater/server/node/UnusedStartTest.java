@@ -88,6 +88,36 @@ final class UnusedStartTest {
   }
 
   @Test
+  @ExpectedToFail(value = "cut-link-uses-up-slow-start", withExceptions = AssertionError.class)
+  void norDoesOneWhoseRecordACutLinkHeldUp() {
+    aCutLinkKeepsAnHourlyJobsLeaseOffTheRecord();
+    assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  @Test
+  void thatJobStartsOnceTheRateIsRaised() {
+    aCutLinkKeepsAnHourlyJobsLeaseOffTheRecord();
+    rules.setPolicy("report", Policy.EMPTY.withRate(0.5));
+    assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  private void aCutLinkKeepsAnHourlyJobsLeaseOffTheRecord() {
+    rules.setPolicy("report", HOURLY);
+    cluster.enqueue("first0", "report", 1);
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    int leader =
+        Objects.requireNonNull(cluster.node(1).topology().shardOf(lease.key().hash()))
+            .preferredLeader();
+    assertThat(leader).isNotEqualTo(lease.dispatcher());
+    cluster.world.network().cut(leader, lease.dispatcher());
+    assertThat(cluster.tellDispatcher(recording(lease))).isEqualTo(Outcome.Status.UNKNOWN);
+    assertThat(cluster.tellShard(recording(lease))).isEqualTo(Outcome.Status.STALE);
+    cluster.world.runFor(6_000);
+    cluster.world.network().heal();
+    cluster.world.runFor(40_000);
+  }
+
+  @Test
   void aJobStartsThoughLoggingItsStartTakesOverASecond() {
     rules.setPolicy("report", HOURLY);
     long[] heldUntil = {0};
