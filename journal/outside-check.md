@@ -75,6 +75,17 @@ The bursts and the brisk queue were meant to stop nodes' reads and to make worke
 
 No guarantee was weakened. The manual does give less in three places: a mildly slow node is relieved after 30 s instead of 4, `GetQueueUrl` refuses a queue that was never used, and a completion's slack counts from its end instead of its delivery.
 
+### A second review of changed checks
+
+| Change | Verdict |
+|---|---|
+| A beat of 2.1 ms for callers that wait 8 ms | The rule changed: the beat is a share of the round trip, where it was a fixed 1 ms. The new case is exact, but its callers do not speed up as the beat falls. A case in which they do holds the old bound of 2 ms, and passes |
+| `chaos` lets an HTTP lease lack `priority` below format 5 | Sound. 18101d19 has no such field, and no job is sent with one until the field is required. On a cluster of format 5 that is from the start |
+| `scripts/rolling-upgrade` waived `order` | Not since 68a5f14ba. It waives what it did in 18101d19 |
+| `RelayRig.enqueue` compared only the status | Looser. It compares the whole result again, and wants a sequence just if the job has an order key |
+| `IsolationTest`'s expected failures run 12 seeds, not 3 | Stricter: a fix must pass the same three and nine more |
+| `aConnectionThatKeepsMoving…` passed with moving disabled | It now wants 100 changes of thread, and fails with moving disabled |
+
 ## Rules that need calm see nothing on a busy machine
 
 The first rule for long leases needed two calm seconds after a grant, and counted any starved process as a fault. On a busy machine it had no case, and

@@ -1,16 +1,16 @@
 package io.tidewater.log;
 
-import io.tidewater.protocol.JobView;
-import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
 import io.tidewater.world.Host;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowLeaderDiskTest {
   private static final long QUOTA_BYTES = 24_000_000;

@@ -1,12 +1,12 @@
 package io.tidewater.relay;
 
-import io.tidewater.protocol.OrderedId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Message;
@@ -97,7 +97,11 @@ final class RelayRig {
   void enqueue(String id, TypeName name, long delayMillis) {
     var job = new NewJob(id, name.queue(), name.type(), delayMillis, 0, Map.of(), new byte[10]);
     EnqueueResult result = enqueue(job);
-    assertThat(result).isEqualTo(OrderedId.keyOf(id) == null ? EnqueueResult.SAVED : EnqueueResult.SAVED.withSequence(Objects.requireNonNull(result.sequence())));
+    assertThat(result)
+        .isEqualTo(
+            OrderedId.keyOf(id) == null
+                ? EnqueueResult.SAVED
+                : EnqueueResult.SAVED.withSequence(Objects.requireNonNull(result.sequence())));
   }
 
   EnqueueResult enqueue(NewJob job) {

@@ -14,7 +14,6 @@ import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
@@ -157,7 +156,9 @@ final class Admission {
     NewJob job = request.jobs().get(i);
     String problem = Limits.check(job);
     if (problem == null) {
-      problem = JobFeatures.lacksFormat(policies, job.headers(), job.standing(), next.ids().get(i).isOrdered());
+      problem =
+          JobFeatures.lacksFormat(
+              policies, job.headers(), job.standing(), next.ids().get(i).isOrdered());
     }
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);

@@ -12,7 +12,10 @@ final class JobFeatures {
 
   /** Why such a job cannot be stored yet, or null. */
   static @Nullable String lacksFormat(
-      Supplier<Policies> policies, Map<String, String> headers, @Nullable Standing standing, boolean isOrdered) {
+      Supplier<Policies> policies,
+      Map<String, String> headers,
+      @Nullable Standing standing,
+      boolean isOrdered) {
     String feature;
     if (Limits.areLarge(headers)) {
       feature = Limits.LARGE_HEADERS;

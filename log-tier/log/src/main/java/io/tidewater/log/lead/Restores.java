@@ -19,7 +19,6 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
-import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
@@ -149,7 +148,9 @@ final class Restores {
                 false,
                 job.standing()));
     if (problem == null) {
-      problem = JobFeatures.lacksFormat(policies, job.headers(), job.standing(), OrderedId.isOne(job.id()));
+      problem =
+          JobFeatures.lacksFormat(
+              policies, job.headers(), job.standing(), OrderedId.isOne(job.id()));
     }
     if (problem == null) {
       problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);

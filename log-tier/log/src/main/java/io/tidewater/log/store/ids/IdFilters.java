@@ -1,13 +1,11 @@
 package io.tidewater.log.store.ids;
 
-import java.util.function.Consumer;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.ids.IdRows.Guide;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
-import java.util.Comparator;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -52,30 +50,41 @@ public final class IdFilters extends TableFilters<IdTable, Guide> {
     this.background = background;
   }
 
-
   public List<Filtered> tables() {
     return filtered;
   }
 
   @Override
-  protected Object identityOf(IdTable table) { return table.id(); }
+  protected Object identityOf(IdTable table) {
+    return table.id();
+  }
 
   @Override
-  protected long entriesOf(IdTable table) { return table.entries(); }
+  protected long entriesOf(IdTable table) {
+    return table.entries();
+  }
 
   @Override
-  protected int wordsOf(IdTable table) { return table.filterWords(); }
+  protected int wordsOf(IdTable table) {
+    return table.filterWords();
+  }
 
   @Override
-  protected int foldsOf(Guide guide) { return guide.filter().folds(); }
+  protected int foldsOf(Guide guide) {
+    return guide.filter().folds();
+  }
 
   /**
    * Enqueues read the disk until it is done, so it must not queue behind a backlog's reads. The
    * table may be deleted meanwhile, but only once nobody asks about it.
    */
   @Override
-  protected void read(IdTable table, int folds, Consumer<Guide> then) { background.run(Pool.PROMPT_READ, () -> rows.readGuide(table, folds), then); }
+  protected void read(IdTable table, int folds, Consumer<Guide> then) {
+    background.run(Pool.PROMPT_READ, () -> rows.readGuide(table, folds), then);
+  }
 
   @Override
-  protected void publish(List<IdTable> tables) { filtered = tables.stream().map(table -> new Filtered(table, loadedOf(table))).toList(); }
+  protected void publish(List<IdTable> tables) {
+    filtered = tables.stream().map(table -> new Filtered(table, loadedOf(table))).toList();
+  }
 }

@@ -1,17 +1,13 @@
 package io.tidewater.log.store.lines;
 
-import io.tidewater.log.store.ids.TableFilters;
-import java.util.function.Consumer;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.ids.IdFilter;
+import io.tidewater.log.store.ids.TableFilters;
 import io.tidewater.platform.Background.Pool;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's filters, which tell from memory that a table lacks a line. */
@@ -56,20 +52,32 @@ public final class LineFilters extends TableFilters<LineTable, IdFilter> {
   }
 
   @Override
-  protected Object identityOf(LineTable table) { return table; }
+  protected Object identityOf(LineTable table) {
+    return table;
+  }
 
   @Override
-  protected long entriesOf(LineTable table) { return table.row().lines(); }
+  protected long entriesOf(LineTable table) {
+    return table.row().lines();
+  }
 
   @Override
-  protected int wordsOf(LineTable table) { return table.filterWords(); }
+  protected int wordsOf(LineTable table) {
+    return table.filterWords();
+  }
 
   @Override
-  protected int foldsOf(IdFilter filter) { return filter.folds(); }
+  protected int foldsOf(IdFilter filter) {
+    return filter.folds();
+  }
 
   @Override
-  protected void read(LineTable table, int folds, Consumer<IdFilter> then) { gate.run(Pool.PROMPT_READ, () -> table.readFilter(folds), then); }
+  protected void read(LineTable table, int folds, Consumer<IdFilter> then) {
+    gate.run(Pool.PROMPT_READ, () -> table.readFilter(folds), then);
+  }
 
   @Override
-  protected void publish(List<LineTable> tables) { view = new View(tables, tables.stream().map(this::loadedOf).toArray(IdFilter[]::new)); }
+  protected void publish(List<LineTable> tables) {
+    view = new View(tables, tables.stream().map(this::loadedOf).toArray(IdFilter[]::new));
+  }
 }
