@@ -72,6 +72,14 @@ class IsolationTest {
     }
   }
 
+  /** Once this passes, {@link #takesRecoveryForOverload} excuses nothing and must go. */
+  @Test
+  @ExpectedToFail(value = "recovery-passes-for-overload", withExceptions = AssertionError.class)
+  void aBacklogOfLargePayloadsDrainsAtFullSpeed() {
+    assertThat(new Model(Scenario.isolation("large-payloads-tight"), 1).run().conditions())
+        .allMatch(Verdict.Measured::ok);
+  }
+
   /** One seed in ten or twenty meets recovery-passes-for-overload. See ConcurrencySearchTest. */
   private static boolean takesRecoveryForOverload(
       Scenario scenario, long seed, Verdict.Measured measured) {
