@@ -85,6 +85,8 @@ No guarantee was weakened. The manual does give less in three places: a mildly s
 | `RelayRig.enqueue` compared only the status | Looser. It compares the whole result again, and wants a sequence just if the job has an order key |
 | `IsolationTest`'s expected failures run 12 seeds, not 3 | Stricter: a fix must pass the same three and nine more |
 | `aConnectionThatKeepsMoving…` passed with moving disabled | It now wants 100 changes of thread, and fails with moving disabled |
+| `MovedHangTest` gives a lone poller's new job 1.1 s, not 1 (6910e3352) | Sound. The poller must still be served within 1 s, and the new job now has its turn behind 100 older ones |
+| `IsolationTest` excuses one condition of `large-payloads-tight` at seed 1 (6910e3352) | Looser, for an older bug that the three seeds had missed by luck: of seeds 1 to 60, five fail before that commit and four after. The excuse stays, and the whole condition is now a test that is expected to fail |
 
 ## Rules that need calm see nothing on a busy machine
 

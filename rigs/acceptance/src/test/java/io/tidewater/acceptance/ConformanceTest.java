@@ -434,11 +434,13 @@ class ConformanceTest {
         boolean _ = turns.tryAcquire(1, TimeUnit.SECONDS);
         int job = jobs.incrementAndGet();
         if (job <= 50) {
-          return new FaultyProxy.Reply(200, 
-        """
-        {"jobs":[{"id":"%1$d","lease":"%1$d","queue":"q","type":"t","payload":"sleep 600000",
-         "attempt":1,"lease_ms":600000,"max_run_ms":600000,"expires":true}]}\
-        """.formatted(job));
+          return new FaultyProxy.Reply(
+              200,
+              """
+              {"jobs":[{"id":"%1$d","lease":"%1$d","queue":"q","type":"t","payload":"sleep 600000",
+               "attempt":1,"lease_ms":600000,"max_run_ms":600000,"expires":true}]}\
+              """
+                  .formatted(job));
         }
         allGiven.countDown();
         return post.deliver();
