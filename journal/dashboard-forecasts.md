@@ -21,7 +21,7 @@ The window reaches back until the fall is five times the largest step or swing, 
 **What failed.** With 1.5 in place of twice, the replay forecast a clearing once, when the workers sped up. A line that began at the peak gave 27 minutes for a true 18, so it now begins midway between two steps.
 A series for each of 50,000 types took 750 ms a redraw, against 59 ms for 4,000. Past 5,000 types that are behind, each goes by its queue.
 
-**What it cannot know.** One burst looks like the only one. The page still knows nothing from before it was opened.
+**What it cannot know.** One burst looks like the only one. Forecasts know nothing from before the page was opened, though its charts [now do](history.md).
 
 ## Verdicts
 

@@ -5,7 +5,7 @@ const POLICY = 'Its own policy holds it back.';
 
 /** Each is a label, a tone, and what it means to someone who has just been paged. */
 export const CAUSES = {
-  slow_handlers: ['Slow handlers', 'warn', `Its jobs run far longer than they did. ${MEND}`],
+  slow_handlers: ['Slow handlers', 'warn', `Its jobs began to take far longer than usual. ${MEND}`],
   workers_busy: ['Workers busy', 'warn', 'Every worker that handles it is occupied. More workers would help.'],
   no_workers: ['No workers', 'bad', 'No worker that handles it is connected. Start one.'],
   rate_limit: ['Rate limit', 'second', POLICY],

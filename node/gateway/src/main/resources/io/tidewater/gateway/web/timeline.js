@@ -35,12 +35,12 @@ const when = (time) => `${clock(time, view.now)}, ${duration(Math.max(1000, view
 
 function sayHowItBegan({ from, lead, episodes }) {
   const [, tone, meaning] = CAUSES[lead.cause];
-  const runs = lead.cause === 'slow_handlers' ? `Run time has reached ${duration(lead.max_mean_run_us / 1000)}. ` : '';
+  const runs = lead.cause === 'slow_handlers' ? ` Mean run time reached ${duration(lead.max_mean_run_us / 1000)}.` : '';
   const others = episodes.length > 1 ? ` At least ${plural(episodes.length - 1, 'more type')} followed.` : '';
   say(
     tone,
     [`Trouble began at ${when(from)}, with `, el('b', {}, lead.type), ` in ${lead.queue} `, causePill(lead.cause)],
-    `${runs}${meaning}${others}`,
+    `${meaning}${runs}${others}`,
   );
 }
 
