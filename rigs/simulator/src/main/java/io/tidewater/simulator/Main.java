@@ -1,6 +1,7 @@
 package io.tidewater.simulator;
 
 import io.tidewater.simulator.cluster.Scenario;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Parameters;
     description = "Runs a whole cluster and its faults from each seed. Exit 0 if all pass.")
 public final class Main implements Callable<Integer> {
   private static final int SEEDS_SHOWN = 8;
+  private static final int SEEDS_PER_REPORT = 1_000;
 
   @Parameters(index = "0", paramLabel = "SEED", description = "The first seed.")
   private long first;
@@ -43,6 +45,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--failures", description = "Stop after this many failures. Default: 1000.")
   private int failuresMax = 1_000;
 
+  @Option(names = "--minutes", description = "Start no seed after this many minutes.")
+  private long minutesMax = Long.MAX_VALUE;
+
   @Option(names = "--trace", description = "Print each message, fault and log line of one seed.")
   private boolean trace;
 
@@ -52,6 +57,7 @@ public final class Main implements Callable<Integer> {
   private final Map<String, TreeSet<Long>> failedSeeds = new TreeMap<>();
   private final Map<String, Long> seedsReaching = new TreeMap<>();
   private final Map<String, Long> timesReached = new TreeMap<>();
+  private final long startNanos = System.nanoTime();
   private long ran;
   private long failed;
   private long simulatedMillis;
@@ -62,7 +68,6 @@ public final class Main implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    long startNanos = System.nanoTime();
     if (count == 1 || trace) {
       replay();
     } else {
@@ -76,9 +81,7 @@ public final class Main implements Callable<Integer> {
         System.out.printf(
             "FAILED %d: %s, seeds %s%n",
             seeds.size(), verdict, seeds.stream().limit(SEEDS_SHOWN).toList()));
-    System.out.printf(
-        "%d seeds, %d failed, %d simulated seconds in %d s%n",
-        ran, failed, simulatedMillis / 1_000, (System.nanoTime() - startNanos) / 1_000_000_000);
+    System.out.println(progress());
     return failed == 0 ? 0 : 1;
   }
 
@@ -127,6 +130,18 @@ public final class Main implements Callable<Integer> {
           "seed %d %s at %d ms: %s%n",
           result.seed(), result.scenario().weather(), result.simulatedMillis(), result.verdict());
     }
-    return failed < failuresMax;
+    if (ran % SEEDS_PER_REPORT == 0 && ran < count) {
+      System.err.println(progress());
+    }
+    return failed < failuresMax && elapsed().toMinutes() < minutesMax;
+  }
+
+  private String progress() {
+    return "%d seeds, %d failed, %d simulated seconds in %d s"
+        .formatted(ran, failed, simulatedMillis / 1_000, elapsed().toSeconds());
+  }
+
+  private Duration elapsed() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 }
