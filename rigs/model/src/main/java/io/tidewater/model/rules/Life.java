@@ -115,6 +115,19 @@ final class Life {
         .map(state::with);
   }
 
+  /** The same poll lost the job before, unseen, and each time that cost an attempt. */
+  Stream<State> offerAfterLosses(State state, Call.Poll poll, Offer offer, Span now) {
+    int used = state.live() == null ? offer.attempt() : state.live().tries().used();
+    return used + 1 >= offer.attempt()
+        ? Stream.of()
+        : offerUnseen(state, poll, now)
+            .flatMap(lost -> pass(lost, now))
+            .filter(back -> back.live() != null && back.live().tries().used() > used)
+            .flatMap(back ->
+                Stream.concat(
+                    offer(back, poll, offer, now), offerAfterLosses(back, poll, offer, now)));
+  }
+
   /** The job went to a poll whose caller never saw it. */
   Stream<State> offerUnseen(State state, Call.Poll poll, Span now) {
     Job job = state.live();

@@ -190,7 +190,14 @@ public final class Model {
       throw new Mismatch(exchange, "those are too many");
     }
     if (!own.isEmpty()) {
-      return plain(exchange, state -> life.offer(state, call, own.getFirst(), now));
+      Offer offer = own.getFirst();
+      boolean mayHaveLostIt = slots.mayHaveLostJobs(exchange);
+      return plain(
+          exchange,
+          state ->
+              Stream.concat(
+                  life.offer(state, call, offer, now),
+                  mayHaveLostIt ? life.offerAfterLosses(state, call, offer, now) : Stream.of()));
     }
     if (slots.mayHaveLostJobs(exchange)) {
       return orNothing(

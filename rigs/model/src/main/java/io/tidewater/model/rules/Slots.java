@@ -1,5 +1,7 @@
 package io.tidewater.model.rules;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
@@ -25,22 +27,25 @@ final class Slots {
   private static final long GIVE_BACK_NANOS = 10_000_000;
 
   /** A lease was open at most during {@code maybe}, and at least during {@code surely}. */
-  private record Slot(Exchange poll, Offer offer, Span granted, Span maybe, Span surely) {
+  private record Slot(Exchange poll, Offer offer, Span granted, Span maybe, Span surely, long runsOutBy) {
     String queue() {
       return offer.name().queue();
     }
   }
 
   private final List<Exchange> history;
-  private final boolean hasForwards;
+  private final Set<String> forwarded = new HashSet<>();
   private final Timeline timeline;
   private final Policies policies;
   private final Map<String, List<Exchange>> reports = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
 
   Slots(List<Exchange> exchanges, Timeline timeline, Policies policies) {
-    // A move goes straight to the shard, so the dispatcher hears of no end to that run.
-    hasForwards = exchanges.stream().anyMatch(each -> each.call() instanceof Call.Forward);
+    for (Exchange each : exchanges) {
+      if (each.call() instanceof Call.Forward forward) {
+        forwarded.add(forward.offer().token());
+      }
+    }
     history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
     this.timeline = timeline;
     this.policies = policies;
@@ -100,9 +105,15 @@ final class Slots {
   /** Whether another lease may have been open, and so may have been lost along with this one. */
   boolean mayHaveCompany(String token, Span open) {
     return hasUnseenLeases(open)
-        || hasForwards
         || slots.stream()
-            .anyMatch(slot -> !slot.offer.token().equals(token) && slot.maybe.overlaps(open));
+            .anyMatch(slot -> !slot.offer.token().equals(token) && seemsOpen(slot).overlaps(open));
+  }
+
+  /** A move goes straight to the shard, so the dispatcher hears of no end to that run. */
+  private Span seemsOpen(Slot slot) {
+    return forwarded.contains(slot.offer.token())
+        ? new Span(slot.granted.from(), slot.runsOutBy)
+        : slot.maybe;
   }
 
   /** The job of each lease with this order key that may be open, seen or not. */
@@ -296,6 +307,6 @@ final class Slots {
       }
     }
     Span maybe = new Span(granted.from(), Math.min(hasEnded, runsOut));
-    return new Slot(poll, offer, granted, maybe, new Span(granted.to(), mayEnd));
+    return new Slot(poll, offer, granted, maybe, new Span(granted.to(), mayEnd), runsOut);
   }
 }
