@@ -17,6 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Makes each call that the Node.js and Python clients have, through their {@code caller} programs.
  * Those read lines of {@code [NUMBER, VERB, FORM]}, and write {@code [NUMBER, RESULT]}.
+ *
+ * <p>{@code work} starts a worker that stops at its first job, whose handler runs until {@code end}.
+ * One that got no job gives {@code Unknown}, as it hangs up on a poll that may just have got one.
  */
 final class DriverCalls implements RealDoor.Calls, AutoCloseable {
   private final LossyLink link;
@@ -61,6 +64,12 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
               && filter.keys() == null
               && (sweep == Call.Sweep.PURGE || sweep == Call.Sweep.DELETE_DEAD) ->
           count(sweep == Call.Sweep.PURGE ? "purge" : "delete", HttpCalls.formOf(filter));
+      case Call.Poll call when call.taker() == Call.Taker.WORKER ->
+          new Answer.Offers(List.of(HttpCalls.offerOf(ask("work", HttpCalls.formOf(call)))));
+      case Call.Report call when call.offer().token().startsWith("worker ") -> {
+        ask("end", HttpCalls.formOf(call));
+        yield new Answer.Settled();
+      }
       default -> others.make(any);
     };
   }

@@ -1,5 +1,8 @@
 package io.tidewater.acceptance;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
@@ -68,8 +71,14 @@ final class HttpCalls implements RealDoor.Calls {
         .put("if_running", call.runAgain() ? "run_again" : null)
         .put("tenant", call.standing().tenant())
         .put("priority", call.standing().priority())
-        // SQS shows a job's headers, but not its ID.
-        .set("headers", object().put("id", call.name().id()));
+        .set("headers", JSON.valueToTree(headersOf(call)));
+  }
+
+  /** SQS shows a job's headers, but not its ID. */
+  static Map<String, String> headersOf(Call.Enqueue call) {
+    Map<String, String> headers = new HashMap<>(Cargo.headersOf(call.payload()));
+    headers.put("id", call.name().id());
+    return headers;
   }
 
   static ObjectNode formOf(Call.Filter filter) {
@@ -86,7 +95,7 @@ final class HttpCalls implements RealDoor.Calls {
     return new Answer.Jobs(job.has("id") ? List.of(viewOf(job)) : List.of());
   }
 
-  private static ObjectNode formOf(Call.Report call) {
+  static ObjectNode formOf(Call.Report call) {
     ObjectNode form = object().put("lease", call.offer().token());
     return switch (call.action()) {
       case COMPLETE ->
@@ -129,9 +138,8 @@ final class HttpCalls implements RealDoor.Calls {
     };
   }
 
-  private Answer poll(Call.Poll call) throws IOException, InterruptedException {
-    JsonNode form =
-        object()
+  static ObjectNode formOf(Call.Poll call) {
+    return object()
             .put("queue", call.queue())
             .put("max", call.max())
             .put("wait_ms", call.waitMillis())
@@ -140,22 +148,30 @@ final class HttpCalls implements RealDoor.Calls {
             .set(
                 "types",
                 call.type() == null ? JSON.nullNode() : JSON.createArrayNode().add(call.type()));
-    return new Answer.Offers(
-        send("POST", "leases", form)
-            .required("jobs")
-            .valueStream()
-            .map(job ->
-                new Answer.Offer(
+  }
+
+  private Answer poll(Call.Poll call) throws IOException, InterruptedException {
+    JsonNode jobs = send("POST", "leases", formOf(call)).required("jobs");
+    return new Answer.Offers(jobs.valueStream().map(HttpCalls::offerOf).toList());
+  }
+
+  static Answer.Offer offerOf(JsonNode job) {
+    return new Answer.Offer(
                     nameOf(job),
                     job.get("type").asString(),
-                    job.get("payload").asString(),
-                    job.get("attempt").asInt(),
-                    job.get("key").asString(),
+payloadOf(job), job.get("attempt").asInt(), job.has("key") ? job.get("key").asString() : null,
                     job.get("lease_ms").asLong(),
                     job.get("lease").asString(),
                     standingOf(job),
-                    job.has("sequence") ? job.get("sequence").asLong() : null))
-            .toList());
+                    job.has("sequence") ? job.get("sequence").asLong() : null);
+  }
+
+  private static String payloadOf(JsonNode job) {
+    return Cargo.checked(
+        job.get("payload").asString(),
+        job.path("headers")
+            .propertyStream()
+            .collect(Collectors.toMap(Map.Entry::getKey, header -> header.getValue().asString())));
   }
 
   private Answer bulk(Call.Bulk call) throws IOException, InterruptedException {
@@ -248,12 +264,13 @@ final class HttpCalls implements RealDoor.Calls {
     return new Answer.View(
         nameOf(job),
         job.get("type").asString(),
-        job.has("finished_at_ms") ? job.path("result").asString("") : job.get("payload").asString(),
+        job.has("finished_at_ms") ? job.path("result").asString("") : payloadOf(job),
         job.get("key").asString(),
         state,
         job.get("attempts").asInt(),
         job.path(time).asLong(0),
-        job.path("error").asString(""),
+        // What a handler throws is kept with its stack trace.
+        job.path("error").asString("").replaceFirst("(?s).*Error: (e\\d+).*", "$1"),
         standingOf(job),
         job.has("behind") ? nameOf(job, "behind") : null,
         job.has("worker") ? job.get("worker").asString() : null);

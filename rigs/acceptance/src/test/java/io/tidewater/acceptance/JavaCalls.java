@@ -1,5 +1,6 @@
 package io.tidewater.acceptance;
 
+import io.tidewater.model.history.Cargo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -66,6 +67,9 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
             .id(idOf(call.name()))
             .delay(Duration.ofMillis(call.delayMillis()))
             .priority(Objects.requireNonNull(Priority.ofWord(call.standing().priority())));
+    for (var header : Cargo.headersOf(call.payload()).entrySet()) {
+      job = job.header(header.getKey(), header.getValue());
+    }
     if (call.standing().tenant() != null) {
       job = job.tenant(call.standing().tenant());
     }
@@ -97,11 +101,9 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
     return new Answer.View(
         nameOf(view.job().queue(), view.job().id()),
         view.job().type(),
-        new String(
-            view.end() == null
-                ? view.job().payload()
-                : requireNonNullElse(view.end().result(), new byte[0]),
-            UTF_8),
+        view.end() == null
+            ? Cargo.checked(new String(view.job().payload(), UTF_8), view.job().headers())
+            : new String(requireNonNullElse(view.end().result(), new byte[0]), UTF_8),
         view.key().toString(),
         view.isBlocked() ? Answer.Shown.BLOCKED : Answer.Shown.valueOf(view.state().name()),
         view.attempts(),
@@ -118,7 +120,7 @@ record JavaCalls(Tidewater client, RealDoor.Calls others) implements RealDoor.Ca
     return OrderedId.whole(name.orderKey(), name.id());
   }
 
-  private static Name nameOf(String queue, String id) {
+  static Name nameOf(String queue, String id) {
     OrderedId ordered = OrderedId.parse(id);
     return ordered == null ? new Name(queue, id) : new Name(queue, ordered.name(), ordered.key());
   }

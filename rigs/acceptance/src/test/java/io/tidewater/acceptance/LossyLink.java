@@ -1,5 +1,6 @@
 package io.tidewater.acceptance;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class LossyLink implements AutoCloseable {
   static final long HOLDS_MILLIS_MAX = 1_000;
+  private static final Pattern HIDDEN_POLL = Pattern.compile("(?i)ReceiveMessage|Tidewater-Queues");
 
   private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -68,9 +70,9 @@ final class LossyLink implements AutoCloseable {
     byte[] bytes = new byte[1 << 16];
     boolean receives = false;
     for (int count; (count = in.read(bytes)) > 0; ) {
-      // An SDK would hide that it had lost a receive, and the model must know of every lease.
+      // An SDK or a worker would hide that it had lost a poll, and the model must know every lease.
       String text = new String(bytes, 0, count, ISO_8859_1);
-      receives = text.startsWith("POST") ? text.contains("ReceiveMessage") : receives;
+      receives = text.startsWith("POST") ? HIDDEN_POLL.matcher(text).find() : receives;
       switch (odds > 0 && !receives ? random.nextInt(odds) : -1) {
         case 0 -> {
           cuts.incrementAndGet();

@@ -41,7 +41,7 @@ class ScriptedInterfacesTest {
 
   /** All scripts share a node, whose statistics are never at rest. */
   private static final Set<String> LEFT_OUT =
-      Set.of("count-dead", "count-unfinished", "forward", "poll receive", "resize-limit");
+      Set.of("count-dead", "count-unfinished", "forward", "poll receive", "resize-limit", "work lease");
 
   private record Run(LossyLink link, CompletableFuture<List<Trial>> trials) {}
 
@@ -63,11 +63,11 @@ class ScriptedInterfacesTest {
             new LocalCluster.Settings(directory.resolve("two"))
                 .firstPort(port)
                 .serverFlags(List.of("--advertise", java.address())));
-
+    Tidewater client = open(Tidewater.connect(java.address()));
     play(
         "Java",
         java,
-        new JavaCalls(open(Tidewater.connect(java.address())), new HttpCalls(behind.http())));
+        new JavaWorkers(client, java, new JavaCalls(client, new HttpCalls(behind.http()))));
 
     LossyLink http = linkTo(node.getPort());
     play("HTTP", http, new HttpCalls("http://" + http.address()));
@@ -109,14 +109,14 @@ class ScriptedInterfacesTest {
 
   private void play(String door, LossyLink link, RealDoor.Calls calls) {
     // Only those two send every call over the link.
-    link.startLosing(calls instanceof HttpCalls || calls instanceof JavaCalls ? 100 : 25);
+    link.startLosing(calls instanceof HttpCalls || calls instanceof JavaWorkers ? 100 : 25);
     List<Player> players =
         LongStream.range(FIRST_SEED, FIRST_SEED + SCRIPTS)
             .mapToObj(seed -> new Player(scriptOf(seed, calls), new RealDoor(calls), door + seed))
             .toList();
     // A native connection that breaks can take deliveries with it, as in a restart.
     Call upset =
-        new Call.Disturb(calls instanceof JavaCalls ? Call.Upset.RESTART : Call.Upset.BUSY);
+        new Call.Disturb(calls instanceof JavaWorkers ? Call.Upset.RESTART : Call.Upset.BUSY);
     List<Exchange> always = List.of(new Exchange(-2, 0, Long.MAX_VALUE, upset, new Answer.Ok()));
     runs.put(
         door,
@@ -129,6 +129,7 @@ class ScriptedInterfacesTest {
 
   private static Script scriptOf(long seed, RealDoor.Calls calls) {
     boolean sqs = calls instanceof SqsCalls;
+    boolean hasWorkers = !sqs && !(calls instanceof HttpCalls);
     // A purge through SQS has no bound in time, so nothing may run beside it.
     // Its standard queues show no order keys.
     Script script =
@@ -137,11 +138,13 @@ class ScriptedInterfacesTest {
             name ->
                 !LEFT_OUT.contains(name)
                     && !Grammar.UPSETS.contains(name)
+                    && (hasWorkers || !name.startsWith("work"))
                     && !(sqs && name.matches(".* &|purge older|.* order")));
     return sqs
         ? Script.parse(
             script.toString().replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000"))
-        : script;
+        // A handler is not told the length of its lease.
+        : Script.parse(script.toString().replaceAll("(?m)^work", "$0 lease=2000"));
   }
 
   private LocalCluster.Node nodeWith(LocalCluster.Settings settings)

@@ -1,5 +1,8 @@
 package io.tidewater.acceptance;
 
+import software.amazon.awssdk.services.sqs.model.Message;
+import java.util.HashMap;
+import io.tidewater.model.history.Cargo;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.ALL;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.MESSAGE_GROUP_ID;
@@ -42,7 +45,7 @@ final class SqsCalls implements RealDoor.Calls {
                 && call.expiresInMillis() == null
                 && call.delayMillis() % 1_000 == 0 ->
             send(call);
-        case Call.Poll call when call.receive() -> receive(call);
+        case Call.Poll call when call.taker() == Call.Taker.RECEIVER -> receive(call);
         case Call.Report(var offer, var action, _, _) when action == Call.Action.COMPLETE -> {
           sqs.deleteMessage(
               to -> to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()));
@@ -75,13 +78,15 @@ final class SqsCalls implements RealDoor.Calls {
   private Answer send(Call.Enqueue call) {
     int cuts = link.cuts();
     Name name = call.name();
-    var id = MessageAttributeValue.builder().dataType("String").stringValue(name.id()).build();
+    Map<String, MessageAttributeValue> attributes = new HashMap<>();
+    HttpCalls.headersOf(call)
+        .forEach((key, text) -> attributes.put(key, MessageAttributeValue.builder().dataType("String").stringValue(text).build()));
     sqs.sendMessage(to ->
         to.queueUrl(urlOf(name.queue()))
             .messageDeduplicationId(name.id().substring(name.queue().length() + 1))
             .messageGroupId(call.type())
             .messageBody(call.payload())
-            .messageAttributes(Map.of("id", id))
+            .messageAttributes(attributes)
             .delaySeconds(secondsOf(call.delayMillis())));
     return new Answer.Accepted(cuts != link.cuts());
   }
@@ -95,24 +100,27 @@ final class SqsCalls implements RealDoor.Calls {
                     .maxNumberOfMessages(call.max())
                     .visibilityTimeout(secondsOf(leaseMillis))
                     .messageSystemAttributeNames(ALL)
-                    .messageAttributeNames("id"))
+                    .messageAttributeNames("All"))
             .messages()
             .stream()
-            .map(message ->
-                new Answer.Offer(
-                    new Name(
-                        call.queue(),
-                        Objects.requireNonNull(message.messageAttributes().get("id"))
-                            .stringValue()),
-                    Objects.requireNonNull(message.attributes().get(MESSAGE_GROUP_ID)),
-                    message.body(),
-                    Integer.parseInt(message.attributes().get(APPROXIMATE_RECEIVE_COUNT)),
-                    null,
-                    leaseMillis,
-                    message.receiptHandle(),
-                    null,
-                    null))
+            .map(message -> offerOf(message, call.queue(), leaseMillis))
             .toList());
+  }
+
+  private Answer.Offer offerOf(Message message, String queue, long leaseMillis) {
+    Map<String, String> headers = new HashMap<>();
+    message.messageAttributes().forEach((key, value) -> headers.put(key, value.stringValue()));
+    String group = Objects.requireNonNull(message.attributes().get(MESSAGE_GROUP_ID));
+    return new Answer.Offer(
+        new Name(queue, Objects.requireNonNull(headers.get("id"))),
+        group,
+        Cargo.checked(message.body(), headers),
+        Integer.parseInt(message.attributes().get(APPROXIMATE_RECEIVE_COUNT)),
+        null,
+        leaseMillis,
+        message.receiptHandle(),
+        null,
+        null);
   }
 
   private Answer extend(Answer.Offer offer, long millis) {

@@ -22,6 +22,9 @@ public sealed interface Answer {
    */
   record Accepted(boolean resent) implements Answer {}
 
+  /** Ok or stale, from a worker that does not say which. */
+  record Settled() implements Answer {}
+
   record Saved() implements Answer {}
 
   record Duplicate(@Nullable String type) implements Answer {}

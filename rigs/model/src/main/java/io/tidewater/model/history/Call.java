@@ -20,7 +20,6 @@ public sealed interface Call {
    * Answered by {@link Answer.Offers}.
    *
    * @param type null for all
-   * @param receive whether it is SQS's {@code ReceiveMessage}
    */
   record Poll(
       String queue,
@@ -29,7 +28,7 @@ public sealed interface Call {
       long waitMillis,
       @Nullable Long leaseMillis,
       @Nullable String worker,
-      boolean receive)
+      Taker taker)
       implements Call {}
 
   /** Answered by {@link Answer.Ok} or {@link Answer.Stale}. The text is an error, or a result. */
@@ -85,6 +84,15 @@ public sealed interface Call {
       @Nullable List<String> keys,
       long fromMillis,
       long toMillis) {}
+
+  /** Who takes a job. */
+  enum Taker {
+    POLLER,
+    /** SQS's {@code ReceiveMessage}. */
+    RECEIVER,
+    /** A client's worker, which takes one job and renews its lease. A report ends its handler. */
+    WORKER
+  }
 
   /** {@code BURY} is a permanent failure, and a {@code RELEASE} with a time is a snooze. */
   enum Action {

@@ -22,6 +22,8 @@ public record Exchange(int number, long startNanos, long endNanos, Call call, An
     return isUnknown()
         || answer.equals(predicted)
         || (duplicate && answer.equals(new Answer.Duplicate(null)))
+        || (answer instanceof Answer.Settled
+            && (predicted instanceof Answer.Ok || predicted instanceof Answer.Stale))
         || (answer instanceof Answer.Accepted && (duplicate || predicted instanceof Answer.Saved));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.model.rules;
 
+import io.tidewater.model.history.Call.Taker;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
@@ -61,7 +62,7 @@ final class Life {
     }
     if (job != null) {
       // A poll may hold the job for a moment and give it back, and the job has then started.
-      Lease brief = new Lease("", now, 0, false, job.tries());
+      Lease brief = new Lease("", now, 0, Taker.POLLER, job.tries());
       Job rerun = job.with(payload).with(Tries.none(due)).in(new Running(brief, now, false));
       boolean mayBeOut =
           job.phase() instanceof Waiting waiting
@@ -111,8 +112,21 @@ final class Life {
       return Stream.of();
     }
     Job keyed = offer.key() == null ? job : job.keyed(offer.key());
-    return arrive(start(keyed, poll, offer.token(), offer.leaseMillis(), now), now)
+    Job started = start(keyed, poll, offer.token(), offer.leaseMillis(), now);
+    return (poll.taker() == Taker.WORKER ? begin(started, offer, now) : arrive(started, now))
         .map(state::with);
+  }
+
+  /** A worker tells the cluster of a start, though an upset may lose that word. */
+  private Stream<Job> begin(Job started, Offer offer, Span now) {
+    Running run = (Running) started.phase();
+    Job job =
+        started.in(new Running(run.lease(), run.ends().orLater(slots.renewedUntil(offer)), false));
+    return Stream.concat(
+        Stream.of(job.with(job.tries().expiringFrom(null))),
+        timeline.isUpset(new Span(now.from(), timeline.doneBy(now.to())))
+            ? arrive(job, now)
+            : Stream.of());
   }
 
   /** The same poll lost the job before, unseen, and each time that cost an attempt. */
@@ -179,7 +193,7 @@ final class Life {
     Waiting waiting = (Waiting) job.phase();
     long earliest = now.orLater(waiting.since()).orLater(due(job, waiting)).from();
     Lease lease =
-        new Lease(token, new Span(earliest, now.to()), millis, poll.receive(), job.tries());
+        new Lease(token, new Span(earliest, now.to()), millis, poll.taker(), job.tries());
     return job.with(job.payload().leasedAs(token))
         .in(new Running(lease, lease.since().plus(millis), false));
   }
@@ -270,7 +284,7 @@ final class Life {
   // How runs and jobs end.
 
   private Stream<State> retry(State state, Job job, Running run, @Nullable Long asked, Span now) {
-    if (run.lease().receive()) {
+    if (run.lease().taker() == Taker.RECEIVER) {
       return Stream.of(
           state.with(hold(job, Hold.BACKOFF, now, now.plus(asked == null ? 0 : asked))));
     }
@@ -370,8 +384,18 @@ final class Life {
     if (!run.renewed() && timeline.has(Upset::losesDispatcher, young)) {
       next = Stream.concat(next, forget(job, run).map(state::with));
     }
+    if (run.lease().taker() == Taker.WORKER && run.lease().token().isEmpty()) {
+      next = Stream.concat(next, releaseUnseen(job, run).map(state::with));
+    }
     return Stream.concat(
         when(now.mayBeBy(ended), state), next.flatMap(each -> passLive(each, now)));
+  }
+
+  /** A worker that stops gives back what it has, perhaps after it has told of a start. */
+  private static Stream<Job> releaseUnseen(Job job, Running run) {
+    Job back = job.in(Waiting.from(run.lease().since()));
+    return Stream.concat(
+        Stream.of(back), when(!isOutdated(job, run), back.with(job.tries().expiringFrom(null))));
   }
 
   /** A lease that goes with its dispatcher before it is on record was as good as never given. */
@@ -390,7 +414,7 @@ final class Life {
     }
     Span open = new Span(run.lease().since().from(), now.to());
     boolean mayBeSpared =
-        !run.lease().receive()
+        run.lease().taker() != Taker.RECEIVER
             && (slots.mayHaveCompany(run.lease().token(), open) || timeline.isUpset(open));
     return Stream.concat(
         when(mayBeSpared, spared),

@@ -93,7 +93,12 @@ final class Order {
                 && each.precedes(later.poll))) {
       return order > 0;
     }
-    return (order == 0) == Objects.equals(earlier.offer.key(), later.offer.key())
+    String key = earlier.offer.key();
+    boolean tellsJobsApart =
+        key == null || later.offer.key() == null
+            ? order != 0 || earlier.offer.payload().equals(later.offer.payload())
+            : (order == 0) == key.equals(later.offer.key());
+    return tellsJobsApart
         && (order > 0 || !allPrecede(earlier.saved, later.saved))
         && (order < 0 || !allPrecede(later.saved, earlier.saved));
   }

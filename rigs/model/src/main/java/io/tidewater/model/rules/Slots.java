@@ -37,6 +37,7 @@ final class Slots {
   private final Set<String> forwarded = new HashSet<>();
   private final Timeline timeline;
   private final Policies policies;
+  private final Renewals renewals;
   private final Map<String, List<Exchange>> reports = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
 
@@ -49,6 +50,7 @@ final class Slots {
     history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
     this.timeline = timeline;
     this.policies = policies;
+    renewals = new Renewals(history, timeline);
     for (Exchange each : history) {
       if (each.call() instanceof Call.Report report) {
         reports.computeIfAbsent(report.offer().token(), _ -> new ArrayList<>()).add(each);
@@ -74,8 +76,16 @@ final class Slots {
 
   /** Null if its poll gave no name. */
   @Nullable String workerOf(Offer offer) {
-    Slot own = slots.stream().filter(slot -> slot.offer.equals(offer)).findAny().orElseThrow();
-    return ((Call.Poll) own.poll.call()).worker();
+    return ((Call.Poll) pollOf(offer).call()).worker();
+  }
+
+  /** When a worker's lease would run out. */
+  Span renewedUntil(Offer offer) {
+    return renewals.endOf(pollOf(offer), offer);
+  }
+
+  private Exchange pollOf(Offer offer) {
+    return slots.stream().filter(slot -> slot.offer.equals(offer)).findAny().orElseThrow().poll;
   }
 
   List<Exchange> reportsOn(String token) {
@@ -87,7 +97,7 @@ final class Slots {
     // SQS counts every receive, also one whose lease ran out while a recovering shard recorded it.
     return poll.isUnknown()
         || (poll.call() instanceof Call.Poll call
-            && call.receive()
+            && call.taker() != Call.Taker.POLLER
             && timeline.isUpset(timeline.of(poll)))
         || timeline.has(upset -> upset != Upset.BUSY, timeline.of(poll));
   }
@@ -292,11 +302,17 @@ final class Slots {
       }
     }
     long runsOut = 0;
+    boolean isRenewed = ((Call.Poll) poll.call()).taker() == Call.Taker.WORKER;
     for (Exchange grant : State.plus(extensions, poll)) {
       if (extensions.stream()
           .noneMatch(later -> later.answer() instanceof Answer.Ok && grant.precedes(later))) {
         Long asked = grant.call() instanceof Call.Report report ? report.millis() : null;
         Span ends = timeline.of(grant).plus(Objects.requireNonNullElse(asked, offer.leaseMillis()));
+        if (isRenewed) {
+          Span renewed = renewals.endOf(poll, offer);
+          long from = Math.min(renewed.from(), renewals.mayBeRefusedFrom(poll, offer));
+          ends = ends.orLater(new Span(from, renewed.to()));
+        }
         mayEnd = Math.min(mayEnd, ends.from());
         runsOut = Math.max(runsOut, timeline.doneBy(ends.to()));
       }

@@ -118,8 +118,7 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> end
   /** It was freed when a later job with its ID was last cancelled. */
   record Dead(Span since, @Nullable Span freed) implements Phase {}
 
-  /** A receive is a lease that was taken through SQS. */
-  record Lease(String token, Span since, long millis, boolean receive, Tries before) {}
+  record Lease(String token, Span since, long millis, Call.Taker taker, Tries before) {}
 
   State with(@Nullable Job job) {
     return new State(job, dead, heldUntil, ended);

@@ -67,6 +67,16 @@ final class Timeline {
     return upsets.stream().anyMatch(upset -> withRecovery(upset).overlaps(during));
   }
 
+  /** The first moment from then on at which the cluster is upset. */
+  long nextUpset(long fromMillis) {
+    return upsets.stream()
+        .map(this::withRecovery)
+        .filter(upset -> upset.to() >= fromMillis)
+        .mapToLong(upset -> Math.max(upset.from(), fromMillis))
+        .min()
+        .orElse(Span.NEVER);
+  }
+
   boolean has(Predicate<Upset> kind, Span during) {
     return upsets.stream()
         .anyMatch(

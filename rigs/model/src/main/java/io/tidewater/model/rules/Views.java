@@ -95,12 +95,17 @@ final class Views {
       case Running run -> {
         boolean mayBeYoung =
             !run.renewed() && now.from() <= timeline.doneBy(run.lease().since().to());
-
+        Span ends =
+            run.lease().taker() == Call.Taker.WORKER
+                ? new Span(
+                    Math.min(run.ends().from(), now.from()),
+                    Math.min(run.ends().to(), now.to() + run.lease().millis()))
+                : run.ends();
         yield switch (view.state()) {
           case LEASED ->
               (outdated || view.attempts() == used + 1)
-                  && run.ends().mayBeBy(at)
-                  && at.to() <= timeline.doneBy(run.ends().to());
+                  && ends.mayBeBy(at)
+                  && at.to() <= timeline.doneBy(ends.to());
           case DISPATCHED -> mayBeYoung && (outdated || view.attempts() == used);
           case WAITING, DELAYED, BLOCKED, DEAD, COMPLETED, CANCELLED -> false;
         };

@@ -82,6 +82,7 @@ public final class Grammar {
               new Option("expires", 20, TIMES),
               new Option("run-again", 35, ""),
               new Option("bytes", 15, "700 3000"),
+              new Option("headers", 10, "3000 9000"),
               BESIDE),
           new Verb(
               "poll",
@@ -93,6 +94,15 @@ public final class Grammar {
               new Option("lease", 40, TIMES),
               new Option("worker", 30, "v w"),
               new Option("receive", 10, ""),
+              BESIDE),
+          new Verb(
+              "work",
+              4,
+              QUEUE,
+              TYPE,
+              new Option("wait", 100, "30 200 1100"),
+              new Option("lease", 60, TIMES),
+              new Option("worker", 30, "v w"),
               BESIDE),
           new Verb("complete", 10, new Option("result", 50, "0 0 3000"), BACK, BESIDE),
           new Verb("fail", 14, new Option("in", 30, "0 " + TIMES), BACK, BESIDE),
@@ -188,8 +198,14 @@ public final class Grammar {
         || feature.endsWith(" order")
         || feature.endsWith(" result")
         || feature.endsWith(" await")
+        || feature.endsWith(" headers")
         || feature.startsWith("set-keep-")
         || feature.startsWith("set-key-concurrency");
+  }
+
+  /** Whether it came after the simulator's seeds that once failed, which must keep their scripts. */
+  public static boolean isRecent(String feature) {
+    return needsNewestFormat(feature) || feature.startsWith("work");
   }
 
   /** The script of this seed, among those that have only the allowed features. */
@@ -229,9 +245,12 @@ public final class Grammar {
   }
 
   private void addPrepared(Verb verb, List<Step> steps) {
-    String before = PREPARED_BY.get(verb.name);
+    String before = PREPARED_BY.get(verb.name.equals("work") ? "poll" : verb.name);
     if (before != null && allowed.test(before) && random.nextInt(3) > 0) {
-      VERBS.stream().filter(any -> any.name.equals(before)).forEach(any -> addPrepared(any, steps));
+      boolean works =
+          before.equals("poll") && allowed.test("work") && random.nextInt(4) < emphasisOf("work");
+      String name = works ? "work" : before;
+      VERBS.stream().filter(any -> any.name.equals(name)).forEach(any -> addPrepared(any, steps));
     }
     steps.add(drawStep(verb));
   }
@@ -254,7 +273,7 @@ public final class Grammar {
 
   /** So that without the newest features, a seed has the script that it had before them. */
   private boolean takesNoDraw(String feature) {
-    return needsNewestFormat(feature) && !allowed.test(feature);
+    return isRecent(feature) && !allowed.test(feature);
   }
 
   private int emphasisOf(String name) {

@@ -1,5 +1,9 @@
 package io.tidewater.model.script;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.tidewater.model.history.Cargo;
+import io.tidewater.model.history.Call.Taker;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
@@ -32,6 +36,7 @@ public final class Player {
   private final List<Exchange> history = new ArrayList<>();
   private final List<Offer> leases = new ArrayList<>();
   private final List<Offer> unreported = new ArrayList<>();
+  private final Set<Offer> ofWorkers = new HashSet<>();
   private final Map<String, Name> keysSeen = new LinkedHashMap<>();
   private volatile int skipBelow;
 
@@ -77,7 +82,16 @@ public final class Player {
                   ? DONE.thenApply(_ -> true)
                   : prepare(step).thenCompose(_ -> take(step, number)).thenApply(_ -> true));
     }
-    return done.thenCompose(_ -> allAnswered());
+    return done.thenCompose(_ -> allAnswered()).thenCompose(_ -> dismissWorkers());
+  }
+
+  /** They would renew their leases for ever. The history is over, and does not have these calls. */
+  private synchronized CompletableFuture<?> dismissWorkers() {
+    return CompletableFuture.allOf(
+        unreported.stream()
+            .filter(ofWorkers::contains)
+            .map(offer -> door.send(new Call.Report(offer, Action.RELEASE, null, "")))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** For a drawn script whose time is up. */
@@ -122,12 +136,12 @@ public final class Player {
           new Call.Enqueue(
               name,
               step.text("type", "t"),
-              "p" + number + ".".repeat((int) step.number("bytes", 0)),
+              Cargo.payload(number, (int) step.number("bytes", 0), (int) step.number("headers", 0)),
               step.number("delay", 0),
               step.number("expires"),
               step.has("run-again"),
               new Standing(step.text("tenant"), step.text("priority", "normal")));
-      case "poll" ->
+      case "poll", "work" ->
           new Call.Poll(
               queue,
               step.text("type"),
@@ -135,7 +149,9 @@ public final class Player {
               step.number("wait", 0),
               step.number("lease"),
               step.text("worker"),
-              step.has("receive"));
+              verb.equals("work")
+                  ? Taker.WORKER
+                  : step.has("receive") ? Taker.RECEIVER : Taker.POLLER);
       case "complete", "release" ->
           report(
               step,
@@ -189,6 +205,11 @@ public final class Player {
       return null;
     }
     Offer offer = among.get(index);
+    // All that a handler can do is to end, once.
+    if (ofWorkers.contains(offer)
+        && (action == Action.EXTEND || step.verb().equals("forward") || !unreported.contains(offer))) {
+      return null;
+    }
     if (action != Action.EXTEND) {
       unreported.remove(offer);
     }
@@ -265,6 +286,9 @@ public final class Player {
     } else if (answer instanceof Answer.Offers(var offers)) {
       leases.addAll(offers);
       unreported.addAll(offers);
+      if (((Call.Poll) call).taker() == Taker.WORKER) {
+        ofWorkers.addAll(offers);
+      }
       for (Offer offer : offers) {
         if (offer.key() != null) {
           keysSeen.put(offer.key(), offer.name());

@@ -1,5 +1,8 @@
 package io.tidewater.simulator.load;
 
+import java.util.function.BooleanSupplier;
+import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Answer;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Dialer;
 import io.tidewater.platform.Platform;
@@ -22,6 +25,7 @@ public final class Client implements Program {
   private final World world;
   private final Host<Client> host;
   private final ClientCore core;
+  private final NativeWorkers workers = new NativeWorkers(this);
 
   public Client(
       World world, Host<Client> host, Platform platform, List<String> seeds, long timeoutMillis) {
@@ -46,6 +50,11 @@ public final class Client implements Program {
 
   public ClientCore core() {
     return core;
+  }
+
+  /** Makes a call of the reference model. */
+  public CompletableFuture<Answer> send(Call call, BooleanSupplier hadFault) {
+    return NativeCalls.answerOf(call, workers.send(call), hadFault);
   }
 
   /** Runs the action after the wait, if this life lasts that long. */

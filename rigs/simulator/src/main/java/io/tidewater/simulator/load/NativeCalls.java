@@ -1,5 +1,7 @@
 package io.tidewater.simulator.load;
 
+import java.util.HashMap;
+import io.tidewater.model.history.Cargo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -46,16 +48,14 @@ public final class NativeCalls {
   /** The queue of the jobs that push a script's out of memory. */
   public static final String FILLER = "filler";
 
-  private static final String SUM = "sum";
   private static final String ALIAS = "alias";
 
   private NativeCalls() {}
 
   /** Unless there has been a fault, a call that gets no definite answer fails. */
-  public static CompletableFuture<Answer> send(
-      ClientCore core, Call call, BooleanSupplier hadFault) {
-    return send(core, call)
-        .handle((answer, thrown) -> {
+  static CompletableFuture<Answer> answerOf(
+      Call call, CompletableFuture<Answer> sent, BooleanSupplier hadFault) {
+    return sent.handle((answer, thrown) -> {
           Failure failure = thrown == null ? null : Failure.of(thrown);
           // A move says only whether its last try moved the job.
           boolean inDoubt =
@@ -93,7 +93,7 @@ public final class NativeCalls {
           core.move(
                   LeaseToken.parse(offer.token()),
                   copy.queue(),
-                  Map.of(SUM, sumOf(offer.payload()), ALIAS, copy.id()))
+                  headersOfCopy(offer, copy))
               .thenApply(moved -> moved ? new Answer.Ok() : new Answer.Stale());
       case Call.LookUp(Name name, long waitMillis) ->
           core.lookUp(name.queue(), idOf(name), null, waitMillis, Caller.PATIENT)
@@ -154,7 +154,7 @@ public final class NativeCalls {
                 call.type(),
                 call.delayMillis(),
                 0,
-                Map.of(SUM, sumOf(call.payload())),
+                Cargo.headersOf(call.payload()),
                 call.payload().getBytes(UTF_8))
             .withOptions(requireNonNullElse(call.expiresInMillis(), 0L), call.runAgain())
             .with(standingOf(call)),
@@ -177,19 +177,19 @@ public final class NativeCalls {
     return answer;
   }
 
-  private static Demand demandOf(Call.Poll call) {
+  static Demand demandOf(Call.Poll call) {
     return new Demand(
         call.queue(),
         call.type() == null ? List.of() : List.of(call.type()),
         call.max(),
         requireNonNullElse(call.leaseMillis(), 0L),
-        call.receive(),
+        call.taker() == Call.Taker.RECEIVER,
         call.worker() == null
             ? null
             : WorkerTag.ofPoller(call.queue(), call.worker(), "", call.max()));
   }
 
-  private static Outcome outcomeOf(Call.Report call) {
+  static Outcome outcomeOf(Call.Report call) {
     if (call.action() == Call.Action.COMPLETE) {
       return Outcome.of(LeaseToken.parse(call.offer().token()), Outcome.Action.COMPLETE)
           .withResult(call.text().isEmpty() ? null : call.text().getBytes(UTF_8));
@@ -251,7 +251,7 @@ public final class NativeCalls {
             .sum());
   }
 
-  private static Answer.Offer offerOf(Delivery delivery) {
+  static Answer.Offer offerOf(Delivery delivery) {
     Job job = delivery.job();
     LeaseToken lease = delivery.lease();
     return new Answer.Offer(
@@ -291,10 +291,8 @@ public final class NativeCalls {
             .toList());
   }
 
-  /** The model has no headers, so wrong ones show as a wrong payload. */
   private static String payloadOf(Job job) {
-    String text = new String(job.payload(), UTF_8);
-    return sumOf(text).equals(job.headers().get(SUM)) ? text : text + job.headers();
+    return Cargo.checked(new String(job.payload(), UTF_8), job.headers());
   }
 
   private static io.tidewater.protocol.@Nullable Standing standingOf(Call.Enqueue call) {
@@ -326,7 +324,9 @@ public final class NativeCalls {
     return OrderedId.whole(name.orderKey(), name.id());
   }
 
-  private static String sumOf(String payload) {
-    return Integer.toString(payload.hashCode());
+  private static Map<String, String> headersOfCopy(Answer.Offer offer, Name copy) {
+    Map<String, String> headers = new HashMap<>(Cargo.headersOf(offer.payload()));
+    headers.put(ALIAS, copy.id());
+    return headers;
   }
 }

@@ -110,7 +110,7 @@ final class Scripts implements Door {
         afterMillis,
         () -> {
           CompletableFuture<Answer> sent =
-              NativeCalls.send(client.core(), call, () -> upset() != null);
+              client.send(call, () -> upset() != null);
           client.when(
               sent,
               _ -> {
@@ -179,7 +179,7 @@ final class Scripts implements Door {
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
   private boolean allows(String feature) {
     return !Grammar.UPSETS.contains(feature)
-        && (scenario.hasNewestFeatures() || !Grammar.needsNewestFormat(feature))
+        && (scenario.hasNewestFeatures() || !Grammar.isRecent(feature))
         && !feature.equals("enqueue bytes");
   }
 

@@ -55,8 +55,12 @@ final class Nodes {
   }
 
   <T> CompletableFuture<T> call(Function<ClientCore, CompletableFuture<T>> call) {
-    CompletableFuture<ClientCore> turn = new CompletableFuture<>();
-    world.afterNanos(0, () -> client.execute(life -> turn.complete(life.core())));
+    return onClient(life -> call.apply(life.core()));
+  }
+
+  <T> CompletableFuture<T> onClient(Function<Client, CompletableFuture<T>> call) {
+    CompletableFuture<Client> turn = new CompletableFuture<>();
+    world.afterNanos(0, () -> client.execute(turn::complete));
     return turn.thenCompose(call);
   }
 

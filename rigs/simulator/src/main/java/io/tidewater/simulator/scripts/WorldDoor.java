@@ -90,7 +90,7 @@ public final class WorldDoor implements Door {
         lastUpset = lastUpset.thenCompose(_ -> sleep(0)).thenCompose(_ -> begin(upset));
         yield lastUpset.thenApply(_ -> new Answer.Ok());
       }
-      default -> nodes.call(core -> NativeCalls.send(core, call, () -> leadersChanged));
+      default -> nodes.onClient(client -> client.send(call, () -> leadersChanged));
     };
   }
 

@@ -232,7 +232,7 @@ class DeepLinesTest {
     assertThat(world.nowMillis())
         .as(() -> lines + " are left, and " + sendAll(List.of(new Call.Listing(false, ALL))))
         .isLessThan(600_000);
-    Call poll = new Call.Poll("q", null, max, 1_000, leaseMillis, null, false);
+    Call poll = new Call.Poll("q", null, max, 1_000, leaseMillis, null, Call.Taker.POLLER);
     return sendAll(List.of(poll)).getFirst() instanceof Answer.Offers(var offers)
         ? offers
         : List.of();
@@ -241,9 +241,9 @@ class DeepLinesTest {
   /** They leave in this order. */
   private List<Answer> sendAll(List<? extends Call> calls) {
     return await(
-        nodes.call(core -> {
+        nodes.onClient(client -> {
           List<CompletableFuture<Answer>> answers =
-              calls.stream().map(call -> NativeCalls.send(core, call, () -> true)).toList();
+              calls.stream().map(call -> client.send(call, () -> true)).toList();
           return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
               .thenApply(_ ->
                   IntStream.range(0, calls.size()).mapToObj(i -> answers.get(i).join()).toList());

@@ -44,7 +44,7 @@ class ScriptsTest {
     List<String> scripts =
         LongStream.range(0, 100)
             .mapToObj(seed ->
-                Grammar.draw(seed, feature -> !Grammar.needsNewestFormat(feature)).toString())
+                Grammar.draw(seed, feature -> !Grammar.isRecent(feature)).toString())
             .toList();
 
     assertThat(scripts.hashCode()).isEqualTo(1467320147);
