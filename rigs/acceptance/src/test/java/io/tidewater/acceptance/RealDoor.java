@@ -53,6 +53,11 @@ final class RealDoor implements Door {
   }
 
   @Override
+  public String queueSuffix() {
+    return calls instanceof SqsCalls sqs && sqs.isFifo() ? ".fifo" : "";
+  }
+
+  @Override
   public String idPrefixOf(String queue) {
     return calls instanceof SqsCalls ? queue + ":" : "";
   }

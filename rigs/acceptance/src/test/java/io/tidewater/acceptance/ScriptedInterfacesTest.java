@@ -41,7 +41,7 @@ class ScriptedInterfacesTest {
 
   /** All scripts share a node, whose statistics are never at rest. */
   private static final Set<String> LEFT_OUT =
-      Set.of("count-dead", "count-unfinished", "forward", "poll receive", "resize-limit", "work lease");
+      Set.of("count-dead", "count-unfinished", "forward", "poll receive", "resize-limit");
 
   private record Run(LossyLink link, CompletableFuture<List<Trial>> trials) {}
 
@@ -72,7 +72,9 @@ class ScriptedInterfacesTest {
     LossyLink http = linkTo(node.getPort());
     play("HTTP", http, new HttpCalls("http://" + http.address()));
     LossyLink sqs = linkTo(node.getPort());
-    play("SQS", sqs, new SqsCalls(sqs, direct));
+    play("SQS", sqs, new SqsCalls(sqs, /* fifo= */ false, direct));
+    LossyLink fifo = linkTo(node.getPort());
+    play("FIFO", fifo, new SqsCalls(fifo, /* fifo= */ true, direct));
     LossyLink js = linkTo(node.getPort());
     play("Node", js, open(new DriverCalls("node", directory.resolve("caller.mjs"), js, direct)));
     LossyLink python = linkTo(node.getPort());
@@ -90,7 +92,7 @@ class ScriptedInterfacesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HTTP", "SQS", "Java", "Node", "Python"})
+  @ValueSource(strings = {"HTTP", "SQS", "FIFO", "Java", "Node", "Python"})
   void theModelAllowsEveryAnswer(String door) throws Exception {
     Run run = Objects.requireNonNull(runs.get(door));
     List<Trial> trials = run.trials.get();
@@ -128,23 +130,34 @@ class ScriptedInterfacesTest {
   }
 
   private static Script scriptOf(long seed, RealDoor.Calls calls) {
-    boolean sqs = calls instanceof SqsCalls;
-    boolean hasWorkers = !sqs && !(calls instanceof HttpCalls);
-    // A purge through SQS has no bound in time, so nothing may run beside it.
-    // Its standard queues show no order keys.
-    Script script =
-        Grammar.draw(
+    return Script.parse(
+        switch (calls) {
+          case HttpCalls _ -> drawWithout("work.*", seed);
+          // All messages of a FIFO queue have one type, and an order key.
+          case SqsCalls sqs when sqs.isFifo() ->
+              sqsScriptWithout(".* (queue|type|run-again)", seed)
+                  .replaceAll("(?m)^enqueue", "$0 type=default")
+                  .replaceAll("(?m)^(enqueue|look|cancel)(?!.* order=)", "$0 order=k")
+                  .replaceFirst("\n", "\nset-remember to=" + SqsCalls.FIFO_REMEMBERS_MILLIS + "\n");
+          // A standard queue shows no order keys.
+          case SqsCalls _ -> sqsScriptWithout(".* order", seed);
+          // A handler is not told the length of its lease.
+          default -> drawWithout("work lease", seed).replaceAll("(?m)^work", "$0 lease=2000");
+        });
+  }
+
+  /** A purge through SQS has no bound in time, so nothing may run beside it. */
+  private static String sqsScriptWithout(String pattern, long seed) {
+    return drawWithout("work.*|.* &|purge older|" + pattern, seed)
+        .replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000");
+  }
+
+  private static String drawWithout(String pattern, long seed) {
+    return Grammar.draw(
             seed,
             name ->
-                !LEFT_OUT.contains(name)
-                    && !Grammar.UPSETS.contains(name)
-                    && (hasWorkers || !name.startsWith("work"))
-                    && !(sqs && name.matches(".* &|purge older|.* order")));
-    return sqs
-        ? Script.parse(
-            script.toString().replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000"))
-        // A handler is not told the length of its lease.
-        : Script.parse(script.toString().replaceAll("(?m)^work", "$0 lease=2000"));
+                !LEFT_OUT.contains(name) && !Grammar.UPSETS.contains(name) && !name.matches(pattern))
+        .toString();
   }
 
   private LocalCluster.Node nodeWith(LocalCluster.Settings settings)

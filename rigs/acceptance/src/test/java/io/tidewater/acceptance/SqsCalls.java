@@ -1,11 +1,13 @@
 package io.tidewater.acceptance;
 
+import java.util.List;
 import software.amazon.awssdk.services.sqs.model.Message;
 import java.util.HashMap;
 import io.tidewater.model.history.Cargo;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.ALL;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.MESSAGE_GROUP_ID;
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.SEQUENCE_NUMBER;
 
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
@@ -24,15 +26,24 @@ import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
  * Makes with the AWS SDK each call that SQS has. A script's IDs must start with their queue's name.
  */
 final class SqsCalls implements RealDoor.Calls {
+  /** A FIFO queue's script starts by setting this {@code remember_ms}, which creates the queue. */
+  static final long FIFO_REMEMBERS_MILLIS = 300_000;
+
   private final LossyLink link;
+  private final boolean fifo;
   private final RealDoor.Calls others;
   private final SqsClient sqs;
 
-  SqsCalls(LossyLink link, RealDoor.Calls others) {
+  SqsCalls(LossyLink link, boolean fifo, RealDoor.Calls others) {
+ this.fifo = fifo;
     this.link = link;
     this.others = others;
     sqs =
         SqsClients.of("http://" + link.address(), "any", "any", UrlConnectionHttpClient.builder());
+  }
+
+  boolean isFifo() {
+    return fifo;
   }
 
   @Override
@@ -43,10 +54,12 @@ final class SqsCalls implements RealDoor.Calls {
             when !call.runAgain()
                 && call.standing().equals(Standing.NONE)
                 && call.expiresInMillis() == null
-                && call.delayMillis() % 1_000 == 0 ->
+                && (fifo ? call.delayMillis() : call.delayMillis() % 1_000) == 0 ->
             send(call);
+        case Call.SetPolicy call when List.of(FIFO_REMEMBERS_MILLIS).equals(call.value()) ->
+            create(call.queue());
         case Call.Poll call when call.taker() == Call.Taker.RECEIVER -> receive(call);
-        case Call.Report(var offer, var action, _, _) when action == Call.Action.COMPLETE -> {
+        case Call.Report(var offer, var action, _, String result) when action == Call.Action.COMPLETE && result.isEmpty() -> {
           sqs.deleteMessage(
               to -> to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()));
           yield new Answer.Ok();
@@ -75,6 +88,20 @@ final class SqsCalls implements RealDoor.Calls {
     }
   }
 
+  /** No send works without it, so it is repeated until it is known to be done. */
+  private Answer create(String queue) {
+    int cuts = link.cuts();
+    try {
+      sqs.createQueue(as -> as.queueName(queue));
+      return new Answer.Ok();
+    } catch (SdkClientException e) {
+      if (cuts == link.cuts()) {
+        throw e;
+      }
+      return create(queue);
+    }
+  }
+
   private Answer send(Call.Enqueue call) {
     int cuts = link.cuts();
     Name name = call.name();
@@ -84,7 +111,7 @@ final class SqsCalls implements RealDoor.Calls {
     sqs.sendMessage(to ->
         to.queueUrl(urlOf(name.queue()))
             .messageDeduplicationId(name.id().substring(name.queue().length() + 1))
-            .messageGroupId(call.type())
+            .messageGroupId(fifo ? name.orderKey() : call.type())
             .messageBody(call.payload())
             .messageAttributes(attributes)
             .delaySeconds(secondsOf(call.delayMillis())));
@@ -112,15 +139,15 @@ final class SqsCalls implements RealDoor.Calls {
     message.messageAttributes().forEach((key, value) -> headers.put(key, value.stringValue()));
     String group = Objects.requireNonNull(message.attributes().get(MESSAGE_GROUP_ID));
     return new Answer.Offer(
-        new Name(queue, Objects.requireNonNull(headers.get("id"))),
-        group,
+        new Name(queue, Objects.requireNonNull(headers.get("id")), fifo ? group : null),
+        fifo ? "default" : group,
         Cargo.checked(message.body(), headers),
         Integer.parseInt(message.attributes().get(APPROXIMATE_RECEIVE_COUNT)),
         null,
         leaseMillis,
         message.receiptHandle(),
         null,
-        null);
+        fifo ? Long.valueOf(message.attributes().get(SEQUENCE_NUMBER)) : null);
   }
 
   private Answer extend(Answer.Offer offer, long millis) {

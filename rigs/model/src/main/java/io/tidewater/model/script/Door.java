@@ -20,6 +20,11 @@ public interface Door {
   /** For how long after an unknown answer the call may still take effect. */
   long lateMillis();
 
+  /** What the names of queues must end with. */
+  default String queueSuffix() {
+    return "";
+  }
+
   /** What the IDs of this queue must start with. */
   default String idPrefixOf(String queue) {
     return "";

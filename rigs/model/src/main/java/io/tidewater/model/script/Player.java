@@ -129,7 +129,7 @@ public final class Player {
   /** Null if the step calls nothing, as when it needs a lease or a key and there is none. */
   private synchronized @Nullable Call callOf(Step step, int number) {
     String verb = step.verb();
-    String queue = prefix + step.text("queue", "q");
+    String queue = prefix + step.text("queue", "q") + door.queueSuffix();
     Name name = new Name(queue, nameOf(queue, step.text("id", "a")).id(), step.text("order"));
     return switch (verb) {
       case "enqueue" ->
