@@ -43,6 +43,7 @@ public final class Model {
   private final Views views;
   private final LookUps lookUps;
   private final Order order;
+  private final Priorities priorities;
   private final Consumer<Meeting> meetings;
   private final Map<Name, Possibilities> ids = new LinkedHashMap<>();
   private final Map<Integer, List<Name>> concerned = new HashMap<>();
@@ -56,6 +57,7 @@ public final class Model {
     views = new Views(timeline);
     lookUps = new LookUps(timeline, views, slots);
     order = new Order(history, timeline, policies, slots, ids);
+    priorities = new Priorities(history, timeline, ids);
     for (Name name : history.stream().flatMap(Model::namesIn).distinct().toList()) {
       ids.put(name, new Possibilities(new Life(name.queue(), timeline, policies, slots), timeline));
     }
@@ -262,6 +264,7 @@ public final class Model {
     }
     slots.check(exchange);
     order.check(exchange);
+    priorities.check(exchange);
   }
 
   private void meet(Name name, Exchange exchange, List<State> before) {
