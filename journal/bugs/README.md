@@ -79,6 +79,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An extension cut a long lease short once its dispatcher had died](extend-shortens-after-failover.md)
 - [One failed read destroyed intact jobs](failed-read-erases-jobs.md)
 - [After an accepted loss, a replica that was merely far behind is set aside](far-behind-replica-diverges.md)
+- [A node that started with its clock ahead dropped its finished jobs](fast-clock-drops-finished-jobs.md)
 - [Requests that were answered 403 had taken effect](forbidden-yet-done.md)
 - [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
 - [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)

@@ -5,6 +5,11 @@ public interface Clock {
   /** Milliseconds since 1970, for due times and recorded deadlines. It may jump. */
   long wallMillis();
 
+  /** The same, or 0 while the machine's clock is unchecked. Only this may make stored data expire. */
+  default long passedMillis() {
+    return wallMillis();
+  }
+
   /** Nanoseconds from an arbitrary origin, for timeouts. It never goes back. */
   long monotonicNanos();
 

@@ -59,7 +59,7 @@ public final class ClusterClock implements Clock {
   /** What most machines last showed. However small its steps, this one is followed only so far. */
   private Reading anchor;
 
-  private boolean agreed;
+  private volatile boolean agreed;
   private boolean outvoted;
   private boolean askAgain;
   private boolean warned;
@@ -87,6 +87,11 @@ public final class ClusterClock implements Clock {
     long time = monotonicMillis() + offsetMillis;
     long shown = machine.wallMillis();
     return Math.abs(shown - time) <= ROUNDING_MILLIS ? shown : time;
+  }
+
+  @Override
+  public long passedMillis() {
+    return agreed ? wallMillis() : 0;
   }
 
   @Override

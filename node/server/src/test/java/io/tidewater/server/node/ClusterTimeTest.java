@@ -1,5 +1,17 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.SlowStart;
+import io.tidewater.protocol.Horizon;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.log.store.entry.FenceTable;
+import io.tidewater.log.store.entry.Fence;
+import io.tidewater.server.rehearsal.HostedNode;
+import io.tidewater.control.ClusterClock;
+import java.util.ArrayList;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Policy;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -60,6 +72,47 @@ class ClusterTimeTest {
     cluster.host(2).start();
     cluster.world.runFor(1_200);
     assertTimeIsOffBy(0, 1, 2);
+  }
+
+  @Test
+  void aNodeThatStartsWithItsClockAheadKeepsItsFinishedJobs() {
+    var keep = new PolicyChange(Policy.EMPTY.withKeepFinished(HOUR / 2), List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "*"), keep));
+    cluster.enqueue("job");
+    cluster.cancel(SmallCluster.QUEUE, "job");
+    cluster.spillAll();
+
+    for (Host<?> host : cluster.hosts) {
+      host.crash();
+      host.jumpWallClock(HOUR);
+      host.start();
+      cluster.world.runFor(3_000);
+      host.jumpWallClock(-HOUR);
+      cluster.awaitReady();
+    }
+
+    assertThat(cluster.lookUp("job")).hasSize(1);
+  }
+
+  @Test
+  void andItsRecordOfWhenASlowRateLastStartedAJob() {
+    var start = new SlowStart(1, Host.EPOCH_MILLIS, Host.EPOCH_MILLIS + HOUR / 2, 1);
+    List<Fence> kept = new ArrayList<>();
+    Host<HostedNode> host =
+        cluster.world.addHost(
+            4,
+            platform -> {
+              FenceTable table = new FenceTable(new ClusterClock(platform));
+              table.apply(
+                  List.of(
+                      new Fence("q", new Epoch(1, 1, 1, null), 0, Horizon.NONE, 0, 0, null, null, List.of(start))));
+              kept.addAll(table.all());
+              return HostedNode.on(platform);
+            });
+    host.jumpWallClock(HOUR);
+    host.start();
+
+    assertThat(kept).flatMap(Fence::starts).containsExactly(start);
   }
 
   @Test

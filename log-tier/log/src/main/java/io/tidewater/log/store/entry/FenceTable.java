@@ -64,7 +64,7 @@ public final class FenceTable {
 
   /** Forgets what no longer matters, and returns one for each queue, without starts. */
   public List<Fence> current() {
-    long now = clock.wallMillis();
+    long now = clock.passedMillis();
     for (Long2ObjectHashMap<SlowStart> ofQueue : starts.values()) {
       ofQueue.values().removeIf(start -> now - start.untilMillis() > STARTS_KEPT_MILLIS);
     }

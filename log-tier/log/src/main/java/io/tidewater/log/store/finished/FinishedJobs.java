@@ -219,7 +219,7 @@ public final class FinishedJobs {
 
   private void drop(List<FinishedTable> going) {
     retire(going, null);
-    long now = clock.wallMillis();
+    long now = clock.passedMillis();
     for (FinishedTable table : going) {
       gate.run(Pool.MAINTENANCE, () -> table.countKeptAt(now), this::countDropped);
     }
@@ -283,7 +283,7 @@ public final class FinishedJobs {
   }
 
   private void tidy() {
-    long now = clock.wallMillis();
+    long now = clock.passedMillis();
     List<FinishedTable> expired =
         tables.stream().filter(table -> table.row().expiry().allMillis() <= now).toList();
     retire(expired, null);
@@ -302,7 +302,7 @@ public final class FinishedJobs {
     List<FinishedTable> deleted = List.copyOf(garbage);
     var write =
         new TableWrite(index, keys, nextTable++, merged, batches, deleted, List.copyOf(orphans));
-    long now = clock.wallMillis();
+    long now = clock.passedMillis();
     long ownThrough = lastHash;
     boolean mayWrite = budget.hasRoom() || batches.isEmpty();
     writing = write;
