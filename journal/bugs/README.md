@@ -210,6 +210,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A replica that was replaying its log said that it lacked records in it](replaying-peer-disowns-records.md)
 - [The end of an older run restarted a new payload's expiry](rerun-restarts-expiry.md)
 - [Three fixes need cluster format 4](reruns-below-format-4.md)
+- [A leader stopped on an exception, in a type with tenants](rescan-leaves-stale-turn.md)
 - [A late first try brought back a cancelled job](resend-revives-cancelled-job.md)
 - [A Node.js or Python resend put an old payload back](resend-undoes-newer-payload.md)
 - [An expiry that was sent again took effect again](resent-expiry.md)

@@ -30,8 +30,14 @@ final class ResidentTurns {
   private final TreeSet<Place> due = new TreeSet<>();
   private final TreeSet<Place> later = new TreeSet<>(BY_TIME);
 
+  /** A rescan adds jobs that it has already. */
   void add(JobRef job) {
-    (job.status() == null ? due : later).add(Place.of(job));
+    Place place = Place.of(job);
+    if (place.isPlain()) {
+      due.add(place);
+    } else if (!due.contains(place)) {
+      later.add(place);
+    }
   }
 
   boolean remove(JobRef job) {
