@@ -27,7 +27,7 @@ function work({ queue, types, wait_ms, lease_ms, worker: name }) {
     const handler = async (job) => {
       const closed = worker.close();
       const lease = `worker ${endings.size}`;
-      answer({ ...pick(job), payload: job.text, order_key: job.orderKey, lease, lease_ms });
+      answer([{ ...pick(job), payload: job.text, order_key: job.orderKey, lease, lease_ms }]);
       const outcome = await new Promise((end) => {
         endings.set(lease, (form) => {
           end(form);
@@ -37,11 +37,20 @@ function work({ queue, types, wait_ms, lease_ms, worker: name }) {
       act(job, outcome);
     };
     const worker = client.work(types ? { [types[0]]: handler } : handler, { queue, name, slots: 1, leaseMs: lease_ms, graceMs: 3_600_000 });
-    setTimeout(() => worker.close().then(() => answer('Unknown'), fail), wait_ms);
+    setTimeout(() => worker.close().then(() => answer([]), fail), wait_ms);
   });
 }
 
-const pick = ({ id, queue, type, tenant, priority, headers, attempt, sequence }) => ({ id, queue, type, tenant, priority, headers, attempt, sequence });
+const pick = ({ id, queue, type, tenant, priority, headers, attempt, sequence }) => ({
+  id,
+  queue,
+  type,
+  tenant,
+  priority,
+  headers,
+  attempt,
+  sequence,
+});
 
 function act(job, { action, result, error, permanent, retry_in_ms }) {
   if (action === 'release') throw JobFailure.snooze(retry_in_ms ?? 0);

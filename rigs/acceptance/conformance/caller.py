@@ -44,12 +44,12 @@ def work(form: dict[str, Any]) -> object:
     threading.Thread(target=close).start()
     job = started.result()
     if job is None:
-        return "Unknown"
+        return []
     lease = f"worker {id(outcome)}"
     running[lease] = worker, outcome
     names = "id", "queue", "type", "tenant", "priority", "headers", "attempt", "order_key", "sequence"
     shown = {name: getattr(job, name) for name in names if getattr(job, name) is not None}
-    return shown | {"payload": job.text, "lease": lease, "lease_ms": form["lease_ms"]}
+    return [shown | {"payload": job.text, "lease": lease, "lease_ms": form["lease_ms"]}]
 
 
 def act(job: Job, form: dict[str, Any]) -> None:

@@ -5,7 +5,9 @@ public interface Clock {
   /** Milliseconds since 1970, for due times and recorded deadlines. It may jump. */
   long wallMillis();
 
-  /** The same, or 0 while the machine's clock is unchecked. Only this may make stored data expire. */
+  /**
+   * The same, or 0 while the machine's clock is unchecked. Only this may make stored data expire.
+   */
   default long passedMillis() {
     return wallMillis();
   }

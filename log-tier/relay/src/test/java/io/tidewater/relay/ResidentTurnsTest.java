@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 class ResidentTurnsTest {
   @Test
   void aDueJobThatARescanAddsAgainHasNoTurnOnceItIsTaken() {
-    var job = new JobRef(1, 2, new TypeName("q", "t"), 10, 100, Status.ifDelayed(100, 200), 0, 0, 7L, null);
+    var job =
+        new JobRef(
+            1, 2, new TypeName("q", "t"), 10, 100, Status.ifDelayed(100, 200), 0, 0, 7L, null);
     ResidentTurns turns = new ResidentTurns();
     turns.add(job);
     turns.advanceTo(300);

@@ -18,8 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
  * Makes each call that the Node.js and Python clients have, through their {@code caller} programs.
  * Those read lines of {@code [NUMBER, VERB, FORM]}, and write {@code [NUMBER, RESULT]}.
  *
- * <p>{@code work} starts a worker that stops at its first job, whose handler runs until {@code end}.
- * One that got no job gives {@code Unknown}, as it hangs up on a poll that may just have got one.
+ * <p>{@code work} starts a worker that stops at its first job, whose handler runs until {@code
+ * end}.
  */
 final class DriverCalls implements RealDoor.Calls, AutoCloseable {
   private final LossyLink link;
@@ -65,7 +65,8 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
               && (sweep == Call.Sweep.PURGE || sweep == Call.Sweep.DELETE_DEAD) ->
           count(sweep == Call.Sweep.PURGE ? "purge" : "delete", HttpCalls.formOf(filter));
       case Call.Poll call when call.taker() == Call.Taker.WORKER ->
-          new Answer.Offers(List.of(HttpCalls.offerOf(ask("work", HttpCalls.formOf(call)))));
+          new Answer.Offers(
+              ask("work", HttpCalls.formOf(call)).valueStream().map(HttpCalls::offerOf).toList());
       case Call.Report call when call.offer().token().startsWith("worker ") -> {
         ask("end", HttpCalls.formOf(call));
         yield new Answer.Settled();

@@ -1,10 +1,8 @@
 package io.tidewater.acceptance;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
 import java.io.IOException;
@@ -13,8 +11,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -140,14 +140,14 @@ final class HttpCalls implements RealDoor.Calls {
 
   static ObjectNode formOf(Call.Poll call) {
     return object()
-            .put("queue", call.queue())
-            .put("max", call.max())
-            .put("wait_ms", call.waitMillis())
-            .put("lease_ms", call.leaseMillis())
-            .put("worker", call.worker())
-            .set(
-                "types",
-                call.type() == null ? JSON.nullNode() : JSON.createArrayNode().add(call.type()));
+        .put("queue", call.queue())
+        .put("max", call.max())
+        .put("wait_ms", call.waitMillis())
+        .put("lease_ms", call.leaseMillis())
+        .put("worker", call.worker())
+        .set(
+            "types",
+            call.type() == null ? JSON.nullNode() : JSON.createArrayNode().add(call.type()));
   }
 
   private Answer poll(Call.Poll call) throws IOException, InterruptedException {
@@ -157,13 +157,15 @@ final class HttpCalls implements RealDoor.Calls {
 
   static Answer.Offer offerOf(JsonNode job) {
     return new Answer.Offer(
-                    nameOf(job),
-                    job.get("type").asString(),
-payloadOf(job), job.get("attempt").asInt(), job.has("key") ? job.get("key").asString() : null,
-                    job.get("lease_ms").asLong(),
-                    job.get("lease").asString(),
-                    standingOf(job),
-                    job.has("sequence") ? job.get("sequence").asLong() : null);
+        nameOf(job),
+        job.get("type").asString(),
+        payloadOf(job),
+        job.get("attempt").asInt(),
+        job.has("key") ? job.get("key").asString() : null,
+        job.get("lease_ms").asLong(),
+        job.get("lease").asString(),
+        standingOf(job),
+        job.has("sequence") ? job.get("sequence").asLong() : null);
   }
 
   private static String payloadOf(JsonNode job) {

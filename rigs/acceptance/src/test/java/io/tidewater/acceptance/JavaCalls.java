@@ -1,6 +1,5 @@
 package io.tidewater.acceptance;
 
-import io.tidewater.model.history.Cargo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
 import io.tidewater.protocol.JobKey;

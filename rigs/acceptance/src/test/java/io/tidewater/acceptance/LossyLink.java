@@ -1,6 +1,5 @@
 package io.tidewater.acceptance;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -10,10 +9,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 
 /**
  * A TCP proxy on loopback, for any protocol. It delays bytes, and cuts connections before or after
@@ -52,19 +54,25 @@ final class LossyLink implements AutoCloseable {
     return cuts.get();
   }
 
-  private boolean join(Socket client, int port) throws IOException, InterruptedException {
+  private boolean join(Socket client, int port)
+      throws IOException, InterruptedException, ExecutionException {
     try (client;
         Socket server = new Socket(InetAddress.getLoopbackAddress(), port)) {
       client.setTcpNoDelay(true);
       server.setTcpNoDelay(true);
       AtomicBoolean losesReply = new AtomicBoolean();
-      start(() -> carryReplies(server, client, losesReply));
-      carryRequests(client, server, losesReply);
+      Future<Boolean> replies = threads.submit(() -> carryReplies(server, client, losesReply));
+      if (carryRequests(client, server, losesReply)) {
+        // A worker ends a poll so, and awaits its answer.
+        server.shutdownOutput();
+        replies.get();
+      }
     }
     return true;
   }
 
-  private void carryRequests(Socket client, Socket server, AtomicBoolean losesReply)
+  /** False if it has cut the connection. */
+  private boolean carryRequests(Socket client, Socket server, AtomicBoolean losesReply)
       throws IOException, InterruptedException {
     InputStream in = client.getInputStream();
     byte[] bytes = new byte[1 << 16];
@@ -76,7 +84,7 @@ final class LossyLink implements AutoCloseable {
       switch (odds > 0 && !receives ? random.nextInt(odds) : -1) {
         case 0 -> {
           cuts.incrementAndGet();
-          return;
+          return false;
         }
         case 1 -> losesReply.set(true);
         case 2 -> {
@@ -89,13 +97,14 @@ final class LossyLink implements AutoCloseable {
           server.getOutputStream().write(rest);
           // The node would drop the request if it saw that its caller has gone.
           Thread.sleep(200);
-          return;
+          return false;
         }
         case 3, 4, 5, 6 -> Thread.sleep(random.nextLong(300));
         default -> {}
       }
       server.getOutputStream().write(bytes, 0, count);
     }
+    return true;
   }
 
   private boolean carryReplies(Socket server, Socket client, AtomicBoolean losesReply)

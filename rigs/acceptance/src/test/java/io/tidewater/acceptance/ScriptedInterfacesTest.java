@@ -156,7 +156,9 @@ class ScriptedInterfacesTest {
     return Grammar.draw(
             seed,
             name ->
-                !LEFT_OUT.contains(name) && !Grammar.UPSETS.contains(name) && !name.matches(pattern))
+                !LEFT_OUT.contains(name)
+                    && !Grammar.UPSETS.contains(name)
+                    && !name.matches(pattern))
         .toString();
   }
 

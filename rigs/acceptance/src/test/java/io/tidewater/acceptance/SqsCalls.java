@@ -1,9 +1,5 @@
 package io.tidewater.acceptance;
 
-import java.util.List;
-import software.amazon.awssdk.services.sqs.model.Message;
-import java.util.HashMap;
-import io.tidewater.model.history.Cargo;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.ALL;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.MESSAGE_GROUP_ID;
@@ -11,14 +7,18 @@ import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeNa
 
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
 
@@ -35,7 +35,7 @@ final class SqsCalls implements RealDoor.Calls {
   private final SqsClient sqs;
 
   SqsCalls(LossyLink link, boolean fifo, RealDoor.Calls others) {
- this.fifo = fifo;
+    this.fifo = fifo;
     this.link = link;
     this.others = others;
     sqs =
@@ -59,7 +59,8 @@ final class SqsCalls implements RealDoor.Calls {
         case Call.SetPolicy call when List.of(FIFO_REMEMBERS_MILLIS).equals(call.value()) ->
             create(call.queue());
         case Call.Poll call when call.taker() == Call.Taker.RECEIVER -> receive(call);
-        case Call.Report(var offer, var action, _, String result) when action == Call.Action.COMPLETE && result.isEmpty() -> {
+        case Call.Report(var offer, var action, _, String result)
+            when action == Call.Action.COMPLETE && result.isEmpty() -> {
           sqs.deleteMessage(
               to -> to.queueUrl(urlOf(offer.name().queue())).receiptHandle(offer.token()));
           yield new Answer.Ok();
@@ -107,7 +108,9 @@ final class SqsCalls implements RealDoor.Calls {
     Name name = call.name();
     Map<String, MessageAttributeValue> attributes = new HashMap<>();
     HttpCalls.headersOf(call)
-        .forEach((key, text) -> attributes.put(key, MessageAttributeValue.builder().dataType("String").stringValue(text).build()));
+        .forEach((key, text) ->
+            attributes.put(
+                key, MessageAttributeValue.builder().dataType("String").stringValue(text).build()));
     sqs.sendMessage(to ->
         to.queueUrl(urlOf(name.queue()))
             .messageDeduplicationId(name.id().substring(name.queue().length() + 1))

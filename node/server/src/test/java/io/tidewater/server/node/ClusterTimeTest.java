@@ -1,24 +1,24 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.SlowStart;
-import io.tidewater.protocol.Horizon;
-import io.tidewater.protocol.Epoch;
-import io.tidewater.log.store.entry.FenceTable;
-import io.tidewater.log.store.entry.Fence;
-import io.tidewater.server.rehearsal.HostedNode;
-import io.tidewater.control.ClusterClock;
-import java.util.ArrayList;
-import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Policy;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tidewater.control.ClusterClock;
+import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Horizon;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.SlowStart;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,7 +105,16 @@ class ClusterTimeTest {
               FenceTable table = new FenceTable(new ClusterClock(platform));
               table.apply(
                   List.of(
-                      new Fence("q", new Epoch(1, 1, 1, null), 0, Horizon.NONE, 0, 0, null, null, List.of(start))));
+                      new Fence(
+                          "q",
+                          new Epoch(1, 1, 1, null),
+                          0,
+                          Horizon.NONE,
+                          0,
+                          0,
+                          null,
+                          null,
+                          List.of(start))));
               kept.addAll(table.all());
               return HostedNode.on(platform);
             });

@@ -1,11 +1,11 @@
 package io.tidewater.model.rules;
 
-import io.tidewater.model.history.Call.Taker;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Call.Action;
 import io.tidewater.model.history.Call.Field;
+import io.tidewater.model.history.Call.Taker;
 import io.tidewater.model.history.Call.Upset;
 import io.tidewater.model.history.Exchange;
 import io.tidewater.model.history.Span;
@@ -192,8 +192,7 @@ final class Life {
   private static Job start(Job job, Call.Poll poll, String token, long millis, Span now) {
     Waiting waiting = (Waiting) job.phase();
     long earliest = now.orLater(waiting.since()).orLater(due(job, waiting)).from();
-    Lease lease =
-        new Lease(token, new Span(earliest, now.to()), millis, poll.taker(), job.tries());
+    Lease lease = new Lease(token, new Span(earliest, now.to()), millis, poll.taker(), job.tries());
     return job.with(job.payload().leasedAs(token))
         .in(new Running(lease, lease.since().plus(millis), false));
   }

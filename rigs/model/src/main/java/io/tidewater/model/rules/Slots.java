@@ -1,7 +1,5 @@
 package io.tidewater.model.rules;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
@@ -13,9 +11,11 @@ import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,7 +27,8 @@ final class Slots {
   private static final long GIVE_BACK_NANOS = 10_000_000;
 
   /** A lease was open at most during {@code maybe}, and at least during {@code surely}. */
-  private record Slot(Exchange poll, Offer offer, Span granted, Span maybe, Span surely, long runsOutBy) {
+  private record Slot(
+      Exchange poll, Offer offer, Span granted, Span maybe, Span surely, long runsOutBy) {
     String queue() {
       return offer.name().queue();
     }

@@ -203,7 +203,9 @@ public final class Grammar {
         || feature.startsWith("set-key-concurrency");
   }
 
-  /** Whether it came after the simulator's seeds that once failed, which must keep their scripts. */
+  /**
+   * Whether it came after the simulator's seeds that once failed, which must keep their scripts.
+   */
   public static boolean isRecent(String feature) {
     return needsNewestFormat(feature) || feature.startsWith("work");
   }

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +57,19 @@ public final class Pairs {
           .forEach(story::set);
       story.stream().forEach(one -> story.stream().forEach(other -> met.set(bitOf(one, other))));
     }
+  }
+
+  /** Whether the script has both features of a pair that has yet to meet. */
+  public synchronized boolean mayGainFrom(Script script) {
+    int[] own =
+        script.steps().stream()
+            .flatMap(Step::features)
+            .mapToInt(feature -> features.indexOf(lastWord(feature)))
+            .filter(index -> index >= 0)
+            .distinct()
+            .toArray();
+    return IntStream.of(own)
+        .anyMatch(one -> IntStream.of(own).anyMatch(other -> !met.get(bitOf(one, other))));
   }
 
   public int count() {

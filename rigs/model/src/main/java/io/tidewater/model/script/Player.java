@@ -1,13 +1,11 @@
 package io.tidewater.model.script;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.tidewater.model.history.Cargo;
-import io.tidewater.model.history.Call.Taker;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Call.Action;
+import io.tidewater.model.history.Call.Taker;
+import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Exchange;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
@@ -15,10 +13,12 @@ import io.tidewater.model.rules.Mismatch;
 import io.tidewater.model.rules.Model;
 import io.tidewater.model.rules.Undecided;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -207,7 +207,9 @@ public final class Player {
     Offer offer = among.get(index);
     // All that a handler can do is to end, once.
     if (ofWorkers.contains(offer)
-        && (action == Action.EXTEND || step.verb().equals("forward") || !unreported.contains(offer))) {
+        && (action == Action.EXTEND
+            || step.verb().equals("forward")
+            || !unreported.contains(offer))) {
       return null;
     }
     if (action != Action.EXTEND) {

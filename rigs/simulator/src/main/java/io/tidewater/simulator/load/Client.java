@@ -1,10 +1,9 @@
 package io.tidewater.simulator.load;
 
-import java.util.function.BooleanSupplier;
-import io.tidewater.model.history.Call;
-import io.tidewater.model.history.Answer;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Dialer;
+import io.tidewater.model.history.Answer;
+import io.tidewater.model.history.Call;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.simulator.cluster.Cluster;
@@ -14,6 +13,7 @@ import io.tidewater.world.World;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.tidewater.simulator.load;
 
-import java.util.HashMap;
-import io.tidewater.model.history.Cargo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +10,7 @@ import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
+import io.tidewater.model.history.Cargo;
 import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
 import io.tidewater.protocol.Delivery;
@@ -34,6 +33,7 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,25 +56,25 @@ public final class NativeCalls {
   static CompletableFuture<Answer> answerOf(
       Call call, CompletableFuture<Answer> sent, BooleanSupplier hadFault) {
     return sent.handle((answer, thrown) -> {
-          Failure failure = thrown == null ? null : Failure.of(thrown);
-          // A move says only whether its last try moved the job.
-          boolean inDoubt =
-              failure != null
-                  ? failure.mayBeDone() || failure.code().equals(Failure.UNAVAILABLE)
-                  : call instanceof Call.Forward && answer instanceof Answer.Stale;
-          if (inDoubt && hadFault.getAsBoolean()) {
-            return new Answer.Unknown();
-          }
-          if (failure != null && failure.code().equals(Failure.QUOTA_EXHAUSTED)) {
-            return inDoubt || !(call instanceof Call.Enqueue)
-                ? new Answer.Unknown()
-                : new Answer.NoRoom();
-          }
-          if (thrown != null) {
-            throw new CompletionException(thrown);
-          }
-          return answer;
-        });
+      Failure failure = thrown == null ? null : Failure.of(thrown);
+      // A move says only whether its last try moved the job.
+      boolean inDoubt =
+          failure != null
+              ? failure.mayBeDone() || failure.code().equals(Failure.UNAVAILABLE)
+              : call instanceof Call.Forward && answer instanceof Answer.Stale;
+      if (inDoubt && hadFault.getAsBoolean()) {
+        return new Answer.Unknown();
+      }
+      if (failure != null && failure.code().equals(Failure.QUOTA_EXHAUSTED)) {
+        return inDoubt || !(call instanceof Call.Enqueue)
+            ? new Answer.Unknown()
+            : new Answer.NoRoom();
+      }
+      if (thrown != null) {
+        throw new CompletionException(thrown);
+      }
+      return answer;
+    });
   }
 
   public static CompletableFuture<Answer> send(ClientCore core, Call any) {
@@ -90,10 +90,7 @@ public final class NativeCalls {
               .thenApply(
                   status -> status == Outcome.Status.OK ? new Answer.Ok() : new Answer.Stale());
       case Call.Forward(var offer, Name copy) ->
-          core.move(
-                  LeaseToken.parse(offer.token()),
-                  copy.queue(),
-                  headersOfCopy(offer, copy))
+          core.move(LeaseToken.parse(offer.token()), copy.queue(), headersOfCopy(offer, copy))
               .thenApply(moved -> moved ? new Answer.Ok() : new Answer.Stale());
       case Call.LookUp(Name name, long waitMillis) ->
           core.lookUp(name.queue(), idOf(name), null, waitMillis, Caller.PATIENT)

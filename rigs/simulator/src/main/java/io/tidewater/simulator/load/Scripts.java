@@ -109,8 +109,7 @@ final class Scripts implements Door {
     client.after(
         afterMillis,
         () -> {
-          CompletableFuture<Answer> sent =
-              client.send(call, () -> upset() != null);
+          CompletableFuture<Answer> sent = client.send(call, () -> upset() != null);
           client.when(
               sent,
               _ -> {

@@ -28,6 +28,9 @@ import picocli.CommandLine.Option;
     description =
         "Plays scripts on real nodes. Exit 0 if the model allows every answer, and every pair of features met.")
 public final class ScriptsMain implements Callable<Integer> {
+  /** After so many, a quick run passes over the scripts in which no new pair can meet. */
+  private static final int QUICK_SCRIPTS_MIN = 500;
+
   @Option(names = "--seed", description = "That of the first script. Default: a fresh one.")
   private long first = ThreadLocalRandom.current().nextLong(1L << 40);
 
@@ -79,6 +82,7 @@ public final class ScriptsMain implements Callable<Integer> {
     ConcurrentSkipListMap<Long, Trial> failed = new ConcurrentSkipListMap<>();
     AtomicLong cutShort = new AtomicLong();
     AtomicLong drawn = new AtomicLong();
+    AtomicLong played = new AtomicLong();
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
         .forEach(_ -> {
@@ -86,7 +90,12 @@ public final class ScriptsMain implements Callable<Integer> {
               failed.size() < failuresMax
                   && !(quick && pairs.unmet().isEmpty())
                   && (n = drawn.getAndIncrement()) < count; ) {
-            Trial trial = play(Grammar.draw(first + n, this::allows));
+            Script script = Grammar.draw(first + n, this::allows);
+            if (quick && n >= QUICK_SCRIPTS_MIN && !pairs.mayGainFrom(script)) {
+              continue;
+            }
+            Trial trial = play(script);
+            played.incrementAndGet();
             pairs.add(trial);
             cutShort.addAndGet(trial.judgedToEnd() || trial.failure() != null ? 0 : 1);
             if (trial.failure() != null) {
@@ -102,7 +111,7 @@ public final class ScriptsMain implements Callable<Integer> {
     }
     System.out.printf(
         "%d scripts from seed %d, %d failed, %d judged only in part, %d of %d pairs met, in %d s%n",
-        Math.min(count, drawn.get()),
+        played.get(),
         first,
         failed.size(),
         cutShort.get(),
@@ -110,7 +119,7 @@ public final class ScriptsMain implements Callable<Integer> {
         pairs.count(),
         (System.nanoTime() - startNanos) / 1_000_000_000);
     return failed.isEmpty()
-        && cutShort.get() <= 1 + drawn.get() / 100
+        && cutShort.get() <= 1 + played.get() / 100
         && (anyPairs || unmet.isEmpty());
   }
 

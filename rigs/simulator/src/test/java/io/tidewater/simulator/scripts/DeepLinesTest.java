@@ -12,7 +12,6 @@ import io.tidewater.model.history.Name;
 import io.tidewater.model.history.Standing;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.simulator.load.NativeCalls;
 import io.tidewater.world.World;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

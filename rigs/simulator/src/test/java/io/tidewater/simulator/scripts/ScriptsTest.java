@@ -43,8 +43,7 @@ class ScriptsTest {
   void withoutTheNewestFeaturesASeedKeepsItsScript() {
     List<String> scripts =
         LongStream.range(0, 100)
-            .mapToObj(seed ->
-                Grammar.draw(seed, feature -> !Grammar.isRecent(feature)).toString())
+            .mapToObj(seed -> Grammar.draw(seed, feature -> !Grammar.isRecent(feature)).toString())
             .toList();
 
     assertThat(scripts.hashCode()).isEqualTo(1467320147);
