@@ -36,8 +36,8 @@ final class JavaWorkers implements RealDoor.Calls {
   public Answer make(Call any) throws IOException, InterruptedException {
     return switch (any) {
       case Call.Poll call when call.taker() == Call.Taker.WORKER -> work(call);
-      case Call.Report call when running.remove(call.offer()) instanceof Shift shift ->
-          shift.end(call);
+      case Call.Report call when running.containsKey(call.offer()) ->
+          Objects.requireNonNull(running.remove(call.offer())).end(call);
       default -> others.make(any);
     };
   }

@@ -95,7 +95,7 @@ final class Order {
     }
     String key = earlier.offer.key();
     boolean tellsJobsApart =
-        key == null || later.offer.key() == null
+        (key == null || later.offer.key() == null)
             ? order != 0 || earlier.offer.payload().equals(later.offer.payload())
             : (order == 0) == key.equals(later.offer.key());
     return tellsJobsApart

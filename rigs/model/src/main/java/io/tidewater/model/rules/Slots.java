@@ -186,14 +186,20 @@ final class Slots {
                 && slot.maybe.to() - slot.maybe.from() > 1_000);
   }
 
-  /** Polls that have waited side by side are a pool, which keeps slots free for its other types. */
+  /** Polls or workers side by side are a pool, which keeps slots free for its other types. */
   private boolean mayKeepPollForOthers(String queue, String type, Span when) {
     List<Exchange> past = history.stream().filter(each -> timeline.of(each).mayBeBy(when)).toList();
     List<Exchange> polls =
         past.stream()
             .filter(each -> each.call() instanceof Call.Poll poll && poll.queue().equals(queue))
             .toList();
-    return IntStream.range(1, polls.size()).anyMatch(i -> !polls.get(i - 1).precedes(polls.get(i)))
+    boolean hasBusyWorker =
+        slots.stream()
+            .anyMatch(slot ->
+                slot.queue().equals(queue) && isWorker(slot.poll) && slot.maybe.overlaps(when));
+    return (hasBusyWorker
+            || IntStream.range(1, polls.size())
+                .anyMatch(i -> !polls.get(i - 1).precedes(polls.get(i))))
         && past.stream()
             .anyMatch(each ->
                 each.call() instanceof Call.Enqueue job
@@ -289,6 +295,10 @@ final class Slots {
     return policies.numbers(slot.queue(), slot.offer.type(), field, when);
   }
 
+  private static boolean isWorker(Exchange poll) {
+    return ((Call.Poll) poll.call()).taker() == Call.Taker.WORKER;
+  }
+
   private Slot slotOf(Exchange poll, Offer offer) {
     Span granted = timeline.of(poll);
     List<Exchange> extensions = new ArrayList<>();
@@ -303,13 +313,12 @@ final class Slots {
       }
     }
     long runsOut = 0;
-    boolean isRenewed = ((Call.Poll) poll.call()).taker() == Call.Taker.WORKER;
     for (Exchange grant : State.plus(extensions, poll)) {
       if (extensions.stream()
           .noneMatch(later -> later.answer() instanceof Answer.Ok && grant.precedes(later))) {
         Long asked = grant.call() instanceof Call.Report report ? report.millis() : null;
         Span ends = timeline.of(grant).plus(Objects.requireNonNullElse(asked, offer.leaseMillis()));
-        if (isRenewed) {
+        if (isWorker(poll)) {
           Span renewed = renewals.endOf(poll, offer);
           long from = Math.min(renewed.from(), renewals.mayBeRefusedFrom(poll, offer));
           ends = ends.orLater(new Span(from, renewed.to()));
