@@ -15,6 +15,8 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable
+from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -22,8 +24,10 @@ NEW = str(Path(__file__).resolve().parent.parent / "tidewater")
 LAST, OLDER, *CHOSEN = sys.argv[1:]
 NODES = (1, 2, 3)
 HOUR_MS = 3_600_000
+SOON_MS = 30_000
 BACKLOG = 3_000
 EACH = 10
+FACTS = ("payload", "headers", "enqueued_at_ms")
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -40,7 +44,7 @@ def wait_for(what: str, condition: Callable[[], object]) -> None:
 
 def job(queue: str, number: int, **more: object) -> dict[str, object]:
     name = f"{queue}-{number}"
-    return {"queue": queue, "id": name, "type": "t", "payload": name * 200, **more}
+    return {"queue": queue, "id": name, "type": "t", "payload": name * 200, "headers": {"name": name}, **more}
 
 
 class Cluster:
@@ -50,6 +54,8 @@ class Cluster:
         self.batches: list[str] = []
         self.views: dict[str, object] = {}
         self.open_leases: list[Any] = []
+        self.added_at: dict[str, float] = {}
+        self.is_restored = False
 
     def start(self, program: str, node: int, *flags: str) -> None:
         words = f"server --id {node} --listen {address(node)} --memory 512MB --disk-quota 300MB"
@@ -118,8 +124,8 @@ class Cluster:
             reply = self.call(path, {path: items[first : first + 100]})
             assert {each["status"] for each in reply.get("results", [])} == {expected}, reply
 
-    def lease(self, queue: str, count: int) -> list[Any]:
-        poll = {"queue": queue, "max": 100, "wait_ms": 15_000, "lease_ms": HOUR_MS}
+    def lease(self, queue: str, count: int, wait_ms: int = 15_000) -> list[Any]:
+        poll = {"queue": queue, "max": 100, "wait_ms": wait_ms, "lease_ms": HOUR_MS}
         jobs: list[Any] = []
         while len(jobs) < count:
             reply = self.call("leases", poll)
@@ -132,15 +138,21 @@ class Cluster:
 
     def view(self, name: str) -> object:
         found = self.call(f"jobs/{name}")
-        state = found["state"] if "state" in found else found["error"]["code"]
-        facts = [found.get(key) for key in ("payload", "enqueued_at_ms", "error")]
-        return [state.replace("dispatched", "waiting"), *facts]
+        if "state" not in found:
+            return found["error"]["code"]
+        facts = [found.get(key) for key in (*FACTS, "error")]
+        return [found["state"].replace("dispatched", "waiting"), *facts]
 
     def add_jobs(self) -> None:
         """Adds a queue for each state, and notes how its jobs look."""
         batch = f"b{len(self.batches)}"
         self.batches.append(batch)
         self.must("policy", "set", f"{batch}.remembered", "t", "--remember", "1h", program=OLDER)
+        assert self.call(f"policies/{batch}.paused/t", {"paused": True}, "PUT")["paused"]
+        schedule = {"every_ms": 1_000, "job": {"queue": f"{batch}.ticks", "type": "t", "payload": batch}}
+        assert self.call(f"schedules/{batch}", schedule, "PUT")["next_at_ms"]
+        self.added_at[batch] = time.time()
+        self.send("jobs", [job(f"{batch}.soon", n, delay_ms=SOON_MS) for n in range(EACH)], "saved")
         endings: dict[str, dict[str, Any]] = {
             "failed": {"action": "fail", "error": "broke", "retry_in_ms": HOUR_MS},
             "dead": {"action": "fail", "error": "for good", "permanent": True},
@@ -148,7 +160,7 @@ class Cluster:
             "remembered": {"action": "complete"},
             "completed": {"action": "complete"},
         }
-        for state in ("waiting", "delayed", "replaced", "leased", *endings):
+        for state in ("waiting", "delayed", "replaced", "leased", "cancelled", "paused", *endings):
             queue = f"{batch}.{state}"
             delay = {"delay_ms": HOUR_MS} if state in {"delayed", "replaced"} else {}
             jobs = [job(queue, n, **delay) for n in range(BACKLOG if state == "waiting" else EACH)]
@@ -159,26 +171,83 @@ class Cluster:
             elif state == "leased":
                 self.open_leases += self.lease(queue, EACH)
                 self.report(self.open_leases, "extend")
+            elif state == "cancelled":
+                for each in jobs:
+                    assert "error" not in self.call(f"jobs/{each['id']}", method="DELETE")
             elif state in endings:
                 self.report(self.lease(queue, EACH), **endings[state])
             self.views |= {f"{queue}-{n}": self.view(f"{queue}-{n}") for n in range(EACH)}
+
+    def finish(self, queue: str, count: int = EACH, attempt: int = 1, wait_ms: int = 15_000) -> None:
+        left = {f"{queue}-{n}" for n in range(count)}
+        while left:
+            jobs = self.lease(queue, 1, wait_ms)
+            for each in jobs:
+                name = each["id"]
+                assert (each["payload"], each["headers"], each["attempt"]) == (name * 200, {"name": name}, attempt)
+                left.remove(name)
+            self.report(jobs, "complete")
+
+    def poll(self, queue: str) -> Any:
+        return self.call("leases", {"queue": queue, "max": 1_000, "wait_ms": 1_000})["jobs"]
+
+    def check_schedule(self, batch: str) -> None:
+        """Each second has made one job, before the upgrade and after it. A restore leaves one gap."""
+        now, queue = time.time(), f"{batch}.ticks"
+
+        def seconds() -> list[float]:
+            return sorted(datetime.fromisoformat(each["id"].split("@")[1]).timestamp() for each in jobs)
+
+        jobs = self.lease(queue, 1)
+        while seconds()[-1] < now:
+            jobs += self.lease(queue, 1)
+        assert "error" not in self.call(f"schedules/{batch}", method="DELETE")
+        while more := self.poll(queue):
+            jobs += more
+        self.report(jobs, "complete")
+        assert {each["payload"] for each in jobs} == {batch}
+        steps = [later - earlier for earlier, later in pairwise(seconds())]
+        assert seconds()[0] <= self.added_at[batch] + 1, f"{batch} lacks its first ticks"
+        assert 0 not in steps and len(steps) - steps.count(1) <= self.is_restored, steps
+
+    def check_counts(self, unfinished_states: int, dead_states: int) -> None:
+        stats, each = self.call("stats"), EACH * len(self.batches)
+        assert (stats["unfinished"], stats["dead"]) == (unfinished_states * each, dead_states * each), stats
 
     def check_jobs(self) -> None:
         for name, before in self.views.items():
             assert self.view(name) == before, f"{name} was {before}, and is {self.view(name)}"
         self.report(self.open_leases, "complete")
         for batch in self.batches:
+            self.finish(f"{batch}.soon", wait_ms=SOON_MS + 15_000)
+            assert time.time() >= self.added_at[batch] + SOON_MS / 1_000, "delayed jobs ran early"
             self.send("jobs", [job(f"{batch}.remembered", n) for n in range(EACH)], "duplicate")
-            left = {f"{batch}.waiting-{n}" for n in range(BACKLOG)}
-            while left:
-                jobs = self.lease(f"{batch}.waiting", 1)
-                for each in jobs:
-                    assert each["payload"] == each["id"] * 200
-                    left.remove(each["id"])
-                self.report(jobs, "complete")
-        stats = self.call("stats")
-        each_state = EACH * len(self.batches)
-        assert (stats["unfinished"], stats["dead"]) == (4 * each_state, each_state), stats
+            self.finish(f"{batch}.waiting", BACKLOG)
+            assert not self.poll(f"{batch}.paused")
+            self.call(f"policies/{batch}.paused/t", {"paused": False}, "PUT")
+            self.finish(f"{batch}.paused")
+            self.check_schedule(batch)
+        self.check_counts(unfinished_states=4, dead_states=1)
+        for batch in self.batches:
+            assert self.call("retry-now", {"queue": f"{batch}.failed"})["retried"] == EACH
+            self.finish(f"{batch}.failed", attempt=2)
+            assert self.call("dead/redrive", {"queue": f"{batch}.dead"})["redriven"] == EACH
+            self.finish(f"{batch}.dead")
+        self.check_counts(unfinished_states=3, dead_states=0)
+
+    def check_new_features(self) -> None:
+        """Uses what needs format 5, in a queue that the earlier release made."""
+        queue = "b0.waiting"
+        assert self.call(f"policies/{queue}/t", {"keep_finished_ms": HOUR_MS}, "PUT")["keep_finished_ms"]
+        marks = {"order_key": "k", "tenant": "acme", "priority": "high"}
+        jobs = [job(queue, n, **marks) for n in range(EACH)]
+        self.send("jobs", jobs, "saved")
+        for sent in jobs:
+            (got,) = self.lease(queue, 1)
+            assert all(got[key] == sent[key] for key in ("payload", *marks)), got
+            self.report([got], "complete", result=sent["id"])
+            found = self.call(f"jobs/{got['id']}?queue={queue}")
+            assert (found["state"], found["result"]) == ("completed", sent["id"]), found
 
 
 def rolling(cluster: Cluster) -> None:
@@ -284,11 +353,12 @@ def restore(cluster: Cluster, program: str) -> None:
         (cluster.folder / str(node)).rename(cluster.folder / f"lost-{node}")
     cluster.found(NEW)
     cluster.must("restore", backup)
+    cluster.is_restored = True
     late = [{"lease": each["lease"], "action": "complete"} for each in cluster.open_leases]
     cluster.send("outcomes", late, "stale")
     # A job that was leased waits until its lease would have ended.
     for each in cluster.open_leases:
-        assert cluster.view(each["id"]) == ["delayed", each["payload"], each["enqueued_at_ms"], None]
+        assert cluster.view(each["id"]) == ["delayed", *(each[key] for key in FACTS), None]
         cluster.call(f"jobs/{each['id']}", method="DELETE")
         del cluster.views[each["id"]]
     cluster.open_leases = []
@@ -313,6 +383,7 @@ def run(name: str) -> None:
         try:
             CHECKS[name](cluster)
             cluster.check_jobs()
+            cluster.check_new_features()
         except Exception:
             subprocess.run(["tail", "-n", "25", *cluster.folder.glob("*.log")], check=False)
             raise
