@@ -14,6 +14,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [One sender's enqueues of an ID swapped at a split](batch-out-of-order-after-split.md)
 - [Slow senders' files took the descriptors that were kept for the log](body-files-use-descriptors.md)
 - [A good job waits among the held jobs of a failing type](breaker-holds-good-jobs.md)
+- [A broken worker's failures pass for an overload](broken-worker-passes-for-overload.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
 - [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)
 - [A good job was charged for a crash that a cancelled job caused](cancelled-culprit-kills-good-job.md)

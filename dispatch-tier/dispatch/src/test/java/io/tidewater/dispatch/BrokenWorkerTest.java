@@ -6,6 +6,8 @@ import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -19,6 +21,19 @@ class BrokenWorkerTest {
       @Values(booleans = {false, true}) boolean polls,
       @Values(booleans = {false, true}) boolean backlogIsOld,
       @Values(longs = {1, 2, 3}) long seed) {
+    checkHealthyOnes(runMillis, seed, polls, backlogIsOld, seed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "broken-worker-passes-for-overload",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatTakesATenthOfASecondToFail() {
+    checkHealthyOnes(200, 100, false, true, 1);
+  }
+
+  private static void checkHealthyOnes(
+      long runMillis, long failMillis, boolean polls, boolean backlogIsOld, long seed) {
     Rig rig = new Rig(seed, 16 << 20, 1, 3);
     rig.shards.forEach(shard -> shard.retryNanos = Nanos.SECOND);
     List<FakeJob> jobs = new ArrayList<>();
@@ -35,7 +50,7 @@ class BrokenWorkerTest {
         List.of(),
         SLOTS,
         polls,
-        (_, done) -> rig.after(seed * Nanos.MILLI, () -> done.accept(Action.FAIL)));
+        (_, done) -> rig.after(failMillis * Nanos.MILLI, () -> done.accept(Action.FAIL)));
     rig.runMillis(backlogIsOld ? 0 : 2_000);
     while (jobs.size() < 30_000) {
       for (int burst = rig.random.nextInt(1, 10 + jobs.size() / 10); burst > 0; burst--) {
