@@ -43,7 +43,6 @@ class IsolationTest {
         .isNotEmpty()
         .allMatch(measured ->
             measured.ok()
-                || takesRecoveryForOverload(scenario, seed, measured)
                 || (isKnownMiss(scenario, measured) && measured.value() <= KNOWN_MISS_MILLIS_MAX));
   }
 
@@ -70,23 +69,6 @@ class IsolationTest {
     for (long seed = 1; seed <= SEEDS_OF_A_KNOWN_MISS; seed++) {
       assertThat(new Model(scenario, seed).run().conditions()).allMatch(Verdict.Measured::ok);
     }
-  }
-
-  /** Once this passes, {@link #takesRecoveryForOverload} excuses nothing and must go. */
-  @Test
-  @ExpectedToFail(value = "recovery-passes-for-overload", withExceptions = AssertionError.class)
-  void aBacklogOfLargePayloadsDrainsAtFullSpeed() {
-    assertThat(new Model(Scenario.isolation("large-payloads-tight"), 1).run().conditions())
-        .allMatch(Verdict.Measured::ok);
-  }
-
-  /** One seed in ten or twenty meets recovery-passes-for-overload. See ConcurrencySearchTest. */
-  private static boolean takesRecoveryForOverload(
-      Scenario scenario, long seed, Verdict.Measured measured) {
-    return scenario.name().equals("large-payloads-tight")
-        && seed == 1
-        && measured.condition().fromSeconds() == 25
-        && measured.value() > 0.5;
   }
 
   private static boolean isKnownMiss(Scenario scenario, Verdict.Measured measured) {

@@ -54,6 +54,9 @@ final class ConcurrencySearch {
   /** How many rounds in a row have sent it on in the same direction. */
   private int streak;
 
+  /** Whether a step of this try has gained more than its own size. */
+  private boolean gainedTooMuch;
+
   private boolean turned;
   private Round round = new Round(NEVER);
   private Round last = round;
@@ -159,6 +162,7 @@ final class ConcurrencySearch {
 
     double margin = Math.max(round.noiseBeside(last), Math.abs(step) * GAIN_SHARE);
     boolean lessIsBetter = gainOfLess > margin;
+    gainedTooMuch = isLimiting() && (gainedTooMuch || gain > margin - step);
     if (round.mostlyTimedOut() && limit > 1) {
       overloaded = true;
       move(heldLately, -STEP_MAX, now);
@@ -176,10 +180,17 @@ final class ConcurrencySearch {
       } else {
         lift(now);
       }
-    } else if (!overloaded && (!lessIsBetter || gain > STEP_MAX - step)) {
-      // It did not help, or the downstream recovered meanwhile, as no step explains such a gain.
+    } else if ((!overloaded && !lessIsBetter) || showsRecovery(gain)) {
       restsUntil = now + REST_FACTOR * round.length();
       lift(now);
+    } else if (!overloaded && streak > 0 && step > 0) {
+      // The gain was lost again, so the limit had caused it.
+      overloaded = true;
+      streak++;
+      move(heldLately, -Math.min(STEP_MAX, step + GROWTH * step), now);
+    } else if (!overloaded && streak > 0 && gainedTooMuch) {
+      // That may have been a recovery, which a step back would not undo.
+      move(heldLately, -step, now);
     } else {
       boolean goesOn = lessIsBetter == (step < 0);
       streak = goesOn ? streak + 1 : 0;
@@ -189,6 +200,11 @@ final class ConcurrencySearch {
       double next = (goesOn ? step : -step) * (farToGo ? GROWTH : 1 / GROWTH);
       move(heldLately, Math.copySign(Math.clamp(Math.abs(next), STEP_MIN, STEP_MAX), next), now);
     }
+  }
+
+  /** No step explains such a gain. A limit that rests on a turn or on timeouts is kept anyway. */
+  private boolean showsRecovery(double gain) {
+    return gain > STEP_MAX - step && (!overloaded || (step < 0 && !turned && !last.anyTimedOut()));
   }
 
   private void move(double heldLately, double by, long now) {

@@ -67,6 +67,10 @@ final class Round {
     return answered < jobs - answered;
   }
 
+  boolean anyTimedOut() {
+    return answered < jobs;
+  }
+
   double meanHeld() {
     return heldSum / jobs;
   }

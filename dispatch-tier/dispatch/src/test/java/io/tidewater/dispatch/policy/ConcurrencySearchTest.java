@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConcurrencySearchTest {
   private static final int SLOTS = 16;
@@ -21,7 +20,6 @@ class ConcurrencySearchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "recovery-passes-for-overload", withExceptions = AssertionError.class)
   void aGradualRecoveryIsNotTakenForOverload() {
     for (int second = 4; second < 30; second++) {
       assertThat(findsOverloadInRecoveryFrom(second)).as("from second %d", second).isFalse();
