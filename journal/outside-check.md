@@ -42,7 +42,7 @@ For the ballast that is only reserved, `scripts/full-disk` ran once at 6a4eb5c88
 
 | Fault | Outcome |
 |---|---|
-| New jobs took 36 to 66% of the starts of a polled type whose backlog was a minute deep. It needed no fault, and 1168b817e did it too | [Partly fixed](bugs/new-jobs-pass-backlog.md) in 9c7f35b17. With no fault they now take none of 1,891 starts. With one every 11 s they took 212 of 1,080, so **the rule still fails** at seed 8313. For some seconds after all nodes were killed they took nearly all |
+| New jobs took 36 to 66% of the starts of a polled type whose backlog was a minute deep. It needed no fault, and 1168b817e did it too | [Partly fixed](bugs/new-jobs-pass-backlog.md) in 9c7f35b17. With no fault they now take none of 1,891 starts. With one every 11 s they took 212 of 1,080, so the rule still failed at seed 8313. For some seconds after all nodes were killed they took nearly all. [6910e3352](bugs/new-jobs-pass-backlog.md#across-shards-and-after-a-failover) followed |
 | Nine HTTP look-ups stopped waiting early, just after a node's pause. What they showed was true | Fixed in 639212a19. None of 12,113 later waits did so |
 | A produce token could commit cluster maps without end: 100 repeated or conflicting marks of use made 100 | Fixed in ba0f49bab. They now make none. Such a token could not lift a pause, mark another's queue or pass 5,000 marks |
 
@@ -86,7 +86,7 @@ No guarantee was weakened. The manual does give less in three places: a mildly s
 | `IsolationTest`'s expected failures run 12 seeds, not 3 | Stricter: a fix must pass the same three and nine more |
 | `aConnectionThatKeepsMoving…` passed with moving disabled | It now wants 100 changes of thread, and fails with moving disabled |
 | `MovedHangTest` gives a lone poller's new job 1.1 s, not 1 (6910e3352) | Sound. The poller must still be served within 1 s, and the new job now has its turn behind 100 older ones |
-| `IsolationTest` excuses one condition of `large-payloads-tight` at seed 1 (6910e3352) | Looser, for an older bug that the three seeds had missed by luck: of seeds 1 to 60, five fail before that commit and four after. The excuse stays, and the whole condition is now a test that is expected to fail |
+| `IsolationTest` excuses one condition of `large-payloads-tight` at seed 1 (6910e3352) | Looser, for an older bug that the three seeds had missed by luck: of seeds 1 to 60, five fail before that commit and four after. That bug is [fixed](bugs/recovery-passes-for-overload.md), and the excuse is gone |
 
 ## Rules that need calm see nothing on a busy machine
 

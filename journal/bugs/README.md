@@ -196,6 +196,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A rate lost a round now and then](rate-loses-a-round.md)
 - [A rate that was lowered during a failover stopped its type](rate-lowered-in-failover-stops-type.md)
 - [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
+- [A downstream's recovery passed for overload](recovery-passes-for-overload.md)
 - [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
 - [An enqueue was refused for its token, and saved](refused-after-token-change.md)
 - [Jobs were refused while a compaction was making room for them](refused-amid-a-compaction.md)

@@ -26,10 +26,42 @@ Repeating the hold whenever the backlog is over a second old also restored the o
 
 **Test.** `DueOrderTest`. Its two tests of polls failed before.
 
-**Open: shards-take-turns-whatever-their-age.** Where the backlog lies in only some shards, newer jobs in the others pass it. A lone Java client can cause that, as it stays with two shards for up to 10 s or a megabyte.
-The two tests whose names end in `InAnotherShard` are expected to fail, and give the same counts at 18101d19.
+## Across shards, and after a failover
 
-- `Backlog.open` pulls from shards in turn, and one with older jobs gets just one extra pull. Jobs that were 30 s newer took 288 of 580 starts.
-- A shard with nothing waiting pushes its fresh jobs until the window overflows, and the pull that empties it ends that hold. New jobs took 196 of 588 starts.
+Three more causes were fixed in 6910e3352. A lone Java client can bring on the first two, as it stays with two shards for up to 10 s or a megabyte.
 
-A fix would pull from the oldest shard first and hold the others. That needs their ages, where a lane now keeps only bits for each shard, and it must not confine a drain to one disk.
+| Cause | New jobs' starts in `DueOrderTest`, before | Fix |
+|---|---|---|
+| Shards were pulled in turn, and one with older jobs got just one extra pull | 288 of 580 | The lane keeps each shard's oldest due time (`Heads`), and pulls the oldest. Much newer shards wait while it is read |
+| A shard with nothing waiting pushed its fresh jobs until the window overflowed | 196 of 588 | A pushed job that finds no slot goes back if the backlog is much older, and its shard is held |
+| A new leader pushes the enqueues that waited for it before it has found its backlog, and they stood first in line | 442 of 580 | Pushed jobs are judged again when a backlog turns up |
+
+All three are now under a twentieth. "Much" is an eighth of the backlog's age and at least 2.5 s, so shards of like age are still read at once. A shard that gives none of its old jobs holds up the others for 500 ms.
+Lanes with tenants still take shards in turn.
+
+Pulling by age needs true ages. A shard said "now" for a lane that it had not read, and said it only once, which would have put its backlog last.
+It now marks such an age as unknown, and speaks again when jobs turn up that are over a second older. Two tests in `PullOrderTest` fail without that.
+An 18101d19 shard does neither, so during an upgrade its backlog may wait for the others'.
+
+| Not built | Why |
+|---|---|
+| Eight bytes for each lane and shard | 100,000 types on 1,000 shards would take 800 MB. One byte is exact to 1% of the times' spread. A lane's record still grows from 2 bits a shard to 10 |
+| One bit for the newer shards | Once the first of them is due, all must be pulled to learn which it was |
+| Sending a fresh job back though a worker is idle | It is the stall that [the relay once had](../relay.md#a-pause-is-not-a-backlog) |
+
+**On real nodes.** The outside recorder had counted 212 new jobs in 1,080 starts at seed 8313. It now counted 49 in 1,201 through 11 faults, which passes narrowly.
+Another run, at low priority under a machine load of 120, **failed** with 166 in 508. There a restart took 32 s, and a waiting look-up also missed its job's end, which we did not trace.
+
+**Cost.** These are checked runs of `brownout-short` at scale 0.4, on 12 cores of a busy machine, in this order. None lost a job. They are too noisy to show a cost in CPU, but the waits were longer in both pairs.
+
+| Build | Seed | CPU a job | Enqueue p99 | Healthy types' wait p99 in the recovery | Verdict |
+|---|---|---|---|---|---|
+| Before | 9611 | 193 us | 8.9 ms | 18 ms | Passed |
+| After | 9611 | 240 us | 25.9 ms | 45 ms | Missed the 25 ms for enqueues |
+| After | 9612 | 258 us | 20.1 ms | 51 ms | Passed |
+| Before | 9612 | 261 us | 18.0 ms | 23 ms | Passed |
+
+## What is left
+
+- Nearly all of those 49 started in the two seconds after all nodes had come back. Workers were idle, and presumably the shards had yet to read their backlogs.
+- The dispatchers of a wide queue do not compare ages, so each orders only its own shards. That is from reading the code, and was not measured.
