@@ -416,7 +416,9 @@ final class QueueAccount {
           census.inherited().stream().anyMatch(any -> any.untilMillis() > wallMillis - 1_000);
       long endMillis = lastIssuerEndMillis == null ? wallMillis : lastIssuerEndMillis;
       fullUntilMillis = wasIssuing ? endMillis + StartBucket.SAVINGS_MILLIS : 0;
-      buckets.clear();
+      long freeAtMillis =
+          platform.clock().monotonicMillis() + Math.max(0, fullUntilMillis - wallMillis);
+      buckets.values().forEach(bucket -> bucket.emptyUntil(freeAtMillis));
     }
     return fullUntilMillis;
   }

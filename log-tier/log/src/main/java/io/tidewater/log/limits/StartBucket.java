@@ -55,6 +55,12 @@ final class StartBucket {
     return taken;
   }
 
+  /** Drops what it has saved up. The starts that it has handed out still count. */
+  void emptyUntil(long millis) {
+    starts = 0;
+    filledAtMillis = millis;
+  }
+
   /** Whether a new bucket would allow no more than this one. */
   boolean mayBeForgotten(long now) {
     return now - filledAtMillis > 10 * DEPTH_MILLIS
