@@ -37,7 +37,7 @@ At first every mark committed a map, even a repeated or conflicting one, as the 
 Now a change counts as a mark only if the policy that it expects has none, and the leader refuses a mark without the log. A deposed leader's refusal does no harm, since the next use tries again.
 Answering from each node's own map was not built: a stale map would confirm a mark that had been deleted.
 
-An empty receive is no use: a worker that starts first would otherwise keep the framework from creating its queue. A queue that only other interfaces have used is missing once it is empty.
+An empty receive is no use: a worker that starts first would otherwise keep the framework from creating its queue. Uses through other interfaces have [a record of their own](bugs/sqs-drained-queue-vanishes.md).
 
 A known queue is found in 5 to 14 ms. Finding none takes 37 to 85 ms, and 1.2 to 1.4 s beside 300,000 types.
 

@@ -158,6 +158,7 @@ final class FakeCluster implements Dialer, Clock {
             List.of(),
             0,
             List.of(),
+            null,
             null);
   }
 

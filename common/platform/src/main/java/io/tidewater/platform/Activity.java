@@ -1,5 +1,6 @@
 package io.tidewater.platform;
 
+import io.tidewater.protocol.UsedQueues;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,6 +39,7 @@ public final class Activity {
   }
 
   private final Map<String, Long> jobsByQueue = new TreeMap<>();
+  private final Map<String, Long> newUses = new TreeMap<>();
   private final Mean commits = new Mean();
   private final Mean lag = new Mean();
   private long jobs;
@@ -47,6 +49,17 @@ public final class Activity {
     if (jobsByQueue.size() < QUEUES_MAX || jobsByQueue.containsKey(queue)) {
       jobsByQueue.merge(queue, count, Long::sum);
     }
+  }
+
+  /** What does not fit must be noted again in the next tallies. */
+  public void noteNewUse(String queue, long atMillis) {
+    if (newUses.size() < UsedQueues.BATCH_MAX) {
+      newUses.merge(queue, atMillis, Math::max);
+    }
+  }
+
+  public Map<String, Long> newUses() {
+    return Collections.unmodifiableMap(newUses);
   }
 
   public long jobs() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param controlLeaving those of {@code controlNodes} that are on their way out of the group
  * @param foundingNodes how many log nodes must join before the first shards are founded
  * @param removed former members, whose IDs are never used again
+ * @param usedQueues the {@link UsedQueues}, each with the time at which its use was noticed
  */
 public record ClusterMap(
     long clusterId,
@@ -34,7 +35,8 @@ public record ClusterMap(
     List<Integer> controlLeaving,
     int foundingNodes,
     List<Integer> removed,
-    @Extension(81) @Nullable Definitions definitions) {
+    @Extension(81) @Nullable Definitions definitions,
+    @Extension(value = 970, advisory = true) @Nullable Map<String, Long> usedQueues) {
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
@@ -49,7 +51,7 @@ public record ClusterMap(
   public static final ClusterMap NONE =
       new ClusterMap(
           0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
-          List.of(), 0, List.of(), null);
+          List.of(), 0, List.of(), null, null);
 
   public ClusterMap with(@Nullable Definitions others) {
     return Records.with(ClusterMap.class, this, "definitions", others);
@@ -61,6 +63,10 @@ public record ClusterMap(
 
   public ClusterMap withVersion(long other) {
     return Records.with(ClusterMap.class, this, "version", other);
+  }
+
+  public Map<String, Long> used() {
+    return usedQueues == null ? Map.of() : usedQueues;
   }
 
   public Definitions defined() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards new or changed; a shard that owns hashes never goes away
  * @param policies new or changed; {@link Policy#EMPTY} deletes one
  * @param removed members that leave for good
+ * @param usedQueues those that are new; a time of 0 deletes one
  */
 public record MapDelta(
     long clusterId,
@@ -33,7 +34,8 @@ public record MapDelta(
     List<Integer> controlLeaving,
     int foundingNodes,
     List<Integer> removed,
-    @Extension(82) Definitions.@Nullable Change definitions) {
+    @Extension(82) Definitions.@Nullable Change definitions,
+    @Extension(value = 971, advisory = true) @Nullable Map<String, Long> usedQueues) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -65,7 +67,8 @@ public record MapDelta(
         controlLeaving,
         foundingNodes,
         Stream.concat(map.removed().stream(), removed.stream()).toList(),
-        definitions == null ? map.definitions() : definitions.applyTo(map.defined()));
+        definitions == null ? map.definitions() : definitions.applyTo(map.defined()),
+        usedAfter(map));
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
@@ -92,6 +95,16 @@ public record MapDelta(
     map.shards().forEach(shard -> byHash.put(shard.firstHash(), shard));
     shards.forEach(shard -> byHash.put(shard.firstHash(), shard));
     return List.copyOf(byHash.values());
+  }
+
+  private @Nullable Map<String, Long> usedAfter(ClusterMap map) {
+    if (usedQueues == null) {
+      return map.usedQueues();
+    }
+    Map<String, Long> merged = new LinkedHashMap<>(map.used());
+    merged.putAll(usedQueues);
+    merged.values().removeIf(atMillis -> atMillis == 0);
+    return Collections.unmodifiableMap(merged);
   }
 
   private Map<TypeName, Policy> policiesAfter(ClusterMap map) {

@@ -124,6 +124,8 @@ public record NodeStats(
    * @param oldestDueAtMillis of the jobs that are due and not yet dispatched; 0 if there is none
    * @param leased the jobs whose leases are on record, and so outlive their dispatchers
    * @param blockedJobs those that wait behind others of their order key; null for none
+   * @param newUseAtMillis on some row of one queue's figures, if it has yet to join the {@link
+   *     UsedQueues}
    */
   public record LogType(
       TypeName name,
@@ -138,7 +140,8 @@ public record NodeStats(
       long removed,
       @Extension(value = 160, advisory = true) @Nullable Long leased,
       @Extension(value = 709, advisory = true) @Nullable Long blockedJobs,
-      @Extension(value = 752, advisory = true) @Nullable Long agedOutLetters) {
+      @Extension(value = 752, advisory = true) @Nullable Long agedOutLetters,
+      @Extension(value = 973, advisory = true) @Nullable Long newUseAtMillis) {
     public LogType(
         TypeName name,
         long unfinished,
@@ -163,6 +166,7 @@ public record NodeStats(
           removed,
           null,
           null,
+          null,
           null);
     }
 
@@ -180,7 +184,8 @@ public record NodeStats(
           removed,
           leased,
           blockedJobs,
-          agedOutLetters);
+          agedOutLetters,
+          newUseAtMillis);
     }
 
     public long recordedLeases() {
@@ -203,7 +208,8 @@ public record NodeStats(
               removed,
               count,
               blockedJobs,
-              agedOutLetters);
+              agedOutLetters,
+              newUseAtMillis);
     }
 
     public long blocked() {
@@ -226,12 +232,24 @@ public record NodeStats(
               removed,
               leased,
               count,
-              agedOutLetters);
+              agedOutLetters,
+              newUseAtMillis);
     }
 
     /** Those of the removed that were dead letters past {@code keep_dead_ms}. */
     public long agedOut() {
       return agedOutLetters == null ? 0 : agedOutLetters;
+    }
+
+    /** 0 for none. */
+    public long newUse() {
+      return newUseAtMillis == null ? 0 : newUseAtMillis;
+    }
+
+    public LogType withNewUse(long atMillis) {
+      return atMillis == newUse()
+          ? this
+          : Records.with(LogType.class, this, "newUseAtMillis", atMillis);
     }
 
     public LogType withAgedOut(long count) {

@@ -174,7 +174,8 @@ final class Rig implements Clock {
                 List.of(),
                 0,
                 List.of(),
-                definitions));
+                definitions,
+                null));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
   }
 

@@ -462,7 +462,7 @@ public final class LogTier implements Component {
   public Activity takeActivity() {
     Activity taken = activity;
     activity = new Activity();
-    replicas.values().forEach(replica -> replica.takeCommitTime(taken.commits()));
+    replicas.values().forEach(replica -> replica.takeActivity(taken));
     return taken;
   }
 

@@ -379,9 +379,9 @@ final class Replica implements StateMachine {
     return context.policies().get().topology();
   }
 
-  void takeCommitTime(Activity.Mean total) {
+  void takeActivity(Activity total) {
     if (leader != null) {
-      leader.commitTime().drainInto(total);
+      leader.takeActivity(total);
     }
   }
 }

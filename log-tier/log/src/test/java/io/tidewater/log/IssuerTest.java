@@ -108,6 +108,7 @@ class IssuerTest {
               List.of(),
               0,
               List.of(),
+              null,
               null));
     }
 

@@ -114,6 +114,7 @@ final class LogCluster {
                 List.of(),
                 0,
                 List.of(),
+                null,
                 null));
     onEach(node -> node.log.topologyChanged(topology));
   }

@@ -58,6 +58,7 @@ final class RelayRig {
                 List.of(),
                 0,
                 List.of(),
+                null,
                 null));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);

@@ -63,6 +63,7 @@ class DrainWatchTest {
         List.of(),
         0,
         List.of(),
+        null,
         null);
   }
 }

@@ -76,6 +76,7 @@ public sealed interface ControlMessage extends Message {
    * @param lagMicros how long a client's message waits for its threads, on average
    * @param commitMicros how long the entries that it proposes take, on average; 0 with too few. A
    *     node that is relieved as slow gives its probes' round trip
+   * @param newUses some queues that have had a job, though the map does not say so, and when
    */
   record Load(
       long intake,
@@ -83,7 +84,8 @@ public sealed interface ControlMessage extends Message {
       Map<String, QueueLoad> dispatched,
       Map<String, QueueLoad> arriving,
       long lagMicros,
-      long commitMicros) {}
+      long commitMicros,
+      @Extension(value = 972, advisory = true) @Nullable Map<String, Long> newUses) {}
 
   /** There and back. See {@link LinkProbes}. */
   @Tag(670)

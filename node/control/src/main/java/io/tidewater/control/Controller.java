@@ -7,6 +7,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.UsedQueues;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
@@ -15,6 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,7 @@ final class Controller {
   private final RecentEdits recentEdits = new RecentEdits();
   private final Confirmations confirmations = new Confirmations();
   private final ArrayDeque<Asked> queued = new ArrayDeque<>();
+  private final Map<String, Long> reportedUses = new TreeMap<>();
   private final List<Decided> decided = new ArrayList<>();
 
   /** So that a repeated request cannot undo a later one. Null until it is answered. */
@@ -84,12 +88,25 @@ final class Controller {
     ClusterMap.Member sender = heartbeat.member();
     roster.record(heartbeat, cache.topology(), platform.clock().monotonicMillis());
     confirmations.note(heartbeat);
+    noteUses(heartbeat.load().newUses());
     confirmWhatIsInForce();
     heartbeats.update(
         book.routeTo(sender.id(), sender.address()),
         heartbeat.mapVersion(),
         platform.self(),
         /* wantsHeartbeat= */ false);
+  }
+
+  /** What does not fit is reported again. */
+  private void noteUses(@Nullable Map<String, Long> uses) {
+    if (uses != null && cache.map().hasFormat(5)) {
+      uses.forEach((queue, atMillis) -> {
+        if (reportedUses.size() < UsedQueues.BATCH_MAX
+            && UsedQueues.isNews(cache.map(), queue, atMillis)) {
+          reportedUses.merge(queue, atMillis, Math::max);
+        }
+      });
+    }
   }
 
   void receive(int from, Forward forward) {
@@ -122,6 +139,8 @@ final class Controller {
       }
       Planner.plan(draft, roster.survey(cache.topology(), nowMillis));
       cache.note(FormatPlan.plan(draft, roster, nowMillis));
+      operations.recordUses(reportedUses, draft);
+      reportedUses.clear();
       propose(draft);
     }
     if (nowMillis - announcedAtMillis

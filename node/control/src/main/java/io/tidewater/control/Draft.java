@@ -13,6 +13,7 @@ import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UsedQueues;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,6 +37,7 @@ final class Draft {
   private final List<Split> splits;
   private final Map<String, Integer> widths;
   private final Map<TypeName, Policy> changedPolicies = new LinkedHashMap<>();
+  private final Map<String, Long> changedUses = new TreeMap<>();
   private final Set<Integer> changedMembers = new TreeSet<>();
   private final Set<Integer> changedGroups = new TreeSet<>();
   private final Set<Integer> regrouped = new TreeSet<>();
@@ -242,6 +244,15 @@ final class Draft {
   void putPolicy(TypeName name, Policy policy, long bytes) {
     policyBytes += bytes;
     changedPolicies.put(name, policy);
+    if (name.type().equals(TypeName.ANY)
+        && UsedQueues.deletedAtMillis(policy) > 0
+        && base.used().containsKey(name.queue())) {
+      changedUses.put(name.queue(), 0L);
+    }
+  }
+
+  void putUse(String queue, long atMillis) {
+    changedUses.put(queue, atMillis);
   }
 
   /** The name of any policy that passes the test. */
@@ -274,7 +285,10 @@ final class Draft {
   }
 
   boolean hasChanges() {
-    return !reasons.isEmpty() || !changedPolicies.isEmpty() || !definitions.equals(base.defined());
+    return !reasons.isEmpty()
+        || !changedPolicies.isEmpty()
+        || !changedUses.isEmpty()
+        || !definitions.equals(base.defined());
   }
 
   /** Each change in words, for the log. */
@@ -301,7 +315,8 @@ final class Draft {
         List.copyOf(removed),
         definitions.equals(base.defined())
             ? null
-            : Definitions.Change.between(base.defined(), definitions));
+            : Definitions.Change.between(base.defined(), definitions),
+        changedUses.isEmpty() ? null : new TreeMap<>(changedUses));
   }
 
   private boolean ownsHashes(Shard group) {

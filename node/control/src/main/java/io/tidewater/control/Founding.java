@@ -203,6 +203,7 @@ final class Founding {
         List.of(),
         request.expectedNodes(),
         List.of(),
+        null,
         null);
   }
 

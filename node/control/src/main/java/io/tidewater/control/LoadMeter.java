@@ -58,7 +58,8 @@ final class LoadMeter {
         arrivals.report(),
         // The longer the lag, the fewer its samples.
         last.lag().micros(1),
-        Math.max(last.commits().micros(SAMPLES_MIN), probeMicros));
+        Math.max(last.commits().micros(SAMPLES_MIN), probeMicros),
+        last.newUses().isEmpty() ? null : last.newUses());
   }
 
   /** A wide queue may be busy though none of its parts is. */

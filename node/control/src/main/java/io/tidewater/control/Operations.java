@@ -16,6 +16,7 @@ import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UseMarks;
+import io.tidewater.protocol.UsedQueues;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
@@ -146,14 +147,30 @@ final class Operations {
       ControlRequest.ChangePolicy request, Draft draft) {
     Refusal.Rejected objection = objectionTo(request, draft);
     if (objection == null) {
-      Policy before = draft.policy(request.name());
-      Policy after = request.change().applyTo(before);
-      Cost cost = Cost.of(request.name(), before, after);
-      count(request.name(), cost.growth());
-      policyHeapBytes += cost.heapGrowth();
-      draft.putPolicy(request.name(), after, cost.bytes());
+      put(request.name(), request.change().applyTo(draft.policy(request.name())), draft);
     }
     return objection;
+  }
+
+  /** Records those uses that are news. A deleted queue then exists again. */
+  void recordUses(Map<String, Long> uses, Draft draft) {
+    uses.entrySet().stream()
+        .filter(use -> UsedQueues.isNews(draft.base(), use.getKey(), use.getValue()))
+        .limit(UsedQueues.COUNT_MAX - draft.base().used().size())
+        .forEach(use -> {
+          TypeName name = new TypeName(use.getKey(), TypeName.ANY);
+          if (UsedQueues.deletedAtMillis(draft.policy(name)) > 0) {
+            put(name, UsedQueues.withoutDeletion(draft.policy(name)), draft);
+          }
+          draft.putUse(use.getKey(), use.getValue());
+        });
+  }
+
+  private void put(TypeName name, Policy policy, Draft draft) {
+    Cost cost = Cost.of(name, draft.policy(name), policy);
+    count(name, cost.growth());
+    policyHeapBytes += cost.heapGrowth();
+    draft.putPolicy(name, policy, cost.bytes());
   }
 
   private Refusal.@Nullable Rejected objectionTo(ControlRequest.ChangePolicy request, Draft draft) {

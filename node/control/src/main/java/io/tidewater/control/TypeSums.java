@@ -145,6 +145,7 @@ final class TypeSums {
             a.completed() + b.completed(),
             a.failed() + b.failed(),
             a.removed() + b.removed())
+        .withNewUse(Math.max(a.newUse(), b.newUse()))
         .withAgedOut(a.agedOut() + b.agedOut())
         .withRecordedLeases(a.recordedLeases() + b.recordedLeases())
         .withBlocked(a.blocked() + b.blocked());

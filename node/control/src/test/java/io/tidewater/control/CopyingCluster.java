@@ -246,7 +246,7 @@ final class CopyingCluster {
         List.copyOf(machine.led),
         finished,
         new ControlMessage.Load(
-            (long) machine.intake, Map.of(), Map.of(), Map.of(), machine.lagMicros, 0),
+            (long) machine.intake, Map.of(), Map.of(), Map.of(), machine.lagMicros, 0, null),
         machine.held.size(),
         null,
         null,

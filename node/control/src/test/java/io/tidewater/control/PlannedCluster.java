@@ -58,6 +58,7 @@ final class PlannedCluster {
             List.of(),
             nodes,
             List.of(),
+            null,
             null);
   }
 

@@ -175,7 +175,8 @@ class SlowNodesTest {
   private void report(int node, long intake, long lagMillis, long commitMillis) {
     reports.put(
         node,
-        new Load(intake, Map.of(), Map.of(), Map.of(), lagMillis * 1_000, commitMillis * 1_000));
+        new Load(
+            intake, Map.of(), Map.of(), Map.of(), lagMillis * 1_000, commitMillis * 1_000, null));
   }
 
   private Set<Integer> after(int more) {

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  */
 final class Counters {
   private static final long FORGET_MILLIS = 600_000;
-  private static final int BYTES_PER_TYPE = 484;
+  private static final int BYTES_PER_TYPE = 492;
   private static final int INSTANCES_PER_TYPE = 3;
 
   private static final int TYPES_MIN = 1_024;
@@ -29,6 +29,7 @@ final class Counters {
     long agedOut;
 
     private long touchedInTick;
+    private long usesNoticed;
 
     // As the last census saw them.
     private long enqueuedBefore;
@@ -79,6 +80,25 @@ final class Counters {
 
   /** Has what no census had seen of the types that were forgotten. */
   private final Counts forgotten = new Counts(TypeName.OTHERS);
+
+  private final NewUses uses;
+
+  Counters(NewUses uses) {
+    this.uses = uses;
+  }
+
+  /** Brings them up to date from the counts, so that an enqueue need not. */
+  NewUses noticeUses() {
+    byType.forEach(counts -> {
+      // A job that an earlier leader took may be one of which that had yet to tell.
+      long events = counts.enqueued + counts.completed + counts.failed;
+      if (events != counts.usesNoticed) {
+        counts.usesNoticed = events;
+        uses.note(counts.name().queue());
+      }
+    });
+    return uses;
+  }
 
   Counts of(TypeName name) {
     Counts counts = byType.rowOf(name);
@@ -148,6 +168,7 @@ final class Counters {
   }
 
   private void forgetIf(Predicate<Counts> test) {
+    noticeUses();
     byType.removeIf(counts -> {
       boolean goes = test.test(counts);
       if (goes) {

@@ -112,7 +112,7 @@ public final class ShardLeader implements Issuer.Host {
   private final StoreReads reads;
   private final Proposals proposals;
   private final ShardClock clock;
-  private final Counters counters = new Counters();
+  private final Counters counters;
   private final Transitions transitions;
   private final LeaseCounts leaseCounts;
   private final Fences fences;
@@ -173,6 +173,7 @@ public final class ShardLeader implements Issuer.Host {
     this.policies = policies;
     term = group.term();
     clock = new ShardClock(platform.clock());
+    counters = new Counters(new NewUses(() -> topology().map(), platform.clock()::wallMillis));
     reads = new StoreReads(store);
     var letterDeadlines = new DeadLetterDeadlines(policies);
     Deadlines deadlines = new Deadlines(policies, letterDeadlines);
@@ -350,7 +351,11 @@ public final class ShardLeader implements Issuer.Host {
         clock.inheritJobs();
         newRestores(client instanceof SalvagerLink).receive(call, restore);
       }
-      case ShardRequest.GetBound bound -> bounds.give(call, bound);
+      case ShardRequest.GetBound bound -> {
+        // A queue's deletion begins here, and an earlier use must not seem to be later.
+        counters.noticeUses();
+        bounds.give(call, bound);
+      }
       case ShardRequest.Sweep asked -> {
         ShardRequest.Sweep sweep = bulkCalls.withEarliestEnd(asked);
         if (sweep.operation() == Operation.PURGE) {
@@ -447,8 +452,9 @@ public final class ShardLeader implements Issuer.Host {
     relay().enrol(census);
   }
 
-  public Activity.Mean commitTime() {
-    return proposals.commitTime;
+  public void takeActivity(Activity total) {
+    proposals.commitTime.drainInto(total.commits());
+    counters.noticeUses().reportTo(total);
   }
 
   @Override

@@ -30,6 +30,14 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
       rows.replaceAll(row -> row.withName(row.name().wholeQueue()));
     } else if (!queue.isEmpty()) {
       rows.removeIf(row -> !row.name().queue().equals(queue));
+      Long usedAtMillis = counters.noticeUses().timeOf(queue);
+      if (usedAtMillis != null) {
+        LogType any =
+            rows.isEmpty()
+                ? new LogType(new TypeName(queue, TypeName.ANY), 0, 0, 0, 0, 0, 0, 0, 0, 0)
+                : rows.removeLast();
+        rows.add(any.withNewUse(usedAtMillis));
+      }
     }
     new LaneReads(store)
         .tallyUncached(

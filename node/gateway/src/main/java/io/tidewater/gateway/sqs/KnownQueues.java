@@ -3,8 +3,11 @@ package io.tidewater.gateway.sqs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UseMarks;
+import io.tidewater.protocol.UsedQueues;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +16,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Which queues exist, as SQS callers see it. One that was never created is {@linkplain UseMarks
- * marked} when it is used, so that it does not vanish once it is drained. Thread-safe.
+ * marked} when it is used, so that it does not vanish once it is drained. Uses through other
+ * interfaces are among the {@link UsedQueues}. Thread-safe.
  */
 public final class KnownQueues {
   private static final int MARKINGS_MAX = 1_024;
@@ -23,7 +27,7 @@ public final class KnownQueues {
   private final Map<String, CompletableFuture<Boolean>> markings = new ConcurrentHashMap<>();
 
   CompletableFuture<Boolean> has(SqsCall call, String queue) {
-    return isOnRecord(call, queue)
+    return isOnRecord(call, queue, 0)
         .thenCompose(
             known -> known || Fifo.is(queue) ? completedFuture(known) : findByItsJobs(call, queue));
   }
@@ -52,28 +56,40 @@ public final class KnownQueues {
         .wholeStatsOf(queue)
         .thenCompose(stats -> {
           if (stats.logTypes().stream().noneMatch(type -> type.unfinished() > 0)) {
-            // It may have been marked and drained meanwhile.
-            return isOnRecord(call, queue);
+            // A leader tells of a use until it is on record, so the record must be read after it.
+            return isOnRecord(
+                call,
+                queue,
+                stats.logTypes().stream().mapToLong(NodeStats.LogType::newUse).max().orElse(0));
           }
           noteUse(call, queue, QueueSettings.NONE);
           return completedFuture(true);
         });
   }
 
-  private CompletableFuture<Boolean> isOnRecord(SqsCall call, String queue) {
+  private CompletableFuture<Boolean> isOnRecord(SqsCall call, String queue, long newUseAtMillis) {
     return markings
         .getOrDefault(queue, completedFuture(true))
         .thenCompose(_ -> StoredSettings.of(call, queue))
-        .thenCombine(
-            call.cluster().admin().cachedTopology(),
-            (settings, topology) -> {
-              if (Fifo.is(queue)) {
-                return settings.isCreated();
-              }
-              // With no room for marks, any queue may have been used.
-              return settings.provesQueue()
-                  || (!settings.isDeleted() && !UseMarks.haveRoomIn(topology.map()));
-            });
+        .thenCompose(settings -> {
+          if (Fifo.is(queue)) {
+            return completedFuture(settings.isCreated());
+          }
+          if (settings.provesQueue()
+              || newUseAtMillis > UsedQueues.deletedAtMillis(settings.policy())) {
+            return completedFuture(true);
+          }
+          return call.cluster()
+              .admin()
+              .topology()
+              .thenApply(now -> !settings.isDeleted() && mayHaveBeenUsed(queue, now.map()));
+        });
+  }
+
+  private static boolean mayHaveBeenUsed(String queue, ClusterMap map) {
+    return map.used().containsKey(queue)
+        || !UsedQueues.haveRoomIn(map)
+        || !UseMarks.haveRoomIn(map);
   }
 
   /** False if there is no room. */

@@ -12,6 +12,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UseMarks;
+import io.tidewater.protocol.UsedQueues;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +43,6 @@ record QueueSettings(Policy policy) {
   private static final int RECEIVES_DEFAULT = 10;
   private static final int RECEIVES_MAX = 1_000;
   private static final String TAG_PREFIX = "sqs-tag:";
-  private static final String DELETED = "DeletedAt";
   private static final long DELETED_FOR_MILLIS = 600_000;
 
   /** Kept and read back, so that set-up tools run, but with no effect here. */
@@ -179,12 +179,12 @@ record QueueSettings(Policy policy) {
   /** A deleted queue keeps only the time, and its disk quota, which is not its admin's to lift. */
   QueueSettings deleted(long nowMillis) {
     return new QueueSettings(Policy.EMPTY.withQueueQuota(policy.queueQuotaBytes()))
-        .with(null, Map.of(PREFIX + DELETED, Long.toString(nowMillis)));
+        .with(null, Map.of(UsedQueues.DELETED_LABEL, Long.toString(nowMillis)));
   }
 
   /** A deletion removes the mark of use, so one beside it is later. */
   boolean isDeleted() {
-    return label(DELETED) != null && !UseMarks.isOn(policy);
+    return UsedQueues.deletedAtMillis(policy) > 0 && !UseMarks.isOn(policy);
   }
 
   boolean isJustDeleted(long nowMillis) {
@@ -192,14 +192,11 @@ record QueueSettings(Policy policy) {
   }
 
   boolean isDeletedSince(long millis) {
-    String at = label(DELETED);
-    return at != null && isDeleted() && checked(DELETED, at, 0, Long.MAX_VALUE) >= millis;
+    return isDeleted() && UsedQueues.deletedAtMillis(policy) >= millis;
   }
 
   QueueSettings withoutDeletion() {
-    Map<String, String> labels = labels();
-    labels.remove(PREFIX + DELETED);
-    return with(null, labels);
+    return new QueueSettings(UsedQueues.withoutDeletion(policy));
   }
 
   QueueSettings withAttributes(String queue, Map<String, String> attributes) {

@@ -81,7 +81,7 @@ final class Queues {
             });
   }
 
-  /** Lists the queues that have a policy or a job. */
+  /** Lists the queues that have a policy, or have had a job. */
   static CompletableFuture<Response> list(SqsCall call) {
     SqsInput input = call.input();
     String prefix = requireNonNullElse(input.optional("QueueNamePrefix"), "");
@@ -97,7 +97,7 @@ final class Queues {
                 throw SqsError.of(
                     403, "OverLimit", "too many queues or types have jobs to list them");
               }
-              List<String> names =
+              Stream<String> present =
                   Stream.concat(
                           topology.map().policies().entrySet().stream()
                               .filter(own -> !new QueueSettings(own.getValue()).isDeleted())
@@ -105,7 +105,9 @@ final class Queues {
                           stats.logTypes().stream()
                               .filter(type -> type.unfinished() > 0)
                               .map(NodeStats.LogType::name))
-                      .map(TypeName::queue)
+                      .map(TypeName::queue);
+              List<String> names =
+                  Stream.concat(present, topology.map().used().keySet().stream())
                       .distinct()
                       .filter(name ->
                           name.startsWith(prefix)

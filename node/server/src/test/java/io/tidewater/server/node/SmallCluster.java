@@ -149,6 +149,13 @@ final class SmallCluster {
         ShardReply.Page.class);
   }
 
+  void askBoundAtShardOf(String id) {
+    long hash = JobKey.hashOf(id);
+    long last = Objects.requireNonNull(anyNode().topology().shardOf(hash)).lastHash();
+    askShard(
+        hash, shard -> new ShardRequest.GetBound(1, shard, QUEUE, last), ShardReply.Bound.class);
+  }
+
   void purgeShardOf(String id) {
     long hash = JobKey.hashOf(id);
     long last = Objects.requireNonNull(anyNode().topology().shardOf(hash)).lastHash();

@@ -1,0 +1,45 @@
+package io.tidewater.protocol;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The map's record of the queues that have had a job since SQS last deleted them, if it has. */
+public final class UsedQueues {
+  /** With so many on record no more are added, and any queue may have been used. */
+  public static final int COUNT_MAX = 5_000;
+
+  /** In one heartbeat, or one change of the map. */
+  public static final int BATCH_MAX = 256;
+
+  /** In a queue's default policy. */
+  public static final String DELETED_LABEL = "sqs:DeletedAt";
+
+  private UsedQueues() {}
+
+  public static boolean haveRoomIn(ClusterMap map) {
+    return map.used().size() < COUNT_MAX;
+  }
+
+  /** Whether a use at that time has yet to be recorded. */
+  public static boolean isNews(ClusterMap map, String queue, long usedAtMillis) {
+    return haveRoomIn(map)
+        && !map.used().containsKey(queue)
+        && usedAtMillis
+            > deletedAtMillis(
+                map.policies().getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY));
+  }
+
+  /** 0 if the policy tells of no deletion. Anyone may set a label, so it may be no time. */
+  public static long deletedAtMillis(Policy policy) {
+    String text = policy.labels() == null ? null : policy.labels().get(DELETED_LABEL);
+    return text != null && text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
+  }
+
+  public static Policy withoutDeletion(Policy policy) {
+    Map<String, String> labels = new TreeMap<>(requireNonNullElse(policy.labels(), Map.of()));
+    labels.remove(DELETED_LABEL);
+    return policy.withLabels(labels.isEmpty() ? null : labels);
+  }
+}

@@ -1,0 +1,20 @@
+# SQS did not find a drained queue that only HTTP or Java callers had used
+
+**Cause.** Only the SQS endpoint [marked a queue as used](../sqs-queues.md#existence), and a Java client's jobs pass no gateway.
+
+| Option | Verdict |
+|---|---|
+| Have every client add the label | Released clients would not, and every queue would show a policy that nobody set |
+| Trust the leaders' counters | They are forgotten within 20 idle minutes, and outlast a deletion |
+| Use the heartbeats' intake by queue | It sees only the first job of each batch |
+| Record the names in the cluster map | Chosen |
+
+**Fix.** For its heartbeat, a leader looks which of its types' counters have moved, so an enqueue does nothing new. It reports those queues until the map has them, and until then a queue's statistics tell of the use.
+A use counts only if it is later than the queue's deletion. A purge therefore has each leader date its uses first.
+
+**Cost.** One pass over a leader's counters a second, which we have not timed. New queues change the map, 256 at a time, until it has 5,000. With 100,000 queues it stays at that, and `GetQueueUrl` finds any queue that is not known to be deleted. The record needs cluster format 5.
+
+**Still open.** A use is only in its leader's memory for about two seconds, or for as long as the control group is down or the format is 4. If that leader changes then, and the queue has no further job, it is not found. Closing that gap means logging the use with the job.
+From reading the code: queues that were drained before the upgrade are not on record, a backup does not hold the record, and a leader whose clock is ahead by more than a purge takes can bring back a queue that had a job just before its deletion.
+
+**Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`, in which the gap is expected to fail.
