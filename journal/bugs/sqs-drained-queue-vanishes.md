@@ -18,3 +18,5 @@ A use counts only if it is later than the queue's deletion. A purge therefore ha
 From reading the code: queues that were drained before the upgrade are not on record, a backup does not hold the record, and a leader whose clock is ahead by more than a purge takes can bring back a queue that had a job just before its deletion.
 
 **Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`, in which the gap is expected to fail.
+
+The new changes of the map shifted seeded runs, and two then failed. One showed [a fault of rates](overtaken-issuer-forgets-starts.md). In simulator seed 7605547 a calm cluster split under a lease, which then lapsed at no cost. The model allows that around a split, but had not been told of this one. It now is.

@@ -36,6 +36,9 @@ final class Scripts implements Door {
   private final Scenario scenario;
   private final List<Player> players = new ArrayList<>();
   private final List<CompletableFuture<Answer>> open = new ArrayList<>();
+  private final List<Exchange> splits = new ArrayList<>();
+  private int shardsSeen = Integer.MAX_VALUE;
+  private long shardsSeenAtNanos;
   private @Nullable Client life;
   private long startNanos;
   private int playing;
@@ -89,7 +92,7 @@ final class Scripts implements Door {
                     new Answer.Ok()))
             .toList();
     for (Player player : players) {
-      Trial trial = player.judge(faults);
+      Trial trial = player.judge(Stream.concat(faults.stream(), splits.stream()).toList());
 
       Check.MODEL_ALLOWS.require(trial.failure() == null, () -> "\n" + trial);
       world.count(trial.judgedToEnd() ? "script judged" : "script judged only in part");
@@ -101,8 +104,23 @@ final class Scripts implements Door {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     open.removeIf(CompletableFuture::isDone);
     open.add(answer);
+    if (upset() == null) {
+      noteSplits();
+    }
     send(Objects.requireNonNull(life), call, 0, answer);
     return answer;
+  }
+
+  /** Load alone can split the shards of a calm cluster that began with few. */
+  private void noteSplits() {
+    int shards = cluster.map().shards().size();
+    if (shards > shardsSeen) {
+      var split = new Call.Disturb(Upset.MOVE);
+      splits.add(
+          new Exchange(-10 - splits.size(), shardsSeenAtNanos, nowNanos(), split, new Answer.Ok()));
+    }
+    shardsSeen = shards;
+    shardsSeenAtNanos = nowNanos();
   }
 
   private void send(Client client, Call call, long afterMillis, CompletableFuture<Answer> answer) {
