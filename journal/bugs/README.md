@@ -208,6 +208,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A poll whose token was removed waited, and was then told to try again](removed-token-gets-late-503.md)
 - [A repeated completion was confirmed before its job was dropped](repeated-late-completion-confirms-early.md)
 - [A purge's count was low across a failover](repeated-step-counts-too-few.md)
+- [A replaced payload started, if it had been waiting for credit](replaced-payload-awaits-credit.md)
 - [An old payload started after its replacement was confirmed](replaced-payload-still-starts.md)
 - [A replica that was replaying its log said that it lacked records in it](replaying-peer-disowns-records.md)
 - [The end of an older run restarted a new payload's expiry](rerun-restarts-expiry.md)

@@ -1,5 +1,8 @@
 package io.tidewater.relay;
 
+import io.tidewater.log.store.entry.JobRef;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
@@ -20,7 +23,11 @@ final class Credit {
   /** A dispatcher that is heard from, and lets the line stand this long, has no room. */
   private static final long STANDS_MILLIS_MAX = 100;
 
-  private record Uncovered(Dispatched out, Relayed job, int bytes) {}
+  private record Uncovered(Dispatched out, @Nullable JobRef as, Relayed job, int bytes) {
+    boolean hasChanged() {
+      return !Objects.equals(as, out.job());
+    }
+  }
 
   private final Session session;
   private final Clock clock;
@@ -52,7 +59,7 @@ final class Credit {
       outbox.add(job);
     } else {
       movedAtMillis = line.isEmpty() ? now() : movedAtMillis;
-      line.add(new Uncovered(out, job, jobBytes));
+      line.add(new Uncovered(out, out.job(), job, jobBytes));
       lineBytes += jobBytes;
     }
   }
@@ -70,7 +77,10 @@ final class Credit {
       Uncovered next = line.remove();
       lineBytes -= next.bytes();
       movedAtMillis = now();
-      if (isStillOut(next)) {
+      if (isStillOut(next) && next.hasChanged()) {
+        // Word of its new payload or its removal has gone ahead of it, and meant nothing there.
+        inFlight.takeBack(session, next.job().key().sequence());
+      } else if (isStillOut(next)) {
         bytes -= next.bytes();
         outbox.add(next.job());
       }

@@ -1,5 +1,8 @@
 package io.tidewater.relay;
 
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.NewJob;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobKey;
@@ -29,6 +32,33 @@ class SessionsTest {
 
     assertThat(first.jobIds).hasSize(10).doesNotHaveDuplicates();
     assertThat(standby.messages).isEmpty();
+  }
+
+  @Test
+  void aPayloadThatIsReplacedWhileItAwaitsCreditIsNeverSent() {
+    List<String> ids =
+        IntStream.range(0, 20)
+            .mapToObj(i -> "other" + i)
+            .filter(id -> rig.shardOf(id) == rig.shardOf("job"))
+            .toList();
+    rig.enqueue(ids.get(0), MAIL, 0);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.grant(16_000));
+    rig.enqueue(new NewJob(ids.get(1), MAIL.queue(), "large", 0, 0, Map.of(), new byte[15_500]));
+    NewJob job = new NewJob("job", MAIL.queue(), "edit", 0, 0, Map.of(), new byte[600]);
+    rig.enqueue(job);
+    rig.world.runFor(5);
+    assertThat(first.waiting).containsExactly(MAIL);
+
+    var edit = List.of(job.withOptions(0, true));
+    rig.node
+        .connect(_ -> {})
+        .send(new ShardRequest.Enqueue(1, rig.shardOf("job"), 8, 1, new long[] {1}, edit));
+    rig.world.runFor(20);
+    rig.ask(rig.first, dispatcher -> dispatcher.grant(16_000));
+
+    assertThat(first.jobIds).containsExactly(ids.get(1));
+    assertThat(first.waiting).contains(new TypeName(MAIL.queue(), "edit"));
   }
 
   @Test

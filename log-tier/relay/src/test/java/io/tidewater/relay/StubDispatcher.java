@@ -61,6 +61,10 @@ final class StubDispatcher implements Program {
     rounds.values().forEach(round -> demand(round, 0, pulls, List.of()));
   }
 
+  void grant(long bytes) {
+    rounds.values().forEach(round -> demand(round, bytes, List.of(), List.of()));
+  }
+
   void giveAllBack() {
     for (Round round : rounds.values()) {
       demand(
