@@ -1,13 +1,13 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.store.entry.JobRef;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's credit, and the fresh jobs that wait in line for more of it.

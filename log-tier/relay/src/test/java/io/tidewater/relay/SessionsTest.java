@@ -1,14 +1,14 @@
 package io.tidewater.relay;
 
-import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.NewJob;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -28,7 +28,10 @@ public final class Main implements Callable<Integer> {
   private static final int SEEDS_SHOWN = 8;
   private static final int SEEDS_PER_REPORT = 1_000;
 
-  @Parameters(arity = "1..*", paramLabel = "SEED", description = "The first seed of each range. Ranges take turns.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "SEED",
+      description = "The first seed of each range. Ranges take turns.")
   private long[] firsts = {};
 
   @Option(names = "--count", description = "How many seeds to run. Default: 1.")

@@ -407,11 +407,13 @@ final class Life {
 
   private Stream<State> runOut(State state, Job job, Running run, Span now) {
     Job lost = job.with(job.tries().lost());
-    State spared = state.with(lost.in(Waiting.from(now)));
+    Span open = new Span(run.lease().since().from(), now.to());
+    // A shard that was late to record the lease keeps the job until the end that it recorded.
+    Span until = timeline.isUpset(open) ? now : Span.LONG_AGO;
+    State spared = state.with(lost.in(new Waiting(now, Hold.NONE, until)));
     if (isOutdated(job, run)) {
       return Stream.of(spared);
     }
-    Span open = new Span(run.lease().since().from(), now.to());
     boolean mayBeSpared =
         run.lease().taker() != Taker.RECEIVER
             && (slots.mayHaveCompany(run.lease().token(), open) || timeline.isUpset(open));

@@ -10,6 +10,7 @@ import io.tidewater.model.rules.State.Job;
 import io.tidewater.model.rules.State.Payload;
 import io.tidewater.model.rules.State.Waiting;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,13 @@ final class Operations {
           case DELETE_DEAD ->
               choices(state.dead(), scan).map(jobs -> delete(life, state, jobs, now));
         };
+    if (call.dryRun() && call.sweep() == Call.Sweep.REDRIVE && scan.mayCrossAnother()) {
+      // The other may delete a letter once it is counted, and the next is then its ID's first.
+      done =
+          done.flatMap(each ->
+              LongStream.rangeClosed(each.count, each.count * state.dead().size())
+                  .mapToObj(count -> new Counted(state, count)));
+    }
     return call.dryRun() ? done.map(each -> new Counted(state, each.count)) : done;
   }
 
