@@ -236,11 +236,13 @@ class TokensTest {
     Api admin = as(cluster.access().token());
     admin.remove("/v1/purge", "{'queue':%s}", "odd\nname").ok();
     admin.post("/v1/dead/redrive", "{'queue':'audited','type':'t'}").ok();
+    admin.remove("/v1/purge", "{'queue':'audited','tenant':'acme'}").ok();
     admin.call("PUT", "/v1/policies/audited/t", "{'concurrency':7}").ok();
     as(WORKER).post("/v1/purge", "{'queue':'refused'}").error(403);
     assertThat(Files.readString(directory.resolve("node1.log")))
         .containsPattern("token dev at \\S+ asks to purge .* queue odd\\\\nname")
         .containsPattern("token dev at \\S+ asks to redrive .* type t of queue audited")
+        .containsPattern("token dev at \\S+ asks to purge .* queue audited, tenant acme")
         .containsPattern(
             "token dev at \\S+ asks to change the policy of type t in queue audited.*concurrency=7")
         .containsPattern("token dev at \\S+ sends POST /v1/purge")
