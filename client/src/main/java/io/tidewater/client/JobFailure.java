@@ -53,7 +53,8 @@ public final class JobFailure extends RuntimeException {
     return action;
   }
 
-  boolean isRelease() {
+  /** Whether the job is given back or snoozed, which is no failure and uses no attempt. */
+  public boolean isRelease() {
     return action == Outcome.Action.RELEASE;
   }
 

@@ -7,6 +7,7 @@ import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapPropagator;
+import io.tidewater.client.JobFailure;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Receipt;
@@ -60,7 +61,7 @@ public record Tracing(OpenTelemetry telemetry) {
     try (var current = sender.with(span).makeCurrent()) {
       return next.get()
           .whenComplete((value, thrown) -> {
-            if (thrown != null) {
+            if (thrown != null && !(thrown instanceof JobFailure f && f.isRelease())) {
               span.recordException(thrown).setStatus(StatusCode.ERROR);
             }
             span.end();

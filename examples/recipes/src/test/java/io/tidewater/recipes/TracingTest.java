@@ -16,6 +16,7 @@ import io.tidewater.embedded.EmbeddedTidewater;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,28 @@ final class TracingTest {
         .filteredOn(span -> ancestry(span).equals("send flaky > process flaky"))
         .extracting(span -> span.getStatus().getStatusCode())
         .containsExactly(StatusCode.ERROR, StatusCode.UNSET);
+  }
+
+  @Test
+  void aSnoozeIsNoError() {
+    producer.enqueue("early", "");
+    var hasSnoozed = new AtomicBoolean();
+    consumer
+        .worker()
+        .on(
+            "early",
+            job -> {
+              if (!hasSnoozed.getAndSet(true)) {
+                throw JobFailure.snooze(Duration.ZERO);
+              }
+            })
+        .start();
+    Waits.untilDrained(NODE, "default");
+
+    assertThat(TELEMETRY.getSpans())
+        .filteredOn(span -> ancestry(span).equals("send early > process early"))
+        .extracting(span -> span.getStatus().getStatusCode())
+        .containsExactly(StatusCode.UNSET, StatusCode.UNSET);
   }
 
   @Test
