@@ -149,7 +149,8 @@ class ScriptedInterfacesTest {
   /** A purge through SQS has no bound in time, so nothing may run beside it. */
   private static String sqsScriptWithout(String pattern, long seed) {
     return drawWithout("work.*|.* &|purge older|" + pattern, seed)
-        .replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000");
+        .replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000")
+.replaceAll("(?m)^(seed|look|purge).*", "$0\n" + Grammar.FIND_QUEUE);
   }
 
   private static String drawWithout(String pattern, long seed) {

@@ -1,5 +1,6 @@
 package io.tidewater.acceptance;
 
+import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.ALL;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.MESSAGE_GROUP_ID;
@@ -82,6 +83,7 @@ final class SqsCalls implements RealDoor.Calls {
           sqs.purgeQueue(to -> to.queueUrl(urlOf(queue)));
           yield new Answer.Ok();
         }
+        case Call.FindQueue(String queue) -> find(queue);
         default -> others.make(any);
       };
     } catch (SdkClientException e) {
@@ -100,6 +102,15 @@ final class SqsCalls implements RealDoor.Calls {
         throw e;
       }
       return create(queue);
+    }
+  }
+
+  private Answer find(String queue) {
+    try {
+      sqs.getQueueUrl(of -> of.queueName(queue));
+      return new Answer.Count(1);
+    } catch (QueueDoesNotExistException e) {
+      return new Answer.Count(0);
     }
   }
 

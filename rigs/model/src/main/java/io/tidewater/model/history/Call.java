@@ -62,6 +62,9 @@ public sealed interface Call {
   /** One figure of a type's statistics. Answered by {@link Answer.Count}. */
   record Statistic(String queue, String type, Figure figure) implements Call {}
 
+  /** SQS's {@code GetQueueUrl}. Answered by {@link Answer.Count}, of 0 or 1. */
+  record FindQueue(String queue) implements Call {}
+
   /** Sets one field of a policy, or clears it. Answered by {@link Answer.Ok}. */
   record SetPolicy(
       String queue, String type, Field field, @Nullable List<Long> value, String sharedLimit)

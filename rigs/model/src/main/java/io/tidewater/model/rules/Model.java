@@ -265,6 +265,7 @@ public final class Model {
     slots.check(exchange);
     order.check(exchange);
     priorities.check(exchange);
+    new Queues(history).check(exchange);
   }
 
   private void meet(Name name, Exchange exchange, List<State> before) {

@@ -20,6 +20,9 @@ public final class Grammar {
   public static final Set<String> UPSETS =
       Set.of("slow-reads", "spill", "restart", "failover", "power-cut", "split", "move", "restore");
 
+  /** A step that only SQS has, and so is never drawn. */
+  public static final String FIND_QUEUE = "find-queue";
+
   private static final String TIMES = "200 700 2000 5000 60000";
 
   /** An option is drawn so many times in a hundred, with one of its values or as a flag. */
@@ -224,7 +227,7 @@ public final class Grammar {
 
   static void check(Step step) {
     List<String> unknown = step.features().filter(each -> !FEATURES.contains(each)).toList();
-    if (!unknown.isEmpty()) {
+    if (!unknown.isEmpty() && !step.toString().equals(FIND_QUEUE)) {
       throw new IllegalArgumentException("scripts have no '" + unknown.getFirst() + "': " + step);
     }
   }

@@ -184,6 +184,7 @@ public final class Player {
       case "count-unfinished", "count-dead" ->
           new Call.Statistic(
               queue, step.text("type", "t"), named(Call.Figure.class, verb.substring(6)));
+      case "find-queue" -> new Call.FindQueue(queue);
       case "resize-limit" -> new Call.SetLimit(prefix + "limit", (int) step.number("to", 1));
       case "slow-reads" -> new Call.SlowReads(step.number("by", 30));
       case String _ when verb.startsWith("set-") ->

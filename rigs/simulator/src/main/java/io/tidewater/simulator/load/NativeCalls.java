@@ -121,7 +121,7 @@ public final class NativeCalls {
       case Call.SetLimit(String name, int concurrency) ->
           core.control(id -> new ControlRequest.PutLimit(id, name, new Limit(0, concurrency)))
               .thenApply(_ -> new Answer.Ok());
-      case Call.Disturb _, Call.SlowReads _ ->
+      case Call.Disturb _, Call.SlowReads _, Call.FindQueue _ ->
           throw new IllegalArgumentException("no request: " + any);
     };
   }
