@@ -12,6 +12,8 @@
 **Fix.** For its heartbeat, a leader looks which of its types' counters have moved, so an enqueue does nothing new. It reports those queues until the map has them, and until then a queue's statistics tell of the use.
 A use counts only if it is later than the queue's deletion. A purge therefore has each leader date its uses first.
 
+At first only a gathering for that one queue told of the use, and such a question is nearly always answered from a gathering for all. So the queue was not found for its first two seconds. A script of the reference model showed that.
+
 **Cost.** One pass over a leader's counters a second, which we have not timed. New queues change the map, 256 at a time, until it has 5,000. With 100,000 queues it stays at that, and `GetQueueUrl` finds any queue that is not known to be deleted. The record needs cluster format 5.
 
 **Still open.** A use is only in its leader's memory for about two seconds, or for as long as the control group is down or the format is 4. If that leader changes then, and the queue has no further job, it is not found. Closing that gap means logging the use with the job.

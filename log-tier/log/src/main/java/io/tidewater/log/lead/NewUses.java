@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The queues that have had jobs under this leader, until they are among the {@link UsedQueues}. */
 final class NewUses {
@@ -28,8 +27,8 @@ final class NewUses {
     }
   }
 
-  @Nullable Long timeOf(String queue) {
-    return noticedAtMillis.get(queue);
+  Map<String, Long> copyOfTimes() {
+    return new LinkedHashMap<>(noticedAtMillis);
   }
 
   void reportTo(Activity activity) {

@@ -1,5 +1,7 @@
 package io.tidewater.log.lead;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.Map;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Tally;
@@ -28,16 +30,16 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
     List<LogType> rows = inMemory();
     if (queue.equals(TypeList.BY_QUEUE)) {
       rows.replaceAll(row -> row.withName(row.name().wholeQueue()));
-    } else if (!queue.isEmpty()) {
-      rows.removeIf(row -> !row.name().queue().equals(queue));
-      Long usedAtMillis = counters.noticeUses().timeOf(queue);
-      if (usedAtMillis != null) {
-        LogType any =
-            rows.isEmpty()
-                ? new LogType(new TypeName(queue, TypeName.ANY), 0, 0, 0, 0, 0, 0, 0, 0, 0)
-                : rows.removeLast();
-        rows.add(any.withNewUse(usedAtMillis));
+    } else {
+      Map<String, Long> uses = counters.noticeUses().copyOfTimes();
+      if (!queue.isEmpty()) {
+        rows.removeIf(row -> !row.name().queue().equals(queue));
       }
+      if (rows.isEmpty() && uses.containsKey(queue)) {
+        rows.add(new LogType(new TypeName(queue, TypeName.ANY), 0, 0, 0, 0, 0, 0, 0, 0, 0));
+      }
+      // A question about one queue is mostly answered from the figures of all.
+      rows.replaceAll(row -> row.withNewUse(requireNonNullElse(uses.remove(row.name().queue()), 0L)));
     }
     new LaneReads(store)
         .tallyUncached(

@@ -42,6 +42,16 @@ class UsedQueuesTest {
   }
 
   @Test
+  void untilItIsRecordedItsStatisticsTellOfTheUse() {
+    useAndDrain();
+    var request = new ControlRequest.GetStats(1, true, true, SmallCluster.QUEUE);
+    var reply = (ControlReply.Stats) cluster.ask(1, request);
+
+    assertThat(map().used()).isEmpty();
+    assertThat(reply.stats().logTypes()).anyMatch(type -> type.newUse() > 0);
+  }
+
+  @Test
   void onlyAUseAfterItsDeletionBringsAQueueBack() {
     useAndDrain();
     for (int lives = 0; lives < 2; lives++) {
