@@ -124,8 +124,7 @@ public record NodeStats(
    * @param oldestDueAtMillis of the jobs that are due and not yet dispatched; 0 if there is none
    * @param leased the jobs whose leases are on record, and so outlive their dispatchers
    * @param blockedJobs those that wait behind others of their order key; null for none
-   * @param newUseAtMillis on some row of its queue, if it has yet to join the {@link
-   *     UsedQueues}
+   * @param newUseAtMillis on some row of its queue, if it has yet to join the {@link UsedQueues}
    */
   public record LogType(
       TypeName name,

@@ -150,7 +150,7 @@ class ScriptedInterfacesTest {
   private static String sqsScriptWithout(String pattern, long seed) {
     return drawWithout("work.*|.* &|purge older|" + pattern, seed)
         .replaceAll("(?m)^poll( max=\\d)?$", "$0 receive lease=2000")
-.replaceAll("(?m)^(seed|look|purge).*", "$0\n" + Grammar.FIND_QUEUE);
+        .replaceAll("(?m)^(seed|look|purge).*", "$0\n" + Grammar.FIND_QUEUE);
   }
 
   private static String drawWithout(String pattern, long seed) {

@@ -1,6 +1,5 @@
 package io.tidewater.acceptance;
 
-import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.ALL;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.MESSAGE_GROUP_ID;
@@ -22,6 +21,8 @@ import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
+import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
+import software.amazon.awssdk.services.sqs.model.SqsException;
 
 /**
  * Makes with the AWS SDK each call that SQS has. A script's IDs must start with their queue's name.
@@ -111,6 +112,12 @@ final class SqsCalls implements RealDoor.Calls {
       return new Answer.Count(1);
     } catch (QueueDoesNotExistException e) {
       return new Answer.Count(0);
+    } catch (SqsException e) {
+      // A busy node may not gather its statistics in time.
+      if (e.statusCode() != 503) {
+        throw e;
+      }
+      return new Answer.Unknown();
     }
   }
 

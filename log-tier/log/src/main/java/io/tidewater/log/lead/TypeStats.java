@@ -1,7 +1,7 @@
 package io.tidewater.log.lead;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.Map;
+
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Tally;
@@ -10,6 +10,7 @@ import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +40,8 @@ record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters
         rows.add(new LogType(new TypeName(queue, TypeName.ANY), 0, 0, 0, 0, 0, 0, 0, 0, 0));
       }
       // A question about one queue is mostly answered from the figures of all.
-      rows.replaceAll(row -> row.withNewUse(requireNonNullElse(uses.remove(row.name().queue()), 0L)));
+      rows.replaceAll(
+          row -> row.withNewUse(requireNonNullElse(uses.remove(row.name().queue()), 0L)));
     }
     new LaneReads(store)
         .tallyUncached(
