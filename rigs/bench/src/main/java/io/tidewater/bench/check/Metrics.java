@@ -36,10 +36,13 @@ final class Metrics {
     IntPredicate due =
         send ->
             ledger.jobs.get(send) && within(ledger.dueAt[send], from, to) && inGroups.test(send);
+    IntPredicate waiting =
+        send ->
+            ledger.jobs.get(send) && within(waitCountsAt(send), from, to) && inGroups.test(send);
     return switch (condition.metric()) {
       case ENQUEUE_MS -> percentile(condition, planned, ledger::enqueueTicks);
-      case WAIT_MS -> percentile(condition, due, ledger::waitTicks);
-      case FINISH_MS -> percentile(condition, due, ledger::finishTicks);
+      case WAIT_MS -> percentile(condition, waiting, ledger::waitTicks);
+      case FINISH_MS -> percentile(condition, waiting, ledger::finishTicks);
       case BACKLOG -> measured(condition, mostBacklog(condition));
       case DOWNSTREAM_USE -> measured(condition, downstreamUse(condition, from, to));
       case EXTRA_RUNS -> extraRuns(condition, due);
@@ -49,6 +52,12 @@ final class Metrics {
       case TURN_SHARE -> turnShare(condition, from, to);
       case MEMORY_PER_JOB -> memoryPerJob(condition);
     };
+  }
+
+  /** When its wait began. A key that came free only in the drain counts as the sending ends. */
+  private int waitCountsAt(int job) {
+    int last = Ticks.ofSeconds(ledger.workload.durationSeconds()) - 1;
+    return Math.max(ledger.dueAt[job], Math.min(ledger.waitsFrom(job), last));
   }
 
   private boolean isAmong(Condition condition, int send) {

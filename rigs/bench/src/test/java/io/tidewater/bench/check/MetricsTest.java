@@ -16,6 +16,8 @@ import io.tidewater.bench.plan.Traits;
 import io.tidewater.bench.workload.Workload;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Made-up histories with known figures: each send takes 2 ms, and each run 1 ms. */
 class MetricsTest {
@@ -83,6 +85,35 @@ class MetricsTest {
         "[{'metric': 'wait_ms', 'p': 50, 'max': 9}, {'metric': 'wait_ms', 'p': 50, 'max': 9, 'each_type': true}]";
     assertThat(values(conditions, (_, job) -> job.type() == 17 ? 900 : 5))
         .containsExactly(5.0, 900.0);
+  }
+
+  /** One key's first job starts so late, its second 700 ms after that, and the rest promptly. */
+  private static List<Double> waitsInLine(int headStartMillis) {
+    Workload workload =
+        Workloads.with(
+            "/rate",
+            "20",
+            "/groups/0/order",
+            "{'share': 1, 'keys': 1, 'zipf': 0}",
+            "/pass",
+            """
+            [{'metric': 'wait_ms', 'p': 0, 'max': 1, 'window_s': [0, 4]},
+             {'metric': 'wait_ms', 'p': 100, 'max': 1, 'window_s': [4, 10]}]
+            """);
+    Waits waits =
+        (send, _) -> {
+          int start = headStartMillis + (send.number() == 0 ? 0 : 695 + 5 * send.number());
+          return Math.max(5, start - (int) (1_000 * send.atSeconds()));
+        };
+    return history(workload, 0, waits).conditions().stream().map(Verdict.Measured::value).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 11_000})
+  void aKeyedJobCountsWhereItsKeyCameFreeOrElseAtTheEnd(int headStartMillis) {
+    List<Double> waits = waitsInLine(headStartMillis);
+    assertThat(waits.get(0)).as("the head alone").isCloseTo(headStartMillis, withinPercentage(10));
+    assertThat(waits.get(1)).as("the second job").isCloseTo(700, withinPercentage(1));
   }
 
   @Test
