@@ -64,4 +64,7 @@ Another run, at low priority under a machine load of 120, **failed** with 166 in
 ## What is left
 
 - Nearly all of those 49 started in the two seconds after all nodes had come back. Workers were idle, and presumably the shards had yet to read their backlogs.
-- The dispatchers of a wide queue do not compare ages, so each orders only its own shards. That is from reading the code, and was not measured.
+  `OrderAfterRestartTest` shows it, with 64 slots and disks that take 5 ms. Over seven seeds, 29 to 128 of the first 128 starts were new jobs, and over 100 in six. With the backlog still in memory, four seeds had none and one had 30.
+- The dispatchers of a wide queue do not compare ages, so each orders only its own shards. In `DueOrderTest`, with the old backlog at one dispatcher and the new at the other, 291 of 485 starts were new jobs.
+
+Both tests are expected to fail.

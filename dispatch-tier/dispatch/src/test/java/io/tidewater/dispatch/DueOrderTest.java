@@ -6,12 +6,13 @@ import io.tidewater.dispatch.state.Nanos;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether new jobs wait behind a backlog that is 30 s older, wherever each of them lies. */
 class DueOrderTest {
   private static final String TYPE = "mail";
 
-  private final Rig rig = new Rig(1, 64_000_000, 1, 3);
+  private Rig rig = new Rig(1, 64_000_000, 1, 3);
   private final List<FakeShard> first = rig.shards.subList(0, 1);
   private final List<FakeShard> others = rig.shards.subList(1, 3);
   private final List<FakeJob> started = new ArrayList<>();
@@ -48,6 +49,21 @@ class DueOrderTest {
     rig.after(5 * Nanos.SECOND + FakeShard.SCAN / 2, () -> fill(rig.shards));
 
     assertTheBacklogGoesFirst();
+  }
+
+  @Test
+  @ExpectedToFail(value = "new-jobs-pass-backlog", withExceptions = AssertionError.class)
+  void aNewBacklogWaitsBehindAnOldOneAtAnotherDispatcher() {
+    rig = new Rig(1, 64_000_000, 2, 2);
+    leaveBacklogIn(rig.shards.subList(0, 1));
+    fill(rig.shards.subList(1, 2));
+    for (int i = 0; i < 9; i++) {
+      startWorker(1, false, 400);
+    }
+
+    work(1, false, 400);
+
+    assertFewAreNew();
   }
 
   @Test
@@ -122,6 +138,11 @@ class DueOrderTest {
   }
 
   private void work(int slots, boolean polls, long jobMillis) {
+    startWorker(slots, polls, jobMillis);
+    rig.runMillis(20_000);
+  }
+
+  private void startWorker(int slots, boolean polls, long jobMillis) {
     FakeWorker.Handler sleeping = FakeWorker.sleeping(rig, jobMillis);
     new FakeWorker(
         rig,
@@ -132,7 +153,6 @@ class DueOrderTest {
           started.add(job);
           sleeping.run(job, done);
         });
-    rig.runMillis(20_000);
   }
 
   private void assertFewAreNew() {
