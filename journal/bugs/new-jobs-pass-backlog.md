@@ -61,6 +61,13 @@ Another run, at low priority under a machine load of 120, **failed** with 166 in
 | After | 9612 | 258 us | 20.1 ms | 51 ms | Passed |
 | Before | 9612 | 261 us | 18.0 ms | 23 ms | Passed |
 
+## Ties
+
+A burst reaches its shards some milliseconds apart, so a slow worker now drains them one after another. The last pull from the first also takes what is newer there. In `ReturnedJobTest` a snoozed job thus came 298th of 900, past jobs that were 2 s older, and the test had asked for the second half.
+
+[Letting shards within 100 ms take turns](../tied-shards-take-turns.patch) passed that test. But it adds a rule, and `lone-backlog` and `delays` passed 22 and 23 of 24 seeds with it, against 23 and 24 without.
+Two seconds are within what counts as like age, so the test was replaced. The job must now follow all of its own shard's, and nine tenths of a backlog that came in evenly.
+
 ## What is left
 
 - Nearly all of those 49 started in the two seconds after all nodes had come back. Workers were idle, and presumably the shards had yet to read their backlogs.
