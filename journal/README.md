@@ -180,6 +180,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
 | Which SQS queues exist, and how large may attributes be? | [sqs-queues](sqs-queues.md) |
 | Whose trace does a batched job carry? | [trace-of-each-job](trace-of-each-job.md) |
+| How does the dashboard know when an incident began? | [history](history.md) |
+| How are the manual's recipes kept true? | [recipes](recipes.md) |
 | How does the dashboard forecast? | [dashboard-forecasts](dashboard-forecasts.md) |
 
 ## Checking and measuring
@@ -188,6 +190,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 |---|---|
 | What may delete, cut or overwrite stored data? | [deletions](deletions.md) |
 | What has the simulator found? | [simulator](simulator.md) |
+| Do real upgrades and the old reproductions pass on 0.3.0? | [closing-checks](closing-checks.md) |
 | What have checks from outside found? | [outside-check](outside-check.md) |
 | Can the load generator be believed? | [load-generator](load-generator.md) |
 | What do the features cost a job that uses none? | [unused-features](unused-features.md) |
