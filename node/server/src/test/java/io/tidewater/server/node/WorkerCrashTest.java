@@ -66,7 +66,7 @@ class WorkerCrashTest {
 
   /** A loss that a failover hides is not counted, so the job may have company more than once. */
   private int runsUntilAlone() {
-    assertThat(poisonRanAlone).startsWith(false).containsOnlyOnce(true);
+    assertThat(poisonRanAlone).hasSizeBetween(2, 3).startsWith(false).containsOnlyOnce(true);
     return poisonRanAlone.indexOf(true) + 1;
   }
 
