@@ -60,8 +60,21 @@ final class Historian {
       client.send(new Refusal.Redirect(id, 0, cache.version()));
     } else {
       afterNews(() ->
-          client.send(new ControlReply.Past(id, copy.history().after(request.afterMillis()))));
+          client.send(
+              mayBeBehind()
+                  ? new Refusal.Redirect(id, 0, cache.version())
+                  : new ControlReply.Past(id, copy.history().after(request.afterMillis()))));
     }
+  }
+
+  /** A live keeper soon takes a sample itself, so a dead one holds up no answer for long. */
+  private boolean mayBeBehind() {
+    long ageMillis = platform.clock().wallMillis() - copy.history().endMillis();
+    return ageMillis > 2 * SAMPLE_MILLIS && !hasAllNews();
+  }
+
+  private boolean hasAllNews() {
+    return awaited.isEmpty() && copy.isSettled();
   }
 
   void receive(int from, Recall request) {
@@ -84,7 +97,7 @@ final class Historian {
   void tick() {
     takeTurn();
     if (!waiting.isEmpty()
-        && ((awaited.isEmpty() && copy.isSettled())
+        && (hasAllNews()
             || platform.clock().monotonicMillis() - askedAtMillis >= PATIENCE_MILLIS)) {
       List<Runnable> due = List.copyOf(waiting);
       waiting.clear();

@@ -17,6 +17,7 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryTest {
   private SmallCluster cluster = new SmallCluster(1);
@@ -87,6 +90,24 @@ class HistoryTest {
     cluster.host(1).start();
 
     assertThat(historyAt(1).samples()).hasSizeGreaterThan(2).containsAll(missed.samples());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReturningNodeThatHasNoNewsYetTurnsTheClientAway(boolean wiped) {
+    // To early in a span, so that it is back before its turn to take a sample.
+    cluster.world.runFor(31_000 - cluster.node(1).timeMillis() % SAMPLE_MILLIS);
+    cluster.host(1).crash();
+    cluster.world.runFor(3 * SAMPLE_MILLIS);
+    if (wiped) {
+      cluster.host(1).drive().wipe();
+    }
+    cluster.world.network().tap((_, _, message) -> !(message instanceof ControlMessage.Recalled));
+    cluster.host(1).start();
+    cluster.awaitReady();
+
+    assertThat(cluster.ask(1, new ControlRequest.GetHistory(1, 0)))
+        .isInstanceOf(Refusal.Redirect.class);
   }
 
   @Test
