@@ -351,10 +351,11 @@ public final class LogTier implements Component {
               shard, Objects.requireNonNull(groups.get(shard)), replica.storedBelow()));
     }
     Usage used = usage();
-    boolean memoryIsTight =
-        used.hotMemoryBytes() > sizes.memoryBytes() / 2 || used.looseBytes() > sizes.fileBytes();
+    boolean memoryIsTight = used.hotMemoryBytes() > sizes.memoryBytes() / 2;
+    boolean muchIsLoose = used.looseBytes() > sizes.fileBytes();
     replicas.forEach((shard, replica) -> {
-      if (memoryIsTight) {
+      // The other shards would free none of that, and most of their hot jobs are about to finish.
+      if (memoryIsTight || (muchIsLoose && replica.usage().looseBytes() > 0)) {
         replica.spillAll();
       }
       if (!erasing.containsKey(shard)) {
