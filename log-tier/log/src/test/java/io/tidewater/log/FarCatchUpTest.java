@@ -11,9 +11,9 @@ class FarCatchUpTest {
   private static final int JOBS = 3_000;
   private static final String PREFIX = "a-job-of-three-kilobytes-";
 
-  @ParameterizedTest(name = "{0} us away, losing one page in {1}")
-  @CsvSource({"200,1000,false", "40000,1000,true", "40000,50,true"})
-  void onlyAFarReplicaIsSentPagesAhead(long latencyMicros, int lostOneIn, boolean ahead) {
+  @ParameterizedTest(name = "{0} ms away, losing one page in {1}")
+  @CsvSource({"0,1000,false", "40,1000,true", "40,50,true"})
+  void onlyAFarReplicaIsSentPagesAhead(long distanceMillis, int lostOneIn, boolean ahead) {
     LogCluster cluster = new LogCluster(1, 24_000_000);
     cluster.lead(1);
     cluster.enqueueBacklog(PREFIX, JOBS);
@@ -33,12 +33,12 @@ class FarCatchUpTest {
           }
           return !(message instanceof LogMessage.Fetch);
         });
-    cluster.world.network().setLatencyMicros(latencyMicros);
+    cluster.world.network().setDistanceMillis(3, distanceMillis);
     cluster.host(3).start();
     cluster.world.await("node 3 to fill", () -> cluster.unfinishedOn(3) == JOBS, 60_000);
 
     assertThat(pages[1] > pages[0] / 2).isEqualTo(ahead);
-    cluster.world.network().setLatencyMicros(200);
+    cluster.world.network().setDistanceMillis(3, 0);
     cluster.lead(3);
     for (int i = 0; i < JOBS; i++) {
       assertThat(cluster.lookUp(PREFIX + i).getFirst().job().payload())

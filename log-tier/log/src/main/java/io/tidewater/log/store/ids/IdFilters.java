@@ -40,6 +40,9 @@ public final class IdFilters extends TableFilters<IdTable, Guide> {
     }
   }
 
+  /** Such a filter loads in the time of one batch of look-ups without it. */
+  private static final long SMALL_ENTRIES_MAX = 1 << 19;
+
   private final IdRows rows;
   private final Background background;
   private List<Filtered> filtered = List.of();
@@ -80,7 +83,8 @@ public final class IdFilters extends TableFilters<IdTable, Guide> {
    */
   @Override
   protected void read(IdTable table, int folds, Consumer<Guide> then) {
-    background.run(Pool.PROMPT_READ, () -> rows.readGuide(table, folds), then);
+    Pool pool = table.entries() <= SMALL_ENTRIES_MAX ? Pool.LOOKUP : Pool.PROMPT_READ;
+    background.run(pool, () -> rows.readGuide(table, folds), then);
   }
 
   @Override

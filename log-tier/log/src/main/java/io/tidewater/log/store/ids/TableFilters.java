@@ -2,25 +2,31 @@ package io.tidewater.log.store.ids;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the filters of a leader's tables in memory, within the budget. It loads one at a time,
- * smallest first.
+ * Keeps the filters of a leader's tables in memory, within the budget. It loads the smallest
+ * first, and many at once, as every look-up reads the disk until the last is there.
  *
  * @param <T> a table
  * @param <F> what is loaded of it
  */
 public abstract class TableFilters<T, F> {
+  /** Some megabytes. A deep backlog's filters must not take all the readers. */
+  private static final long LOADING_ENTRIES_MAX = 2 << 20;
+
   private final FilterBudget budget;
   private final Map<Object, F> byTable = new HashMap<>();
+  private final Set<Object> loading = new HashSet<>();
   private List<T> all = List.of();
   private long entries;
-  private boolean loading;
+  private long loadingEntries;
   private boolean wanted;
 
   protected TableFilters(FilterBudget budget) {
@@ -61,11 +67,15 @@ public abstract class TableFilters<T, F> {
     entries = entriesNow;
     byTable.keySet().retainAll(tables.stream().map(this::identityOf).collect(Collectors.toSet()));
     publish(all);
-    if (!loading) {
-      tables.stream()
-          .filter(this::needsFilter)
-          .min(Comparator.comparingLong(this::entriesOf))
-          .ifPresent(this::load);
+    List<T> lacking =
+        tables.stream()
+            .filter(table -> needsFilter(table) && !loading.contains(identityOf(table)))
+            .sorted(Comparator.comparingLong(this::entriesOf))
+            .toList();
+    for (T table : lacking) {
+      if (loadingEntries < LOADING_ENTRIES_MAX) {
+        load(table);
+      }
     }
   }
 
@@ -79,12 +89,14 @@ public abstract class TableFilters<T, F> {
   }
 
   private void load(T table) {
-    loading = true;
+    loading.add(identityOf(table));
+    loadingEntries += entriesOf(table);
     read(
         table,
         foldsFor(table),
         loaded -> {
-          loading = false;
+          loading.remove(identityOf(table));
+          loadingEntries -= entriesOf(table);
           byTable.put(identityOf(table), loaded);
           update();
         });
