@@ -7,7 +7,9 @@ import io.tidewater.control.Layout.Move;
 import io.tidewater.control.Layout.Reason;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,12 +142,14 @@ final class Copies {
   }
 
   private int leaderAmong(List<Integer> nodes, Shard group) {
-    return nodes.contains(group.preferredLeader())
-        ? group.preferredLeader()
-        : nodes.stream()
-            .filter(node -> survey.isAvailable(draft.member(node)))
-            .findFirst()
-            .orElse(nodes.getFirst());
+    if (nodes.contains(group.preferredLeader())) {
+      return group.preferredLeader();
+    }
+    int deputy = LeaderPlan.deputyOf(group, new Topology(draft.base()));
+    return nodes.stream()
+        .filter(node -> survey.isAvailable(draft.member(node)))
+        .min(Comparator.comparing(node -> node != deputy))
+        .orElse(nodes.getFirst());
   }
 
   private int copiesAt(int node) {

@@ -64,6 +64,22 @@ class PlannerTest {
         .hasSize(zones);
   }
 
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {16, 17, 18})
+  void aLostNodesShardsStayWithTheirDeputiesWhenTheRepairBegins(int lost) {
+    PlannedCluster cluster = PlannedCluster.founded(27, 3);
+    Topology before = new Topology(cluster.map);
+    cluster.silence(lost, Pacing.DEFAULT.downMillis() + 1);
+    cluster.step();
+
+    assertThat(cluster.moves).isPositive();
+    assertThat(before.shards().stream().filter(shard -> shard.preferredLeader() == lost))
+        .hasSize(EACH)
+        .allSatisfy(shard ->
+            assertThat(new Draft(cluster.map).group(shard.id()).preferredLeader())
+                .isEqualTo(LeaderPlan.deputyOf(shard, before)));
+  }
+
   @Test
   void shardsFollowLoadUntilEachNodeLeadsOne() {
     PlannedCluster cluster = PlannedCluster.founded(300, 3);
