@@ -113,8 +113,14 @@ final class SlowNodes {
     boolean mayRelieve = nowMillis >= noReliefUntilMillis;
     long usualLag = median(reports, Load::lagMicros);
     long usualCommit = median(reports, Load::commitMicros);
+    Set<Integer> besideSilent = shortHanded.apply(Set.of());
     reports.forEach((node, load) -> {
       History history = historyOf(node);
+      if (besideSilent.contains(node)) {
+        // One that returns can lead only once it has caught up, so the third would get everything.
+        history.keepsWorkUntilMillis =
+            Math.max(history.keepsWorkUntilMillis, nowMillis + restMillis);
+      }
       history.ledMillis += load.intake() > 0 ? elapsed : 0;
       history.dispatchedMillis += startsOf(load) > 0 ? elapsed : 0;
       // With no node at work there is nothing to compare with.

@@ -101,11 +101,12 @@ class SlowNodesTest {
   }
 
   @Test
-  void aNodeThatStandsInForASilentOneKeepsItsWorkUntilThatIsReplaced() {
+  void aNodeThatStandsInForASilentOneKeepsItsWorkUntilThatHasHadTimeToCatchUp() {
     shortHanded = _ -> Set.of(1, 2);
     report(1, 30, 40);
     assertThat(after(20)).isEmpty();
     shortHanded = _ -> Set.of();
+    assertThat(after(29)).isEmpty();
     assertThat(after(1)).containsExactly(1);
   }
 
