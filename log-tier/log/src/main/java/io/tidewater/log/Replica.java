@@ -63,10 +63,10 @@ final class Replica implements StateMachine {
   private final PageStreams pageStreams;
   private final Repair repair;
   private final PendingRequests pending;
+  private final Predecessors predecessors = new Predecessors();
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
-  private int lastFollowed;
 
   Replica(int shard, Group group, ShardStore store, Provenance provenance, Context context) {
     this.provenance = provenance;
@@ -168,8 +168,7 @@ final class Replica implements StateMachine {
             context.sizes().entryBytes(),
             context.sizes().senders(),
             context.enqueueTimes(),
-            lastFollowed);
-    lastFollowed = 0;
+            predecessors.take());
     leader.attachIfOpen(context.relays());
   }
 
@@ -267,7 +266,7 @@ final class Replica implements StateMachine {
       group.lacksStateFromBefore(range.damagedInEpoch());
     }
     if (group.leader() != 0 && group.leader() != platform.self()) {
-      lastFollowed = group.leader();
+      predecessors.follow(group.leader(), platform.clock().monotonicMillis());
     }
     if (leader != null) {
       leader.attachIfOpen(context.relays());

@@ -40,6 +40,7 @@ final class Election {
   private Phase phase = Phase.WATCHING;
   private long nonce;
   private int leader;
+  private int silentLeader;
   private boolean leaderQuiet;
   private long heardMillis;
   private long jitterMillis;
@@ -58,7 +59,13 @@ final class Election {
     return leader;
   }
 
+  /** The last leader that this replica followed, if that fell silent; else 0. */
+  int silentLeader() {
+    return silentLeader;
+  }
+
   void heardFrom(int node, boolean quiet) {
+    silentLeader = 0;
     phase = Phase.WATCHING;
     leader = node;
     leaderQuiet = quiet;
@@ -88,6 +95,7 @@ final class Election {
       if (host.now() - heardMillis < silenceLimitMillis() + jitter + handicapMillis()) {
         return;
       }
+      silentLeader = leader;
       leader = 0;
       standAtMillis = host.now();
     }

@@ -123,14 +123,26 @@ final class Handover {
       start("its disk keeps stalling", peer -> stallsLess(peer, own));
     } else if (stable && host.now() >= preferred.trustedAtMillis) {
       start("that node is preferred", peer -> peer.node() == preferred.node);
-    } else if (stable && host.now() >= deputy.trustedAtMillis && isAway(preferred.node)) {
-      start("that node is the deputy", peer -> peer.node() == deputy.node);
+    } else if (stable && isDeputysTurn()) {
+      start("that node is the deputy", peer -> peer.node() == deputy.node && isFit(peer, own));
     }
   }
 
-  private boolean isAway(int node) {
-    Progress peer = leadership.peer(node);
-    return peer != null && peer.silentMillis() >= AWAY_MILLIS;
+  /**
+   * Straight after the election a handover costs least: this node has yet to take up the group's
+   * work, and to be swamped by it.
+   */
+  private boolean isDeputysTurn() {
+    Progress peer = leadership.peer(preferred.node);
+    if (peer == null) {
+      return false;
+    }
+    boolean isJustLost =
+        replica.election().silentLeader() == preferred.node
+            && !peer.hasAnswered()
+            && peer.silentMillis() < STEADY_MILLIS;
+    return isJustLost
+        || (host.now() >= deputy.trustedAtMillis && peer.silentMillis() >= AWAY_MILLIS);
   }
 
   private void start(String reason, Predicate<Progress> suitable) {

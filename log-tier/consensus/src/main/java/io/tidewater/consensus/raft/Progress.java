@@ -39,6 +39,7 @@ final class Progress {
   private long receivedAtLastBeat;
   private long durable;
   private long heardMillis;
+  private boolean hasAnswered;
   private Health health = Health.UNKNOWN;
 
   private long recoveryNonce;
@@ -93,6 +94,10 @@ final class Progress {
 
   long silentMillis() {
     return host.now() - heardMillis;
+  }
+
+  boolean hasAnswered() {
+    return hasAnswered;
   }
 
   boolean isPresent() {
@@ -297,6 +302,7 @@ final class Progress {
 
   private void heard(Health reported) {
     heardMillis = host.now();
+    hasAnswered = true;
     health = reported;
   }
 

@@ -33,6 +33,7 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -122,7 +123,7 @@ public final class ShardLeader implements Issuer.Host {
 
   private final int shard;
   private final long term;
-  private final int predecessor;
+  private final Set<Integer> predecessors;
   private final Supplier<Policies> policies;
   private final Calls calls;
   private final QueueQuotas queueQuotas;
@@ -154,7 +155,7 @@ public final class ShardLeader implements Issuer.Host {
    *
    * @param entryBytes the size at which a log entry is full
    * @param senders see {@link Resends}
-   * @param predecessor the leader that this replica last followed, or 0
+   * @param predecessors the leader that this replica last followed, and any just before it
    */
   public ShardLeader(
       int shard,
@@ -165,8 +166,8 @@ public final class ShardLeader implements Issuer.Host {
       int entryBytes,
       int senders,
       Histogram enqueueTimes,
-      int predecessor) {
-    this.predecessor = predecessor;
+      Set<Integer> predecessors) {
+    this.predecessors = predecessors;
     this.shard = shard;
     this.group = group;
     this.store = store;
@@ -556,9 +557,9 @@ public final class ShardLeader implements Issuer.Host {
     return group.voters().size() == 1 || store.hasOnlyLastingDamage();
   }
 
-  /** Whether the node is the last that this replica knew as its leader. */
+  /** Whether the node led the shard just before this one, as far as this replica knew. */
   public boolean succeeds(int node) {
-    return node == predecessor;
+    return predecessors.contains(node);
   }
 
   public boolean canImport() {

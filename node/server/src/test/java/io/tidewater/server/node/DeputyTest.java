@@ -34,6 +34,24 @@ class DeputyTest {
     assertThat(Traffic.percentile(traffic.waitMillis, 1)).isLessThan(1_000);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {0, 1, 2})
+  void noSurvivorCarriesBothOfALostNodesShardsForLongerThanTheElection(long seed) {
+    var world = new World(seed);
+    List<Host<HostedNode>> hosts =
+        IntStream.rangeClosed(1, 9).mapToObj(id -> world.addHost(id, DeputyTest::start)).toList();
+    LargeCluster.found(world, hosts, HostedNode::node);
+    var traffic = new Traffic(world, 1_000, List.of("1"));
+    world.runFor(2_000);
+
+    hosts.stream().filter(host -> host.id() % 3 == 0).forEach(Host::powerLoss);
+    world.runFor(1_200);
+    assertThat(hosts.stream().filter(Host::isUp).map(DeputyTest::shardsLedBy)).containsOnly(3L);
+
+    world.runFor(2_000);
+    assertThat(Traffic.percentile(traffic.waitMillis, 1)).isLessThan(1_500);
+  }
+
   private static long shardsLedBy(Host<HostedNode> host) {
     return host.program().node().stats(false).replicas().stream()
         .filter(replica -> replica.shard() != 0 && replica.leading())
