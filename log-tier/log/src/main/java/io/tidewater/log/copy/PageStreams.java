@@ -2,7 +2,7 @@ package io.tidewater.log.copy;
 
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.copy.LogMessage.PageRequest;
-import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,8 +24,11 @@ public final class PageStreams {
     PageRequest request;
     boolean reading;
     boolean ended;
+    long readAtMillis;
+    long restUntilMillis;
 
-    Stream(int node, PageRequest request) {
+    Stream(int node, PageRequest request, long restUntilMillis) {
+      this.restUntilMillis = restUntilMillis;
       this.node = node;
       this.request = request;
       starts.add(request.from());
@@ -41,14 +44,16 @@ public final class PageStreams {
 
     void fill() {
       int window = Math.min(WINDOW_MAX, Objects.requireNonNullElse(request.window(), 1));
-      if (!reading && !ended && starts.size() <= window) {
+      if (!reading && !ended && starts.size() <= window && now() >= restUntilMillis) {
         reading = true;
+        readAtMillis = now();
         source.serve(request.startingAt(starts.getLast()), pageBytes, this::send);
       }
     }
 
     void send(Page page) {
-      network.send(node, page);
+      platform.network().send(node, page);
+      restUntilMillis = readAtMillis + pace.millisFor(page);
       reading = false;
       ended = page.ending() != null || page.to() == page.from();
       starts.add(page.to());
@@ -58,13 +63,15 @@ public final class PageStreams {
 
   private final PageSource source;
   private final int pageBytes;
-  private final Network network;
+  private final Platform platform;
+  private final CopyPace pace;
   private final Map<Integer, Stream> byNode = new HashMap<>();
 
-  public PageStreams(PageSource source, int pageBytes, Network network) {
+  public PageStreams(PageSource source, int pageBytes, Platform platform, CopyPace pace) {
     this.source = source;
     this.pageBytes = pageBytes;
-    this.network = network;
+    this.platform = platform;
+    this.pace = pace;
   }
 
   public void serve(int node, PageRequest request) {
@@ -73,9 +80,17 @@ public final class PageStreams {
       stream.request = request;
       stream.starts.removeIf(start -> start < request.from());
     } else {
-      stream = new Stream(node, request);
+      stream = new Stream(node, request, stream == null ? now() : stream.restUntilMillis);
       byNode.put(node, stream);
     }
     stream.fill();
+  }
+
+  public void tick() {
+    byNode.values().forEach(Stream::fill);
+  }
+
+  private long now() {
+    return platform.clock().monotonicMillis();
   }
 }

@@ -89,6 +89,7 @@ public final class Clients {
                   saved.queuedNanos() + saved.jobs() * loops.main().takeMeanRoundNanos(),
                   meter.pulledJobs(),
                   unfinished)));
+      node.copyPace().restrain(governor.copyRestraint());
       logDesk.turns.setDrainAhead(governor.hasSurplus());
     }
   }
