@@ -128,7 +128,9 @@ public final class LogTier implements Component {
             new ScrubPace(platform.clock()),
             finished,
             salvage);
-    context = new Replica.Context(platform, sizes, quota, copyPace, () -> policies, new Histogram(), relays);
+    context =
+        new Replica.Context(
+            platform, sizes, quota, copyPace, () -> policies, new Histogram(), relays);
     unopened = storage.recover(salvage.neededCheckpoints());
   }
 

@@ -91,7 +91,10 @@ final class Replica implements StateMachine {
     group.admitBySpace(context.quota());
     pageStreams =
         new PageStreams(
-            new PageSource(store, group), context.sizes().pageBytes(), platform, context.copyPace());
+            new PageSource(store, group),
+            context.sizes().pageBytes(),
+            platform,
+            context.copyPace());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
     pending = new PendingRequests(group, platform, () -> topology().map().version());
   }

@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the filters of a leader's tables in memory, within the budget. It loads the smallest
- * first, and many at once, as every look-up reads the disk until the last is there.
+ * Keeps the filters of a leader's tables in memory, within the budget. It loads the smallest first,
+ * and many at once, as every look-up reads the disk until the last is there.
  *
  * @param <T> a table
  * @param <F> what is loaded of it
