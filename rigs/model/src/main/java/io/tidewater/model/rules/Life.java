@@ -176,7 +176,7 @@ final class Life {
         || due(job, waiting).orLater(waiting.since()).mayBeAfter(second)
         || expiries(job, second).anyMatch(time -> time.mayBeBy(second))
         || setting(job, Field.PAUSED, second).anyMatch(flag -> flag > 0)
-        || slots.mayHoldBack(queue, job.type(), second)
+        || slots.mayHoldBack(poll, job.type(), second)
         || job.tries().losses() >= 2
         || timeline.isUpset(second);
   }

@@ -137,7 +137,8 @@ final class Slots {
   }
 
   /** Whether a limit may be why no job of the type starts. */
-  boolean mayHoldBack(String queue, String type, Span when) {
+  boolean mayHoldBack(Call.Poll asker, String type, Span when) {
+    String queue = asker.queue();
     List<Slot> open =
         slots.stream()
             .filter(slot -> slot.queue().equals(queue) && slot.maybe.overlaps(when))
@@ -147,7 +148,7 @@ final class Slots {
     long sharing =
         unseen + open.stream().filter(slot -> mayShare(queue, slot.offer.type(), when)).count();
 
-    return (own > 0 && (mayKeepPollForOthers(queue, type, when) || mayBeBackedOff(queue, when)))
+    return (own > 0 && (mayKeepPollForOthers(asker, type, when) || mayBeBackedOff(queue, when)))
         || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
         || (mayShare(queue, type, when)
             && policies.sharedConcurrency(when).anyMatch(n -> sharing >= n))
@@ -187,7 +188,8 @@ final class Slots {
   }
 
   /** Polls or workers side by side are a pool, which keeps slots free for its other types. */
-  private boolean mayKeepPollForOthers(String queue, String type, Span when) {
+  private boolean mayKeepPollForOthers(Call.Poll asker, String type, Span when) {
+    String queue = asker.queue();
     List<Exchange> past = history.stream().filter(each -> timeline.of(each).mayBeBy(when)).toList();
     List<Exchange> polls =
         past.stream()
@@ -196,7 +198,8 @@ final class Slots {
     boolean hasBusyWorker =
         slots.stream()
             .anyMatch(slot ->
-                slot.queue().equals(queue) && isWorker(slot.poll) && slot.maybe.overlaps(when));
+                areWorkersOfOnePool(asker, (Call.Poll) slot.poll.call())
+                    && slot.maybe.overlaps(when));
     return (hasBusyWorker
             || IntStream.range(1, polls.size())
                 .anyMatch(i -> !polls.get(i - 1).precedes(polls.get(i))))
@@ -293,6 +296,13 @@ final class Slots {
 
   private Stream<Long> numbers(Slot slot, Field field, Span when) {
     return policies.numbers(slot.queue(), slot.offer.type(), field, when);
+  }
+
+  private static boolean areWorkersOfOnePool(Call.Poll one, Call.Poll other) {
+    return one.taker() == Call.Taker.WORKER
+        && other.taker() == Call.Taker.WORKER
+        && one.queue().equals(other.queue())
+        && Objects.equals(one.type(), other.type());
   }
 
   private static boolean isWorker(Exchange poll) {
