@@ -30,3 +30,32 @@ The first row was landed on its first two figures, and taken out again. Three al
 | [G1 with a fixed young generation](compiler-time-g1.patch) of 1.2 GB | Without compilers, one node took 8% less when calm, and 6 to 7% less in a stall and its recovery. It paused for 10 to 26 ms every 5 to 13 s, at scale 0.6 | No. At scale 2 that would be a pause of the whole budget every second or two. That was not run |
 | ZGC promotes after one collection, and makes none unasked | The same 0.6 µs for its young collections | No |
 | Trim the native heap once in a millisecond for each MiB of the node, not each second | Its thread fell from 1.0 µs a job to under 0.4, in one run each | Yes |
+
+## A second look
+
+**Our sums by thread had left out much of the compiler.** The JVM starts compiler threads for a burst and ends them after it. In one stall the threads that were left showed 50 µs a job, and a profile 77. `scripts/cpu-by-thread` now prints the processes' totals too.
+
+That profile, of 606db0c1a at scale 0.6, had three nodes, each with the threads for 11 cores, on 12 cores of a busy machine. Its figures are about twice those of a quiet one at scale 1, so read them as shares.
+
+| µs a job | Java | Compilers | TCP | Sleeping and waking | Files | Polling | Collector and slow allocation |
+|---|---|---|---|---|---|---|---|
+| Calm | 65 | 29 | 24 | 21 | 14 | 6 | 6 |
+| Stall | 72 | 77 | 23 | 22 | 13 | 5 | 8 |
+| Recovery | 94 | 45 | 34 | 19 | 14 | 6 | 10 |
+
+Threads slept 0.77 times a job in the stall. A third of that is the log's writer, four times for each sync.
+The largest pieces of Java that might go are the review of waiting types (3.2 µs, in a stall), `Prefetcher.unblock` (1.5) and probes of the page cache (0.9, in a recovery). Each is under 2%, and the first two decide who runs, so we left them.
+The kernel alone is about two fifths of a calm job. We see no way from 106 µs to 62 by trimming.
+
+Three runs of 72 s then had both incidents at scale 0.5, on new seeds. Each node had other flags, and they changed places from run to run. Figures are one node's µs for each job of the cluster. The last two runs were short of cores.
+
+| | Whole process | Compilers | All else | Kept |
+|---|---|---|---|---|
+| Defaults | 55.3, 53.0, 54.5 | 11.5, 17.0, 17.3 | 43.8, 36.0, 37.1 | Yes |
+| Every branch compiled: `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` | 51.3, 49.5, 52.4 | 6.4, 12.1, 14.0 | 44.9, 37.3, 38.4 | No |
+| G1, with the patch's flags | 52.2, 52.8, 57.2 | 10.8, 18.8, 22.4 | 41.4, 34.0, 34.8 | No |
+
+Compiling every branch wins a short run by 4 to 7%. But it saves a node 5 to 8 s once, and costs 3% for good, so by arithmetic it loses after three to six minutes.
+G1 saves 6% for good, and paused for up to 32 ms in the first run and 69 in the others, every few seconds.
+
+Another wrong guess was that the JVM discards the rehearsal's code as unused before a stall needs it. It discarded 68 optimised methods in 70 s, all after the stall, and `NmethodSweepActivity=0` gained nothing in one run.
