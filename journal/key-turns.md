@@ -1,7 +1,7 @@
 # What a key's turn costs
 
 [Order keys](order-keys.md) had two problems. A million cold keys drained at 19% of the plain rate, and the first run of `brownout-keyed-short.json` at scale 1 left 148,160 jobs at its end.
-No step below has yet been timed by itself, three times. The figures are single runs.
+No step that was kept has been timed by itself, three times. The figures are single runs unless they say otherwise.
 
 ## A busy key
 
@@ -28,10 +28,39 @@ A node on a beat holds confirmations for that long, to share a packet, because "
 | The worst type's wait at p99, 10 to 38 s | 6.6 s | **7.5 s** | 1 s |
 | Server CPU a job | 218 µs | 186 µs | |
 
-**So it still fails.** Enqueues are slow in the recovery. The worst type's wait may be the measure's doing: a window picks jobs by their due time, and a keyed job's wait counts from when its key is free.
-One that is due at 35 s behind a job delayed for 10 s thus waits in the second incident, and counts in the calm. That is not proved, so the check is unchanged. The report now says when that job was free to start.
+**So it still fails.** Enqueues are slow in the recovery.
 
 At scale 0.4, keys and tenants added 36% to the log's thread, 62% to the dispatcher's and 95% to those that read workers. No one place stood out.
+
+## The worst type's wait was measured wrongly
+
+A window picked jobs by their due time, but a keyed job's wait counts from when its key is free. So a wait in the stall of 40 to 50 s could be judged by the limit for 10 to 38 s. Two runs on 12 cores of a busy machine showed that it was.
+
+| Run | What the window for 10 to 38 s held |
+|---|---|
+| Scale 0.25, seed 7301 | The worst type's 747 ms came from a job that was due at 31.7 s. Its key came free at 56.0 s |
+| Scale 0.35, seed 7302, with every wait over a second listed | The two longest, 12.3 and 9.8 s, began at 42.3 and 41.7 s. In all, 26 began after the window |
+
+Since f0c10bc8d a window picks a job by when its wait began. Alone, that would drop the jobs whose keys come free after the sending ends, so they count in its last moment. `MetricsTest` fails without either rule.
+
+The second run was void, as the machine was overloaded. It also had 2,187 real waits of up to 5.7 s, which began between 21 and 29 s. Both measures failed it, at 2.7 s.
+The 7.5 s at scale 1 was not traced to its job, and the short workload has not run at that scale again.
+
+## The whole workload
+
+One run of `brownout-keyed.json` at scale 1, on a quiet 32-core machine, with seed 24488. The code was 83b365353 with the new measure. No job was lost, out of order or run twice, and each took 171 µs.
+
+| Measure | Result | Limit |
+|---|---|---|
+| Enqueue at p99 | **42 ms** | 25 |
+| Enqueue at p99.9 | 72 ms | 100 |
+| Healthy types' wait at p99, in two windows | 33 and 31 ms | 100 |
+| The worst type's wait at p99 | 143 ms | 1,000 |
+| Backlog, 100 to 138 s | 4,028 | 10,000 |
+| Backlog, 215 to 230 s | **22,527** | 10,000 |
+| Wait at p99, 215 to 230 s | 16 ms | 100 |
+
+**It fails on two lines**, and no type starves. Jobs whose keys were free hardly waited at the end, so that backlog presumably stood in the lines of busy keys, which drain one turn at a time. That was not checked.
 
 ## A million cold keys
 
@@ -74,6 +103,23 @@ That is 38% of the older plain run, from 24%. But one pair at 0838cdca8, on 12 c
 
 Two things are left to try. The dispatcher could record the lease before it delivers, which saves the worker's round trip. But a lost connection's jobs are told apart by the order of their leases, which would no longer be that of their delivery.
 And the log could hold a young lease as two numbers, not a whole `JobRef`, which by the profile might save a sixth of its thread.
+
+## Two small steps that were not kept
+
+Both were timed alternately, on six cores of a busy machine.
+
+| Step | Load | Before | After |
+|---|---|---|---|
+| [Keys and tenants in the rehearsal](key-turns-rehearsal.patch), as the compiler took 27% more with them | One node, and 16 s of the keyed workload at scale 0.25, with a stall of 4 s | 238, 249 and 252 µs a job | 260 and 241. The third run was cut off |
+| | | Enqueue at p99: 149, 97 and 32 ms | 582 and 341 |
+| [Search a row of slots, not scan it](key-turns-search.patch) | `bench depth --jobs 1000000 --keys 500000`, under a profiler | 34,700, 36,400 and 37,300 jobs/s | 36,800, 38,000 and 37,500 |
+| | | Samples in that method: 494, 436 and 493 | 379, 391 and 376 |
+
+The first showed no gain. The second won each pair, but its samples explain only 0.2% of a run's 41,000, so the rest is probably noise. Plain jobs use the same code, and their cost was not timed.
+
+**No small step will reach half.** A new profile of two million jobs gave the log's thread 16,602 samples, or 33 µs a job. By the 32-core pair, half the plain rate needs about 19.
+Setting statuses took 15% of that thread, finishing jobs 9%, settling reports 9% and decoding entries 7%. No single place took 2%.
+In a profile of the keyed brownout at scale 0.25, none of the code for keys or tenants stood out either. What is left is fewer statuses and commits for each job, as above.
 
 ## What other jobs pay
 
