@@ -22,7 +22,10 @@ public final class NodeLoop implements Executor {
   private static final long REST_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Component.RESTING_TICK_MILLIS) - TICK_NANOS;
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
-  private static final long DRAINING_NANOS_MAX = 3_000_000;
+  private static final long TURN_NANOS_MAX = 3_000_000;
+
+  /** For a thread that is short of CPU. It is still far from any failure detector's patience. */
+  private static final long STARVED_TURN_NANOS_MAX = 30_000_000;
 
   private final IoThread thread;
   private final Pace pace;
@@ -45,6 +48,7 @@ public final class NodeLoop implements Executor {
   private long roundsSinceNanos = nextTickNanos;
   private boolean isPutOff;
   private long putOffAtNanos;
+  private long turnNanosMax = TURN_NANOS_MAX;
 
   /**
    * It follows the beat of {@code clients}, the threads that read its clients.
@@ -127,10 +131,12 @@ public final class NodeLoop implements Executor {
       isPutOff = isUrgent && startNanos - putOffAtNanos < putOffNanosMax;
       if (!isPutOff) {
         // Under a flood of enqueues, draining still gets about half of the thread.
-        long owedNanos = isUrgent ? Math.max(startNanos - putOffAtNanos, flushNanos) : 0;
+        long putOffNanos = startNanos - putOffAtNanos;
+        long owedNanos = isUrgent ? Math.max(putOffNanos, flushNanos) : 0;
         takeDrainingTurn(
-            Math.clamp(
-                owedNanos + System.nanoTime() - startNanos, turnNanosMin, DRAINING_NANOS_MAX));
+            Math.clamp(owedNanos + System.nanoTime() - startNanos, turnNanosMin, turnNanosMax));
+        // One long round is a hiccup. If all are long, short turns starve pulls and credit.
+        turnNanosMax = Math.clamp(putOffNanos, TURN_NANOS_MAX, STARVED_TURN_NANOS_MAX);
         tickIfDue(work, startNanos);
       }
     }

@@ -41,6 +41,44 @@ class UrgentFirstTest {
     assertThat(steps).contains("tick");
   }
 
+  @Test
+  void drainingGetsLongerTurnsOnceRoundsStayLong() {
+    var loop = new NodeLoop(own.threads().getFirst(), own.threads(), 1, 1_000_000);
+    floodSlowly(loop);
+    drainUntilTwoShareATurn(loop);
+    run(loop);
+    assertThat(steps)
+        .startsWith("flush", "draining", "tick", "flush")
+        .containsSequence("draining", "draining");
+  }
+
+  /** Each event outlasts a usual turn. */
+  private void drainUntilTwoShareATurn(NodeLoop loop) {
+    loop.executeDraining(() -> {
+      if (steps.getLast().equals("draining")) {
+        loop.stop();
+      }
+      steps.add("draining");
+      spendMicros(4_000);
+      drainUntilTwoShareATurn(loop);
+    });
+  }
+
+  /** A full round of these takes 20 ms. */
+  private static void floodSlowly(NodeLoop loop) {
+    loop.execute(() -> {
+      spendMicros(5);
+      floodSlowly(loop);
+    });
+  }
+
+  private static void spendMicros(long micros) {
+    long endNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(micros);
+    while (System.nanoTime() - endNanos < 0) {
+      Thread.onSpinWait();
+    }
+  }
+
   private static void flood(NodeLoop loop) {
     loop.execute(() -> flood(loop));
   }
