@@ -210,6 +210,10 @@ public final class Witness {
   private void paged(Heard heard, List<JobView> views) {
     JobView holder = null;
     for (JobView view : views) {
+      // A script's job may expire after the last deletion of theirs.
+      if (view.state() == JobView.State.DEAD && History.isScripted(view.job().queue())) {
+        continue;
+      }
       if (view.state() == JobView.State.DEAD) {
         JobStory story = history.seen(view.key(), view.job());
         Check.DEAD_LETTERS_EXACT.require(
