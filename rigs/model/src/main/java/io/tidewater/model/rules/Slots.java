@@ -97,10 +97,19 @@ final class Slots {
   boolean mayHaveLostJobs(Exchange poll) {
     // SQS counts every receive, also one whose lease ran out while a recovering shard recorded it.
     return poll.isUnknown()
+        || outlastedALease(poll)
         || (poll.call() instanceof Call.Poll call
             && call.taker() != Call.Taker.POLLER
             && timeline.isUpset(timeline.of(poll)))
         || timeline.has(upset -> upset != Upset.BUSY, timeline.of(poll));
+  }
+
+  /** Slow reads can hold up the record of a limited job's lease until that has run out. */
+  private boolean outlastedALease(Exchange poll) {
+    Span call = timeline.of(poll);
+    return poll.answer() instanceof Answer.Offers(var offers)
+        && offers.stream().anyMatch(offer -> offer.leaseMillis() <= call.to() - call.from())
+        && history.stream().anyMatch(each -> each.call() instanceof Call.SlowReads && !poll.precedes(each));
   }
 
   /** Whether a poll may hold jobs that it will give back unseen. */
