@@ -189,7 +189,7 @@ Storms that always have a chosen fault, larger jobs and more queues reached the 
 
 ## Seeds run
 
-A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fresh seeds.
+A seed cost 0.12 to 0.3 s of a core at first, and [costs more now](#before-030). Each row is one commit and fresh seeds.
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -270,6 +270,27 @@ A fault that one seed in 50,000 meets is met in hundreds if the draw is bent tow
 | The five of `CLUSTER_RECOVERS` | A shard's size was estimated from one holder's whole disk, so it seemed no smaller after a split, and was halved down to one hash | 42076d08 |
 | 73065956 | A queue's home shard and its stand-in outbid each other for the right to issue permits, some 460 times | 3259b73d |
 | 73080303 | A node refused a job for the room of set-aside files that it was just deleting | a77f1c77 |
+
+## Before 0.3.0
+
+Earlier sweeps had mostly used low seeds, which lack the newer features. About 16,000 fresh ones from all ranges, on several commits, found these.
+
+| Seeds | Seen as | Cause |
+|---|---|---|
+| 300000000078 | A finished job not found | [A clock that was ahead at a start](bugs/fast-clock-drops-finished-jobs.md). Fixed |
+| 310000000183 and two more | An exception in a leader | [A job had two turns](bugs/rescan-leaves-stale-turn.md). Fixed |
+| 5100000000442 | An old payload started | [It had waited for credit](bugs/replaced-payload-awaits-credit.md). Fixed |
+| 80000243 | A first offer was attempt 2 | The model: one SQS receive can lose a job and then get it again |
+| 5100000001004 | A spared job shown as delayed | The model: a paused shard had recorded its lease late |
+| 1100000663 | A payload that nobody sent | The audit took a script's late dead letter for its own |
+| 310000002594, 4200000392 | No offer for over a second, with no fault | A job with 9,000 bytes of headers weighs 18 KB, and waited for that much room in a dispatcher of 64 KB. Left |
+| 310000003617, 330000000874, 5100000000253 | The same | A crowded dispatcher of 64 or 128 KB did not pull the type. Not traced further |
+| 320000001018 | The same | A cancelled job kept its slot after its worker had reported, on a nearly full disk. That is probably [the price of freeing its payload](job-lifecycle.md#what-went-wrong). Left |
+
+Neither the check nor the workload was changed for the last three rows, so sweeps go on reporting such seeds. The product's least dispatch memory is 4 MiB.
+
+We looked for a cheap way to make seeds and scripts several times faster, and found none. In a profile no method of ours has over 2%, the collector has 1 to 5%, and the model under 5%. The rest is the nodes' own ticks, flushes and disk tasks.
+Compiling takes some 200 s of a core in each process, so one process now sweeps several ranges.
 
 ## Still open
 

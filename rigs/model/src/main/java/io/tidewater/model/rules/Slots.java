@@ -109,7 +109,8 @@ final class Slots {
     Span call = timeline.of(poll);
     return poll.answer() instanceof Answer.Offers(var offers)
         && offers.stream().anyMatch(offer -> offer.leaseMillis() <= call.to() - call.from())
-        && history.stream().anyMatch(each -> each.call() instanceof Call.SlowReads && !poll.precedes(each));
+        && history.stream()
+            .anyMatch(each -> each.call() instanceof Call.SlowReads && !poll.precedes(each));
   }
 
   /** Whether a poll may hold jobs that it will give back unseen. */
