@@ -311,7 +311,14 @@ public final class ClusterClock implements Clock {
     return new Reading(offsetMillis, 0);
   }
 
+  /** Reads both clocks in one millisecond, as a stall between them would look like a step back. */
   private Reading ownMachine() {
-    return new Reading(machine.wallMillis() - monotonicMillis(), 0);
+    while (true) {
+      long atMillis = monotonicMillis();
+      long shown = machine.wallMillis();
+      if (monotonicMillis() == atMillis) {
+        return new Reading(shown - atMillis, 0);
+      }
+    }
   }
 }

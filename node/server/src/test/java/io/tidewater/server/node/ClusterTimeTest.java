@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.tidewater.control.ClusterClock;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Epoch;
@@ -136,6 +137,49 @@ class ClusterTimeTest {
     cluster.host(3).resume();
     cluster.world.runFor(3_000);
     assertTimeIsOffBy(0, 1, 2, 3);
+  }
+
+  /** A right clock, whose reader can lose the processor just after reading the wall time. */
+  private static final class StallingClock implements Clock {
+    private long elapsedMillis;
+    private long nextStallMillis;
+
+    @Override
+    public long wallMillis() {
+      long shown = Host.EPOCH_MILLIS + elapsedMillis;
+      elapsedMillis += nextStallMillis;
+      nextStallMillis = 0;
+      return shown;
+    }
+
+    @Override
+    public long monotonicNanos() {
+      return elapsedMillis * 1_000_000;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 200, 15_000})
+  void aStallBetweenReadingTheTwoClocksDoesNotSetTimeBack(long stallMillis) {
+    StallingClock machine = new StallingClock();
+    List<Long> errors = new ArrayList<>();
+    Host<HostedNode> host =
+        cluster.world.addHost(
+            4,
+            platform -> {
+              machine.nextStallMillis = stallMillis;
+              ClusterClock clock = new ClusterClock(platform.withClock(machine));
+              errors.add(clock.wallMillis() - machine.wallMillis());
+              for (long stall : List.of(0L, stallMillis)) {
+                machine.nextStallMillis = stall;
+                clock.tick(cluster.node(1).topology().map());
+                errors.add(clock.wallMillis() - machine.wallMillis());
+              }
+              return HostedNode.on(platform);
+            });
+    host.start();
+
+    assertThat(errors).containsExactly(0L, 0L, 0L);
   }
 
   @Test
