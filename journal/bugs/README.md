@@ -235,6 +235,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a restore, a begun job's newer payload did not expire](restored-begun-job-never-expires.md)
 - [A purge that started from a dry run's cursor left no audit line](resumed-purge-not-audited.md)
 - [Retries stopped all calls on a file system that only the node's own jobs had filled](retries-fill-small-file-system.md)
+- [Quick retries can hide a collapse](retries-hide-a-collapse.md)
 - [A dry run of `retry-now` counted too many](retry-now-dry-run-counts-too-many.md)
 - [`retry-now` ended the snooze of a job that had once failed](retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)

@@ -3,6 +3,7 @@ package io.tidewater.dispatch.lease;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.protocol.Text;
 import java.util.LinkedHashSet;
@@ -35,6 +36,20 @@ final class FaultyWorkers {
     if (!late || !lease.taker().worker().health().hasCountedSince(lease.startedAt())) {
       ran(lease, !late, now);
     }
+  }
+
+  /**
+   * An overload's timeouts fall on workers as its jobs do. So a worker that has most of the
+   * failures and under half of the jobs tells nothing of their downstream.
+   */
+  void failed(Lease lease, long now) {
+    Taker taker = lease.sentTo();
+    taker.countFailure();
+    if (lease.hasTakerFailedMost()
+        && 2 * taker.busy() < lease.claim().pool().controller().runsLike(lease.run())) {
+      lease.run().ignoreAsLoad();
+    }
+    ran(lease, false, now);
   }
 
   void ran(Lease lease, boolean good, long now) {

@@ -567,7 +567,7 @@ public final class Leases {
       }
       type.breaker().completed();
     } else if (action == Action.FAIL && !lease.taker().visibilityTimeouts()) {
-      faultyWorkers.ran(lease, false, now);
+      faultyWorkers.failed(lease, now);
       if (lease.token().attempt() == 1) {
         type.firstAttemptFailed(now);
         agenda.offer(type);

@@ -115,7 +115,8 @@ final class Classifier {
       setSluggish(flow, true, now);
     }
     if (flow.isSluggishSince(run.startedAt()) && run.tellsOfLoad()) {
-      boolean answered = completed || run.took(now) <= sluggishRun;
+      double promptRun = conduct.hasHabit() ? sluggishRun : Times.NOISE;
+      boolean answered = completed || run.took(now) <= promptRun;
       search.finished(run.startedAt(), run.heldTimeAtStart(), answered, now);
     }
   }

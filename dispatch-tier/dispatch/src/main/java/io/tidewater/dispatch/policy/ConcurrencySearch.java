@@ -67,6 +67,10 @@ final class ConcurrencySearch {
     this.slots = slots;
   }
 
+  int held() {
+    return held;
+  }
+
   boolean isLimiting() {
     return limit != NO_LIMIT;
   }

@@ -240,6 +240,11 @@ public final class SlotController<D extends Demand> {
     return running.medianAge(now);
   }
 
+  /** How many jobs would be in the same overload as this one: its type's, or all sluggish ones. */
+  public int runsLike(Run<D> run) {
+    return run.flow().isSluggish() ? search.held() : run.flow().conduct().running();
+  }
+
   /** How many slots the adopted runs hold. */
   public int adopted() {
     return adopted;

@@ -24,6 +24,7 @@ public final class Lease extends HeldJob {
   private final long startedAt;
   private final long lengthMillis;
   private final int sharedLosses;
+  private final int failureLeadAtStart;
   private Taker taker;
   private long deadline;
   private boolean running = true;
@@ -72,6 +73,7 @@ public final class Lease extends HeldJob {
     this.run = run;
     this.taker = taker;
     sentTo = taker;
+    failureLeadAtStart = taker.failureLead();
     this.lengthMillis = lengthMillis;
     sharedLosses = job.relayed().sharedLosses();
     this.startedAt = now;
@@ -88,6 +90,14 @@ public final class Lease extends HeldJob {
 
   public Taker sentTo() {
     return sentTo;
+  }
+
+  /**
+   * For one that has failed: whether its taker also had most of the pool's other failures
+   * meanwhile.
+   */
+  public boolean hasTakerFailedMost() {
+    return sentTo.failureLead() - failureLeadAtStart > 1;
   }
 
   public long startedAt() {

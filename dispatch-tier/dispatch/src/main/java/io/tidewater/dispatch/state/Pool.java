@@ -52,6 +52,7 @@ public final class Pool {
   private final SequencedSet<Taker> takers = new LinkedHashSet<>();
 
   private int running;
+  private int failures;
   private int suspectSlots;
   private boolean suspectStartedLast;
   private int freeSlots;
@@ -162,6 +163,14 @@ public final class Pool {
   void countSuspectSlots(int change) {
     suspectSlots += change;
     Invariant.check(suspectSlots >= 0, "a suspect leaves its slot once", queue.name());
+  }
+
+  int failures() {
+    return failures;
+  }
+
+  void countFailure() {
+    failures++;
   }
 
   void leaseStarted(Lease lease) {

@@ -40,6 +40,7 @@ public final class Taker {
 
   private int slots;
   private int busy;
+  private int failures;
   private boolean ended;
   private boolean visibilityTimeouts;
 
@@ -269,6 +270,18 @@ public final class Taker {
   public void freeSlot() {
     busy--;
     Invariant.check(busy >= 0, "a slot is freed once", pool.queue().name());
+  }
+
+  public void countFailure() {
+    failures++;
+    pool.countFailure();
+  }
+
+  /**
+   * Its failures, less those of the rest of its pool. It may wrap, so only a change in it tells.
+   */
+  int failureLead() {
+    return failures - (pool.failures() - failures);
   }
 
   public void end() {
