@@ -313,6 +313,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)
 - [Small signed requests kept a stalled line of SQS bodies alive](stalled-line-kept-alive.md)
 - [Expiry: late starts of limited jobs, and a begun job that expired](started-job-expires.md)
+- [On a node that was short of CPU, healthy jobs that fell behind stayed behind](starved-loop-starves-pulls.md)
 - [A node that woke from a pause counted its shards' jobs twice](stats-count-a-shard-twice.md)
 - [After a split, statistics counted the child's jobs twice for a while](stats-count-strays.md)
 - [After a restart, running jobs counted as waiting](stats-forget-running-jobs.md)
