@@ -176,7 +176,12 @@ class Cluster:
                     assert "error" not in self.call(f"jobs/{each['id']}", method="DELETE")
             elif state in endings:
                 self.report(self.lease(queue, EACH), **endings[state])
-            self.views |= {f"{queue}-{n}": self.view(f"{queue}-{n}") for n in range(EACH)}
+            for each in jobs[:EACH]:
+                name = str(each["id"])
+                seen = self.views[name] = self.view(name)
+                # The same error before and after an upgrade would otherwise pass as a kept job.
+                is_gone = state in {"cancelled", "remembered", "completed"}
+                assert (seen == "not_found") if is_gone else isinstance(seen, list), f"{name} is {seen}"
 
     def finish(self, queue: str, count: int = EACH, attempt: int = 1, wait_ms: int = 15_000) -> None:
         left = {f"{queue}-{n}" for n in range(count)}
