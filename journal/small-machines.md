@@ -80,3 +80,5 @@ So seconds of waiting now come only where shards change leader or place. Why a c
 
 The question: do 27 two-core servers carry the whole hour, with 39 million jobs on disk, and do cost and latency stay level as the backlog grows?
 Eight minutes cannot show that, and one machine has neither the disk nor the cores. The limits on latency will be missed, as above.
+
+Two questions follow it. Do the remedies for what the hour showed shorten the waits, in the same eight minutes on 27 servers? And do 48 servers keep up with 450,000 jobs a second, though six missed the limits at their share?
