@@ -66,7 +66,9 @@ Another run, at low priority under a machine load of 120, **failed** with 166 in
 A burst reaches its shards some milliseconds apart, so a slow worker now drains them one after another. The last pull from the first also takes what is newer there. In `ReturnedJobTest` a snoozed job thus came 298th of 900, past jobs that were 2 s older, and the test had asked for the second half.
 
 [Letting shards within 100 ms take turns](../tied-shards-take-turns.patch) passed that test. But it adds a rule, and `lone-backlog` and `delays` passed 22 and 23 of 24 seeds with it, against 23 and 24 without.
-Two seconds are within what counts as like age, so the test was replaced. The job must now follow all of its own shard's, and nine tenths of a backlog that came in evenly.
+
+**A wrong guess** was that only jobs of like age are passed, so b073b413 replaced the test. A reviewer let the burst wait a minute first, and the job still came 298th. The old test is back, with that case beside it.
+Now a pull ends at a gap in its shard's due times of over a second and a quarter of their age. A backlog of a minute has room for 14 such gaps, so few pulls are added. Both tests failed without it.
 
 ## What is left
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
   /** A smaller error in its age is not worth a message. */
-  private static final long AGE_ERROR_MILLIS_MAX = 1_000;
+  static final long AGE_ERROR_MILLIS_MAX = 1_000;
 
   private final QueueLanes queue;
   private final TypeName name;

@@ -297,6 +297,15 @@ final class Puller {
         });
   }
 
+  /** Other shards may have jobs that belong in the gap, which only the dispatcher can know. */
+  private boolean followsGap(JobRef job, long now) {
+    if (chosen.isEmpty() || pull.retriesOnly() || lane.hasTenants()) {
+      return false;
+    }
+    long last = chosen.getLast().atMillis();
+    return job.atMillis() - last > Math.max(Lane.AGE_ERROR_MILLIS_MAX, (now - last) / 4);
+  }
+
   private void chooseNewestIfAsked() {
     JobRef job = pull.newestToo() != null && isWanted() ? lane.lastResidentPlain() : null;
     if (job != null && picks.offer(job, pull.jobsMax()) != Picks.Result.LEFT) {
@@ -346,7 +355,7 @@ final class Puller {
         result = picks.dismiss(job);
         firstPassed = result == null ? firstPassed.min(Position.of(job)) : firstPassed;
       } else {
-        result = picks.offer(job, jobsMax);
+        result = picks.offer(job, followsGap(job, now) ? 0 : jobsMax);
       }
       if (result == Picks.Result.LEFT) {
         break;

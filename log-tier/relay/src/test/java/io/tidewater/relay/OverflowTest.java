@@ -56,8 +56,10 @@ class OverflowTest {
     rig.enqueue("new", TYPES.getFirst(), 0);
 
     rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(TYPES.getFirst())));
+    assertThat(first.jobIds).as("up to the gap").containsExactly(RelayRig.idOf(TYPES.getFirst()));
 
-    assertThat(first.jobIds).containsExactlyInAnyOrder("new", RelayRig.idOf(TYPES.getFirst()));
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(TYPES.getFirst())));
+    assertThat(first.jobIds).containsExactly(RelayRig.idOf(TYPES.getFirst()), "new");
   }
 
   @ParameterizedTest(name = "after a restart: {0}")

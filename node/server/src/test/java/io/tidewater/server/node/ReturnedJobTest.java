@@ -3,7 +3,6 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
@@ -13,7 +12,6 @@ import io.tidewater.protocol.Standing;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -71,25 +69,21 @@ class ReturnedJobTest {
   void aSnoozedOneGivesItsPlaceUp() {
     Delivery first = startFirstOf(Backlog.IN_THE_LOG);
     cluster.tellDispatcher(new Outcome(first.lease(), Action.RELEASE, "", 1));
-    // The burst reached one shard first, whose jobs are thus the oldest.
-    int shard = shardOf(first.job().id());
-    long inItsShard = IntStream.range(0, BACKLOG).filter(i -> shardOf("j" + i) == shard).count();
-    assertThat(startsBefore(first, 10, BACKLOG) + 1L).isGreaterThanOrEqualTo(inItsShard);
+    assertThat(startsBefore(first, 10, BACKLOG)).isGreaterThan(BACKLOG / 2);
   }
 
   @Test
-  void aSnoozedOneGoesBehindTheOtherShardsJobsToo() {
-    for (int i = 0; i < BACKLOG; i++) {
-      cluster.enqueue(new NewJob("j" + i, SmallCluster.QUEUE, "t", 0, 0, Map.of(), new byte[8]));
-    }
+  void aSnoozedOneGoesBehindAMuchOlderBacklogInOtherShards() {
+    cluster.enqueueAtOnce(
+        IntStream.range(0, BACKLOG)
+            .mapToObj(
+                i -> new NewJob("j" + i, SmallCluster.QUEUE, "t", 0, 0, Map.of(), new byte[8]))
+            .toList());
+    cluster.world.runFor(60_000);
     Delivery first = cluster.deliveries(List.of(), 1, LEASE_MILLIS).getFirst();
     cluster.world.runFor(2_000);
     cluster.tellDispatcher(new Outcome(first.lease(), Action.RELEASE, "", 1));
     assertThat(startsBefore(first, 10, BACKLOG)).isGreaterThan(BACKLOG * 9 / 10);
-  }
-
-  private int shardOf(String id) {
-    return Objects.requireNonNull(cluster.node(1).topology().shardOf(JobKey.hashOf(id))).id();
   }
 
   private Delivery startFirstOf(Backlog backlog) {
