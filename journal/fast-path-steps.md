@@ -54,7 +54,7 @@ New seeds, with every job checked off. None was lost.
 | E | 3d1c84c5 | 1 | Passed | 15.1, 92.9 | 109 |
 | E | 3d1c84c5 | 1.5 | **Failed** on enqueues | 9,118, 11,122 | 94 |
 
-On E no CPU was stolen, but writes fell to 450 to 560 MB/s with over a million jobs waiting. Its disk is the suspect. The commit differs from D's too, so a regression is not excluded.
+On E no CPU was stolen, but writes fell to 450 to 560 MB/s with over a million jobs waiting. The commit differs from D's too, but [both collapse alike on one machine](#a-regression-or-the-disk).
 
 The failure on B was not traced. The old code failed there too, with little CPU withheld, so that machine's disk is a suspect. Each machine's memory was touched once before its runs, since the first run on an untouched one had often lost CPU to its host.
 
@@ -116,3 +116,104 @@ Single runs, on new seeds and at scale 1 unless a row says otherwise. None lost 
 | brownout-keyed-short | 9ae42abf | **Failed**: enqueue p99 38.6 ms, and one type's wait 7.5 s. 186 µs a job |
 | brownout-keyed-short | A trial build | Void: the host withheld 40% of the CPU |
 | brownout-short, scale 2 | 0abf8117 | Void, and far behind: the host withheld 5 to 14% |
+| web-tier, over SQS | 3d1c84c5 | Passed: enqueue p99 12.3 ms, 300 µs a job |
+
+At b004dd32 these ran four at once on 8 cores each, and the last two at once on 16. At most 2% of the CPU was withheld, and a write took 0.2 ms. All passed. An empty cell is a workload with no limit on enqueues.
+
+| Workload | Seed | Enqueue p99, ms | µs a job |
+|---|---|---|---|
+| tenants | 15379 | | 266 |
+| delays | 26416 | 14.9 | 329 |
+| fleet-churn | 12769 | 11.2 | 256 |
+| long-jobs | 29390 | 11.5 | 391 |
+| mixed-sizes | 20511 | 12.5 | 359 |
+| ordered, with a kill | 14005 | | 359 |
+| repeats | 21750 | 20 | 194 |
+| retry-storm | 4644 | 20.6 | 208 |
+| shifting | 22646 | 8.6 | 189 |
+| hot-key | 31134 | | 12,371 |
+| smoke | 700 | 7.3 | 3,708 |
+| zone-loss, with one node of three killed | 8713 | 6.3, and the slowest 134 | 987 |
+| burst | 5051 | 10.6 | 256 |
+| deep-backlog | 27689 | 11.3 | 94 |
+
+`idle-workers.json --processes 3` did not start, at b004dd32 or e2d54992: its clients could not all connect in 90 s. The likely cause is the machine's limit of 20,000 open files, of which a node gives workers a quarter.
+
+Three rolling upgrades from 18101d19 to b004dd32, forward only and not checked off, had slowest enqueues of 882, 361 and 400 ms. Up to 20% of the CPU was withheld in the first.
+
+The whole of `brownout-keyed.json` **failed** just before f0c10bc8, on seed 24488: enqueue p99 42.4 ms, and a last backlog of 22,527. It took 171 µs a job, and none was lost or out of order.
+
+## A regression or the disk?
+
+Scale 1.5 had passed on machine D and collapsed on E, with different commits. So both ran in turn on one machine: 30 s of calm, 30 s of total stall and 25 s of recovery, not checked off. At most 2% of the CPU was withheld. **All six collapsed.**
+
+| Commit | Seeds | Seconds into the stall | Slowest enqueue, s | Calm µs a job |
+|---|---|---|---|---|
+| 7c69a1cf | 5523, 8854, 18728 | 14, 14, 14 | 14.5, 21.0, 10.6 | 85, 76, 75 |
+| 6a4eb5c8 | 17212, 26866, 30098 | 14, 26, 14 | 19.5, 12.5, 9.8 | 77, 76, 80 |
+
+| The disk | MB/s | Queue | A write, ms | A flush, ms |
+|---|---|---|---|---|
+| Calm | 410 | 1 | 0.1 | 0.1 |
+| In the stall, at first | 600 | 1 | 0.2 | 0.1 |
+| In the collapse | 400 to 500 | 4 to 9 | 3 to 6 | 0.7 to 1.4 |
+
+Alone, that disk wrote 1,230 to 1,470 MiB/s for 8 GB, and then 360 to 430. A ring of 1.5 GB kept 1,800 to 2,200. So it is the disk, and the host seems to cache about 8 GB of distinct blocks. [stall-bytes.md](stall-bytes.md) has the least that a stall must write.
+
+A log ring of 640 MiB, in place of 2 GB, should then have left more of that cache for the stall. It showed no gain, on another machine, in this order:
+
+| Ring | Seed | Result |
+|---|---|---|
+| 2 GB | 27352 | Held, though up to 20% of the CPU was withheld. The slowest enqueue took 86 ms |
+| 640 MiB | 16877 | Void: the whole machine seems to have stood still for about 15 s |
+| 640 MiB | 14397 | Collapsed 24 s into the stall, at 470 MB/s and a queue of 25 |
+| 2 GB | 10203 | Held: 190 ms |
+
+## Sizes, connections and drains
+
+Single runs. The sizes ran the first 60 s of `steady.json`, and lost no job. Sums by thread, here and above, leave out compiler threads that ended within the window.
+
+| Machine | Commit | Nodes, and the cores each is told | Jobs/s | Seed | Verdict | Enqueue p99, p99.9, ms | µs a job: whole run; by thread, last 15 s |
+|---|---|---|---|---|---|---|---|
+| G | e2d54992 | 15 of 4 | 24,000 | 4830 | Passed | 9.0, 12.8 | 376; 275 |
+| G | 18101d19 | 15 of 4 | 24,000 | 8468 | Failed | 587, 745 | 664; 446 |
+| H | Just before f0c10bc8 | 30 of 2 | 48,000 | 31070 | Void: up to 18% withheld | 492, 697 | 444; 318 |
+| H | Just before f0c10bc8 | 3 of 10 | 24,000 | 1301 | Passed | 9.5, 14.7 | 154; 120 |
+
+**Fifteen nodes cost far more than [the 178 µs of 0cf6099f](cost-of-size.md),** which ran on another machine. Since then the beat has been shortened for latency, and producers have a thread of their own. Those are the likely causes, and were not separated. Sixty nodes do not fit on 32 cores.
+
+On G, with a new connection for each job and 45,000 a second offered, HTTP took 38,600 a second. HTTPS took 14,677, 14,564 and 13,512 in three sampled seconds, which is 0.37 of that. Its run was stopped before the check. Over HTTP the generator's busiest thread was at 97%, so neither need be the servers' limit.
+
+| `bench depth --jobs 2000000`, on G | Shallow drain, jobs/s | Fill | Cold drain | Bytes of memory a job and replica |
+|---|---|---|---|---|
+| Plain | 168,183 | 505,112 | 356,087 | 6 |
+| A million keys | 73,227 | 190,111 | 106,777 | 61 |
+| One type | 388,159 | 614,111 | 443,481 | 20 |
+| One type and a million tenants | 348,449 | 349,943 | 192,317 | 20 |
+
+## What two other changes cost
+
+Each commit ran beside its parent on G, at scale 0.7, on 16 cores each and with the data in memory. Each run had its own seed.
+
+| | Before | After |
+|---|---|---|
+| Pulling from the oldest shard first, on `brownout-short.json`: µs a job | 141, 134, 137 | 142, 135, 135 |
+| Enqueue p99, ms | 9.8, 9.9, 10.0 | 10.3, 10.0, 10.2 |
+| Healthy wait p99 in the recovery, ms | 15.6, 17.2, 16.4 | 16.3, 15.1, 15.9 |
+| The worst type's, ms | 31, 40, 39 | 88, 34, 52 |
+| The history's census, on `many-types.json`: µs a job | 162, 161 | 163, 166 |
+| Enqueue p99; p99.9, ms | 13.0, 13.7; 27, 26 | 12.9, 14.0; 35, 30 |
+| The worst type's wait p99, against 1,000 ms | 565, 538 | **1,508**, **4,015** |
+
+The two failed seeds, 1138 and 8535, then ran on the parent on H, just after that machine had stood still. The generator lagged by 2 to 4 s and enqueues took up to 12 s, so they say nothing of the census.
+Neither lost a job, but **both broke the rule that no job or retry starts early.** A step of the machine's clock is a guess. The details were not kept.
+
+## Scale 1.5 again
+
+The whole of `brownout.json` at a164c7ea, on a busy host. None was lost. Alone, its disk wrote 1,400 to 1,900 MiB/s for 13 GB, and then 430 to 500.
+
+| Data | Seed | CPU withheld | Verdict | Enqueue p99, p99.9, ms | µs a job |
+|---|---|---|---|---|---|
+| On disk | 26124 | 13 to 31% | Void, and far behind after the stall | 7,676, 9,589 | 112 |
+| In memory | 27538 | 2 to 25% | **Failed** on enqueue p99 alone | 43.8, 64.9 | 110 |
+| In memory | 17128 | 2 to 19% | **Failed** on enqueue p99 alone | 27.4, 51.6 | 108 |
