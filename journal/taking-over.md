@@ -71,7 +71,7 @@ It now excuses just that refusal. Cancels took 7 to 10 s even before the freeze,
 ## What is left
 
 The incident on 27 two-core servers ran once with the briefing alone (5c7f03916), and once at 4f5bd4a1d, which has the deputies, the line of pulls, fewer reliefs and much other work. The longest healthy wait fell from 23 to 9.5 s, and its p99 from 1,079 to 239 ms.
-A zone's cut still cost 6.7 s, its return 3.6 s, and moves of leaders 3 to 9 s. [One cause of such waits](bugs/starved-loop-starves-pulls.md) was found later.
+A zone's cut still cost 6.7 s, its return 3.6 s, and moves of leaders 3 to 9 s. [One cause of such waits](bugs/starved-loop-starves-pulls.md) was found later, and [the hour's logs showed others](calm-failover.md).
 
 - A node can take shards before it has given up others, and so lead twice its share for some seconds after a repair.
 - A cold node takes all its shards at once. Two-core nodes were not timed.
