@@ -1,5 +1,6 @@
 package io.tidewater.bench.check;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,13 @@ public record Usage(
     long dispatchLimitBytes,
     long diskQuotaBytes) {
 
-  /** CPU and written bytes count from the run's start. Null means that it could not be read. */
+  /**
+   * The clock's step, CPU and written bytes count from the run's start. Null means that it could
+   * not be read.
+   */
   public record Sample(
       double seconds,
+      long clockStepMillis,
       long dispatchBytes,
       long diskBytes,
       @Nullable Long rssBytes,
@@ -29,4 +34,12 @@ public record Usage(
 
   /** Live heap and off-heap memory, read for the moment that a condition names. */
   public record Retained(double seconds, long bytes) {}
+
+  /** The furthest that the watching machine's wall clock was set forward, or back if negative. */
+  public long clockStepMillis() {
+    return samples.stream()
+        .map(Sample::clockStepMillis)
+        .max(Comparator.comparingLong(Math::abs))
+        .orElse(0L);
+  }
 }

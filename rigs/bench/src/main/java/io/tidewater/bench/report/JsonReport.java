@@ -36,6 +36,7 @@ public final class JsonReport {
     report.put("disk_bytes", whole(totals.peakDiskBytes()));
     report.put("disk_quota_bytes", usage.diskQuotaBytes());
     report.put("generator_lag_p99_ms", finite(verdict.lagP99Millis()));
+    report.put("clock_step_ms", usage.clockStepMillis());
     ArrayNode rules = report.putArray("rules");
     for (Verdict.Rule rule : verdict.rules()) {
       ArrayNode problems =

@@ -46,6 +46,17 @@ record Totals(
   }
 
   static String outcomeOf(Verdict verdict) {
+    long stepMillis = verdict.usage().clockStepMillis();
+    return stepMillis == 0
+        ? judgementOf(verdict)
+        : "%s. This machine's clock was stepped %s by %s ms during the run"
+            .formatted(
+                judgementOf(verdict),
+                stepMillis > 0 ? "forward" : "back",
+                Figures.number(Math.abs((double) stepMillis)));
+  }
+
+  private static String judgementOf(Verdict verdict) {
     if (verdict.isVoid()) {
       return "VOID: the generator's p99 lag was %s ms, and may be at most %s"
           .formatted(

@@ -98,6 +98,7 @@ final class Watcher {
     samples.add(
         new Sample(
             seconds,
+            clock.stepMillis(),
             sum(nodes, NodeStats::dispatchBytes),
             Math.max(onDisk, sum(nodes, NodeStats::diskBytes)),
             meter.rssBytes(),

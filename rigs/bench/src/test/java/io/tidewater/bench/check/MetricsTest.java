@@ -13,8 +13,12 @@ import io.tidewater.bench.plan.Payloads;
 import io.tidewater.bench.plan.Send;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.report.TextReport;
 import io.tidewater.bench.workload.Workload;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +45,11 @@ class MetricsTest {
   }
 
   private static Verdict history(Workload workload, int lagMillis, Waits waits) {
+    return history(workload, lagMillis, List.of(), waits);
+  }
+
+  private static Verdict history(
+      Workload workload, int lagMillis, List<Usage.Sample> samples, Waits waits) {
     Records records = new Records();
     Catalog catalog = new Catalog(workload);
     new Arrivals(workload)
@@ -56,7 +65,7 @@ class MetricsTest {
         });
     List<Usage.Retained> retained =
         List.of(new Usage.Retained(0, 5_000), new Usage.Retained(4, 101_000));
-    Usage usage = new Usage(List.of(), retained, List.of(), 3, 3, 0, 0);
+    Usage usage = new Usage(samples, retained, List.of(), 3, 3, 0, 0);
     return Verdict.of(new Ledger(workload, records), new Payloads(1, 1, 1), NOTHING_LEFT, usage, 0);
   }
 
@@ -153,6 +162,20 @@ class MetricsTest {
     assertThat(verdict.tally().count(Kind.LOST)).isOne();
     assertThat(verdict.isVoid()).isFalse();
     assertThat(verdict.passed()).isFalse();
+  }
+
+  @Test
+  void aSteppedClockIsReportedAndExcusesNoEarlyStart() {
+    List<Usage.Sample> samples =
+        Stream.of(0, 100, -20, 0)
+            .map(step -> new Usage.Sample(1, step, 0, 0, null, null, null))
+            .toList();
+    Workload delayed = Workloads.with("/groups/0/delay", "{'share': 0.1, 'for_s': 1}");
+    StringWriter text = new StringWriter();
+    TextReport.print(history(delayed, 6, samples, (_, _) -> 9), new PrintWriter(text));
+    assertThat(text.toString())
+        .contains("BROKEN No job or retry starts early")
+        .contains("FAILED at scale 1. This machine's clock was stepped forward by 100 ms");
   }
 
   @Test
