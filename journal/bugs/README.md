@@ -71,6 +71,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`node drain --wait` never ended on three nodes](drain-waits-for-ever.md)
 - [Jobs waited beside a drained dispatcher when the only other one crashed](drained-dispatcher-stands-by.md)
 - [A clock that went wrong in small steps was followed for good](drifting-clock.md)
+- [A dry redrive counts an ID twice beside a deletion](dry-redrive-beside-deletion.md)
 - [An old payload ran long after it was replaced](edit-between-rounds.md)
 - [A job that was edited often never started](edited-job-starves.md)
 - [An embedded node outlived `close()` on an interrupted thread](embedded-node-outlives-close.md)

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkCountsTest {
   private final ShardUser user = new ShardUser();
@@ -86,6 +87,25 @@ class BulkCountsTest {
 
     assertThat(count(three, operation, false, new ShardRequest.Attempt(9, 2))).isEqualTo(100);
     assertThat(count(three, operation, false, new ShardRequest.Attempt(9, 3, 3L))).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(value = "dry-redrive-beside-deletion", withExceptions = AssertionError.class)
+  void aDryRedriveCountsAnIdOnceThoughItsFirstLetterIsDeletedMeanwhile() {
+    for (int i = 0; i < 2; i++) {
+      user.enqueue("doc", "x");
+      user.run("doc", Action.FAIL_PERMANENTLY);
+    }
+    ShardReply.Page first = stepOverOne(Operation.REDRIVE, true, new byte[0]);
+    stepOverOne(Operation.DELETE_DEAD, false, new byte[0]);
+    ShardReply.Page second = stepOverOne(Operation.REDRIVE, true, first.cursor());
+
+    assertThat(first.count() + second.count()).isOne();
+  }
+
+  private ShardReply.Page stepOverOne(Operation operation, boolean dryRun, byte[] cursor) {
+    var step = new ShardRequest.Sweep(2, 1, operation, ALL, dryRun, 1, cursor, Long.MAX_VALUE);
+    return (ShardReply.Page) user.cluster.ask("", _ -> step);
   }
 
   private static int count(
