@@ -91,6 +91,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A full node could not start once its index was damaged](full-node-cannot-start-anew.md)
 - [A handler that was a generator completed its job without running](generator-handler-completes-job.md)
 - [A handler that gave up on a lost lease completed its job](giving-up-completes-job.md)
+- [A graceful stop charged jobs that no poller had got](graceful-stop-charges-polled-jobs.md)
 - [A drain of grown payloads killed every node](grown-payloads-drain.md)
 - [Grown payloads ran a listing or a backup out of memory](grown-payloads.md)
 - [With tokens, a dispatcher did not hear that a worker has other sources](guard-drops-other-sources.md)
@@ -110,6 +111,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A purge of very many running limited jobs stalls or stops a node](kept-slots-outgrow-entry.md)
 - [A killed node waits for a peer that is down](killed-node-waits-for-peer.md)
 - [A standing lag held senders back where only some types are slow](lag-holds-slow-types-senders.md)
+- [The only survivor's jobs become dead letters if it led while its disk lagged](lagging-survivor-is-salvaged.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
 - [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)
@@ -170,12 +172,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [One slow signed SQS sender got a burst of fast ones refused](one-slow-sqs-sender-refuses-others.md)
 - [In a lasting overload, workers dialled their witnesses again and again](overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](overload-saves-given-up-jobs.md)
+- [An issuer that had been overtaken let 208 jobs start in a second, at a rate of 200](overtaken-issuer-forgets-starts.md)
 - [After `accept-risk`, a parent kept the range that its child had taken over](parent-forgets-handover.md)
 - [A pause applied late if a link was cut](pause-late-in-link-cut.md)
 - [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
 - [A paused type's job shows as leased after its lease has ended](paused-orphan-lease-never-ends.md)
 - [Policies within their limit ran small nodes out of heap](policies-fill-the-heap.md)
+- [The HTTP API refused a policy that was sent back as it was read](policy-not-taken-back.md)
 - [A poller's job was charged for a crash that another dispatcher's job caused](poller-of-two-dispatchers.md)
 - [A poller that did not name its queues was charged for another dispatcher's job](poller-without-header.md)
 - [After a graceful restart, polls waited at the wrong dispatcher](polls-stranded-after-restart.md)
@@ -246,6 +250,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lost disk that turned up was erased if its replicas had moved](returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](returning-disk-rolls-back-map.md)
+- [A returning node gave an empty or old history](returning-node-gives-old-history.md)
 - [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
 - [Salvage dropped a later payload whose status it could not read](salvage-drops-later-payload.md)
@@ -286,6 +291,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A split that ended without a control majority stopped its range](split-without-control.md)
 - [A burst of signed SQS sends was refused on a healthy cluster](sqs-burst-refused-for-memory.md)
 - [SQS's counts left out most of a queue with many message groups](sqs-count-omits-many-groups.md)
+- [SQS did not find a drained queue that only HTTP or Java callers had used](sqs-drained-queue-vanishes.md)
 - [SQS went by the machine's clock](sqs-goes-by-machine-clock.md)
 - [One queue's messages in flight filled every dispatcher](sqs-in-flight-stops-other-queues.md)
 - [SQS `ListQueues` listed no queues at a node that was cut off](sqs-list-omits-queues.md)
@@ -323,6 +329,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`status` exited 0 while hashes had no owner](status-misses-unowned-hashes.md)
 - [On a disk that another program had filled, many failures stopped all calls](statuses-need-free-room.md)
 - [A backup that was read steadily at 80 KB/s was cut off](steady-reader-is-cut-off.md)
+- [Jobs started early on a machine whose clock was probably stepped](stepped-clock-looks-early.md)
 - [Enqueues that were not awaited swapped order](submit-swaps-order.md)
 - [A schedule with `SUN-THU` crashed every node of the last release](sunday-cron-kills-old-nodes.md)
 - [A survivor that was catching up lost jobs that were saved after `accept-risk`](survivor-ahead-of-its-log.md)
