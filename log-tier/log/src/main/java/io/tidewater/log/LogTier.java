@@ -4,7 +4,6 @@ import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
-import io.tidewater.log.copy.CopyPace;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.lead.HashRange;
@@ -66,7 +65,6 @@ public final class LogTier implements Component {
   private final Quota quota;
   private final KeptSegments kept;
   private final FinishedBudget finished = new FinishedBudget();
-  private final CopyPace copyPace = new CopyPace();
   private final Storage storage;
   private final Salvage salvage;
   private final Departures departures;
@@ -128,14 +126,8 @@ public final class LogTier implements Component {
             new ScrubPace(platform.clock()),
             finished,
             salvage);
-    context =
-        new Replica.Context(
-            platform, sizes, quota, copyPace, () -> policies, new Histogram(), relays);
+    context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover(salvage.neededCheckpoints());
-  }
-
-  public CopyPace copyPace() {
-    return copyPace;
   }
 
   public Group open(int shard) {

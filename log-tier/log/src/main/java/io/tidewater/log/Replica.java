@@ -5,7 +5,6 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.copy.CatchUp;
-import io.tidewater.log.copy.CopyPace;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
 import io.tidewater.log.copy.PageStreams;
@@ -49,7 +48,6 @@ final class Replica implements StateMachine {
       Platform platform,
       Sizes sizes,
       Quota quota,
-      CopyPace copyPace,
       Supplier<Policies> policies,
       Histogram enqueueTimes,
       Function<ShardLeader, ShardLeader.Listener> relays) {}
@@ -86,15 +84,11 @@ final class Replica implements StateMachine {
             checkpointer,
             platform,
             context.quota()::hasMemory,
-            context.quota(),
-            context.copyPace());
+            context.quota());
     group.admitBySpace(context.quota());
     pageStreams =
         new PageStreams(
-            new PageSource(store, group),
-            context.sizes().pageBytes(),
-            platform,
-            context.copyPace());
+            new PageSource(store, group), context.sizes().pageBytes(), platform.network());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
     pending = new PendingRequests(group, platform, () -> topology().map().version());
   }
@@ -288,7 +282,6 @@ final class Replica implements StateMachine {
       catchUp.from(group.leader());
     }
     catchUp.tick();
-    pageStreams.tick();
   }
 
   private void importIfChild(ShardLeader child) {

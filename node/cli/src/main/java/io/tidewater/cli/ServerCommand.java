@@ -5,7 +5,6 @@ import io.tidewater.server.HeapGrowth;
 import io.tidewater.server.Server;
 import io.tidewater.server.ServerConfig;
 import io.tidewater.server.node.Node;
-import io.tidewater.server.runtime.Priorities;
 import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
 import java.net.UnknownHostException;
@@ -76,7 +75,6 @@ final class ServerCommand implements Callable<Integer> {
     // Beside the start itself, these two made it twice as slow.
     HeapGrowth.start();
     WarmUp.startIfAffordable();
-    Priorities.lowerCompiler();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

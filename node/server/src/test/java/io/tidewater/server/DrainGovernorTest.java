@@ -48,21 +48,6 @@ class DrainGovernorTest {
   }
 
   @Test
-  void copiesGiveWayWhileEnqueuesAreDelayedAndThenSpeedUpAgain() {
-    DrainGovernor governor = new DrainGovernor();
-    long nanos = System.nanoTime();
-    List<Double> restraints = new ArrayList<>();
-    for (long queuedMillis : new long[] {2, 50, 2}) {
-      for (int review = 0; review < 10 * REVIEWS_A_SECOND; review++) {
-        nanos += 1_000_000_000 / REVIEWS_A_SECOND;
-        governor.review(new DrainGovernor.Reading(nanos, 1, queuedMillis * 1_000_000, 0, 0));
-      }
-      restraints.add(governor.copyRestraint());
-    }
-    assertThat(restraints).containsExactly(0.0, 1.0, 0.0);
-  }
-
-  @Test
   void aHiccupAtTheStartOfADrainDoesNotExcuseItsLaterDelays() {
     DrainGovernor governor = new DrainGovernor();
     long nanos = System.nanoTime();

@@ -34,12 +34,10 @@ public final class CatchUp {
   private final Platform platform;
   private final BooleanSupplier hasMemory;
   private final SpaceAdmission admission;
-  private final CopyPace pace;
   private @Nullable Pass pass;
   private int source;
   private boolean hasAllJobs;
   private long wantedUntilMillis;
-  private long askAtMillis = Long.MIN_VALUE;
   private long restUntilMillis = Long.MIN_VALUE;
 
   public CatchUp(
@@ -49,9 +47,7 @@ public final class CatchUp {
       Checkpointer checkpointer,
       Platform platform,
       BooleanSupplier hasMemory,
-      SpaceAdmission admission,
-      CopyPace pace) {
-    this.pace = pace;
+      SpaceAdmission admission) {
     this.admission = admission;
     this.shard = shard;
     this.store = store;
@@ -85,7 +81,7 @@ public final class CatchUp {
     if (pass != null && platform.clock().monotonicMillis() > wantedUntilMillis) {
       pass = null;
     }
-    if (pass != null && platform.clock().monotonicMillis() >= askAtMillis) {
+    if (pass != null) {
       // Jobs that are saved already may use the reserve, or a full shard could lose its majority.
       hasAllJobs &= !checkpointer.isOutOfSpace();
       if ((hasMemory.getAsBoolean()
@@ -130,7 +126,6 @@ public final class CatchUp {
             .withFences(ending == null ? List.of() : ending.fences());
     store.applyFromPeer(entry.finish(changes), group.applied().index() + 1, page.newestIndex());
     if (ending == null) {
-      askAtMillis = current.askedAtMillis() + pace.millisFor(page);
       tick();
     } else if (hasAllJobs) {
       LOG.debug("shard {} has fetched all that it missed", shard);

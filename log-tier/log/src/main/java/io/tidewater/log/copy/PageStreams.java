@@ -2,7 +2,7 @@ package io.tidewater.log.copy;
 
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.copy.LogMessage.PageRequest;
-import io.tidewater.platform.Platform;
+import io.tidewater.platform.Network;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,11 +24,8 @@ public final class PageStreams {
     PageRequest request;
     boolean reading;
     boolean ended;
-    long readAtMillis;
-    long restUntilMillis;
 
-    Stream(int node, PageRequest request, long restUntilMillis) {
-      this.restUntilMillis = restUntilMillis;
+    Stream(int node, PageRequest request) {
       this.node = node;
       this.request = request;
       starts.add(request.from());
@@ -44,16 +41,14 @@ public final class PageStreams {
 
     void fill() {
       int window = Math.min(WINDOW_MAX, Objects.requireNonNullElse(request.window(), 1));
-      if (!reading && !ended && starts.size() <= window && now() >= restUntilMillis) {
+      if (!reading && !ended && starts.size() <= window) {
         reading = true;
-        readAtMillis = now();
         source.serve(request.startingAt(starts.getLast()), pageBytes, this::send);
       }
     }
 
     void send(Page page) {
-      platform.network().send(node, page);
-      restUntilMillis = readAtMillis + pace.millisFor(page);
+      network.send(node, page);
       reading = false;
       ended = page.ending() != null || page.to() == page.from();
       starts.add(page.to());
@@ -63,15 +58,13 @@ public final class PageStreams {
 
   private final PageSource source;
   private final int pageBytes;
-  private final Platform platform;
-  private final CopyPace pace;
+  private final Network network;
   private final Map<Integer, Stream> byNode = new HashMap<>();
 
-  public PageStreams(PageSource source, int pageBytes, Platform platform, CopyPace pace) {
+  public PageStreams(PageSource source, int pageBytes, Network network) {
     this.source = source;
     this.pageBytes = pageBytes;
-    this.platform = platform;
-    this.pace = pace;
+    this.network = network;
   }
 
   public void serve(int node, PageRequest request) {
@@ -80,17 +73,9 @@ public final class PageStreams {
       stream.request = request;
       stream.starts.removeIf(start -> start < request.from());
     } else {
-      stream = new Stream(node, request, stream == null ? now() : stream.restUntilMillis);
+      stream = new Stream(node, request);
       byNode.put(node, stream);
     }
     stream.fill();
-  }
-
-  public void tick() {
-    byNode.values().forEach(Stream::fill);
-  }
-
-  private long now() {
-    return platform.clock().monotonicMillis();
   }
 }

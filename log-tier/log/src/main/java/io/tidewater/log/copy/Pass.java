@@ -94,10 +94,6 @@ final class Pass {
     retryAtMillis = Math.min(retryAtMillis, platform.clock().monotonicMillis() + millis);
   }
 
-  long askedAtMillis() {
-    return askedAtMillis;
-  }
-
   boolean awaits(Page page) {
     return page.id() == requestId && page.from() == from;
   }

@@ -89,7 +89,6 @@ public final class Clients {
                   saved.queuedNanos() + saved.jobs() * loops.main().takeMeanRoundNanos(),
                   meter.pulledJobs(),
                   unfinished)));
-      node.copyPace().restrain(governor.copyRestraint());
       logDesk.turns.setDrainAhead(governor.hasSurplus());
     }
   }

@@ -10,7 +10,6 @@ import io.tidewater.control.ControlMessage;
 import io.tidewater.control.TimeMessage;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
-import io.tidewater.log.copy.CopyPace;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Salvage;
@@ -225,10 +224,6 @@ public final class Node implements Side {
 
   public DrainMeter drainMeter() {
     return relays.drainMeter();
-  }
-
-  public CopyPace copyPace() {
-    return log.copyPace();
   }
 
   /** The unfinished jobs of the shards that this node leads. */

@@ -5,7 +5,7 @@ import io.tidewater.relay.DrainMeter;
 /**
  * Lets a backlog drain as fast as it can without delaying enqueues, much as LEDBAT yields a link.
  * The drain gives up only its surplus: it keeps finishing a quarter more jobs than arrive, so an
- * overload that lasts slows the senders instead. Copies between replicas yield to the same delay.
+ * overload that lasts slows the senders instead.
  */
 public final class DrainGovernor {
   public static final int TICKS_PER_REVIEW = 5;
@@ -28,9 +28,6 @@ public final class DrainGovernor {
 
   private static final double JOBS_PER_SECOND_MIN = 1_000;
 
-  /** A copy's harm comes seconds late, when what it has fetched is written out. */
-  private static final double RESTRAINT_MEMORY_SECONDS = 5;
-
   /**
    * A node's figures at one moment.
    *
@@ -50,12 +47,6 @@ public final class DrainGovernor {
   private double usualNanos;
 
   private double limit = JOBS_PER_SECOND_MIN;
-  private double copyRestraint;
-
-  /** How far copies are to give way, from 0 to 1. */
-  public double copyRestraint() {
-    return copyRestraint;
-  }
 
   /** Whether the backlog shrinks by more than the drain's guaranteed share. */
   public boolean hasSurplus() {
@@ -80,8 +71,6 @@ public final class DrainGovernor {
     }
     double borneNanos = Math.min(usualNanos + ADDED_NANOS_BORNE, QUEUED_NANOS_BORNE);
     double room = Math.clamp((borneNanos - queuedNanos) / ADDED_NANOS_BORNE, -1, 1);
-    double easing = room * (room < 0 ? STEP : seconds / RESTRAINT_MEMORY_SECONDS);
-    copyRestraint = Math.clamp(copyRestraint - easing, 0, 1);
     limit =
         room < 0
             ? Math.min(limit, pulledPerSecond) * (1 + STEP * room)

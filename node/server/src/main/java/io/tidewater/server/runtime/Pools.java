@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,11 +15,9 @@ import java.util.function.Consumer;
 public final class Pools implements Background, AutoCloseable {
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
   private final NodeLoop loop;
-  private final int cores;
 
   public Pools(NodeLoop loop, int cores) {
     this.loop = loop;
-    this.cores = cores;
     add(Pool.WAL, 1);
     add(Pool.WAL_FILES, 1);
     add(Pool.LOOKUP, Math.clamp(cores / 2, 1, 2));
@@ -32,9 +29,6 @@ public final class Pools implements Background, AutoCloseable {
 
   private void add(Pool pool, int threads) {
     String name = pool.name().toLowerCase(Locale.ROOT) + "-";
-    ThreadFactory usual = Thread.ofPlatform().daemon().name(name, 1).factory();
-    // Readers keep their priority, as healthy jobs that have fallen behind wait for them too.
-    boolean canWait = pool == Pool.MAINTENANCE;
     var executor =
         new ThreadPoolExecutor(
             threads,
@@ -42,7 +36,7 @@ public final class Pools implements Background, AutoCloseable {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            work -> usual.newThread(canWait ? Priorities.lowered(work, cores) : work),
+            Thread.ofPlatform().daemon().name(name, 1).factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
     executors.put(pool, executor);
