@@ -250,6 +250,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lost disk that turned up was erased if its replicas had moved](returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](returning-disk-rolls-back-map.md)
+- [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A returning node gave an empty or old history](returning-node-gives-old-history.md)
 - [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)

@@ -95,7 +95,7 @@ final class WaitingFlows<D extends Demand> {
     return tier == Tier.UNTRIED
         ? place.rank == -flow.demand().jobs()
         : !tier.isShared()
-            || (place.starved == isStarved(flow, now) && place.rank == sharedRankOf(flow));
+            || (place.starved == isStarved(flow, now) && place.rank == sharedRankOf(flow, now));
   }
 
   void add(Flow<D> flow, Tier tier, long now) {
@@ -119,7 +119,7 @@ final class WaitingFlows<D extends Demand> {
       double debtMax = Math.max(1, weight * slotsPerWeight) * conduct.recentRun() / weight;
       place.virtualTime = Math.clamp(place.virtualTime, virtualTime, virtualTime + debtMax);
       place.starved = isStarved(flow, now);
-      place.rank = sharedRankOf(flow);
+      place.rank = sharedRankOf(flow, now);
       place.tieRank = place.virtualTime;
       countShared++;
     }
@@ -151,16 +151,21 @@ final class WaitingFlows<D extends Demand> {
    * Fewest slots first. With more types than slots most hold none, and past use decides. A heavy
    * type would then never get a second slot, so all that hold less than their share rank as those.
    */
-  private double sharedRankOf(Flow<D> flow) {
+  private double sharedRankOf(Flow<D> flow, long now) {
     int running = flow.conduct().running();
     double weight = flow.demand().weight();
     double share = weight * slotsPerWeight;
     if (running + 1 <= weight * firmSlotsPerWeight) {
       return FAR_BELOW_SHARE;
     } else if (flow.place().starved && (running == 0 || isModest(flow))) {
-      return share > 0 || running > 0 ? STARVED : 0;
+      return share > 0 || (running > 0 && outlastsMost(flow, now)) ? STARVED : 0;
     }
     return running < share ? 0 : running / weight;
+  }
+
+  /** Where all jobs take seconds, the types that run one would otherwise keep every slot. */
+  private boolean outlastsMost(Flow<D> flow, long now) {
+    return now - flow.conduct().startedAt() > 2 * slowdown.lineLength(now);
   }
 
   private boolean isModest(Flow<D> flow) {
