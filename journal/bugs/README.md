@@ -306,6 +306,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A token's first SQS call used queue attributes of any age](sqs-stale-queue-delay.md)
 - [SQS messages that timed out halved their queue's limit on messages in flight](sqs-timeouts-cap-in-flight.md)
 - [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
+- [Three wrong answers in one long run of the model](three-rare-answers.md)
 - [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
 - [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
 - [Some order keys resumed 8 s after others](keys-resume-late.md)
