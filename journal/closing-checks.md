@@ -1,7 +1,7 @@
 # The closing checks of 0.3.0
 
-Do real upgrades keep every job, and do the reproductions of earlier bugs still pass? These runs were on fc3063d00, on a shared 32-core machine with a load average of 50 to 170. "Quiet cores" ran nothing else, but shared the disk.
-No run lost a job. One bug that was thought fixed is still open.
+Do real upgrades keep every job, and do the reproductions of earlier bugs still pass? All but [the last runs](#the-last-runs) were on fc3063d00, on a shared 32-core machine with a load average of 50 to 170. "Quiet cores" ran nothing else, but shared the disk.
+No run lost a job. One bug that was thought fixed was not, and is now mostly fixed. `scripts/rolling-upgrade` has no verdict on the final code.
 
 ## Upgrades and restores
 
@@ -40,7 +40,7 @@ These are 131 black-box scripts on real processes, which are kept outside this r
 
 | Script | It showed | Verdict |
 |---|---|---|
-| `broken-worker-slows-its-type` | A quarter of the rate, in one try of three | **[An open bug](bugs/broken-worker-passes-for-overload.md)**, which was missing from the known issues |
+| `broken-worker-slows-its-type` | A quarter of the rate, in one try of three | **[A bug](bugs/broken-worker-passes-for-overload.md)**, which was missing from the known issues |
 | `cron-unlike-unix` | `*/2` with a weekday ticks on other days | Outdated. It wants Vixie's rule, and the manual states POSIX's. A copy that wants the exact day by that rule passes |
 | `zone-lost-in-a-move` | "No replica moved" | Outdated. It awaits a step of four voters, which the fix removed. With any change of voters as the trigger, 100 of 100 jobs are saved |
 | `returning-disk-is-erased` | 155 of 155 jobs are not waiting | Outdated. Salvaged jobs are now dead letters, and a redrive of those brings back all 155 |
@@ -50,3 +50,26 @@ These are 131 black-box scripts on real processes, which are kept outside this r
 | `far-replica-catches-up-slowly` | 25 MB/s, against 46 next door | It passes on quiet cores, with 108 MB/s on a link of 138 |
 | `merge-remembered-id-drops-job` | A cluster did not start | It passed a second run. The log was not kept. Its two clusters draw the same ports one time in 30, which may be the cause |
 | `power-cut-after-restart`, `restore-refuses-upgraded-policy` | Their set-up failed | We gave one no arguments, and the other the wrong old release. Both pass |
+
+## The last runs
+
+The load average was 100 to 240 on 32 cores, and there were no quiet cores. No run showed a lost job or a wrong answer. The product code of a5a419007 is that of 89e891f83.
+
+| Check | Commit | Result |
+|---|---|---|
+| The nine upgrades and restores | 5700c669c | All passed |
+| The same | 89e891f83 | Seven passed, and two failed |
+| A rerun of those two | a5a419007 | Both passed |
+| `scripts/rolling-upgrade` | 5700c669c | **No verdict.** It was cut off after 360 s |
+| A rerun of it at scale 0.1 | a5a419007 | **No verdict.** We stopped it after six of its nine restarts, to free the CPU |
+| The 131 reproductions | 162cc658e | 127 passed at the first try, three of them in the copies described above. One passed one try of three |
+| The other three of them | a5a419007 | **No verdict** on `far-replica-catches-up-slowly`, `found-disk-reruns-survivors-jobs` or `type-for-each-job`, which we stopped likewise |
+
+| Failure | It showed | Verdict |
+|---|---|---|
+| `rollback-command` | A node was not ready in 60 s | Short of CPU. It took 50 s to listen |
+| `restore-last` | Besides the restore's gap, a schedule lacked the job of the last tick but one before it | Probably the check is too strict. A backup reads its shards in turn, and [may lack a job that is saved meanwhile](../docs/backup.md). The backup's start was not recorded, so this is inferred. The check is unchanged, and can fail so again if a backup is slow |
+| `scripts/rolling-upgrade` | Enqueues took 10 s before any restart, and up to 143 s. `chaos` found no broken promise in 50,936 jobs, but failed for lack of a case of `order`. `bench` did not finish its check | Short of CPU. The nine restarts took 309 s, so `chaos` had ended before the second upgrade was done, and could send no order key |
+| `many-types-backlog-stops-node`, in an adapted copy | 251,728, 0 and 216,385 of 300,000 jobs were left at its deadline. No node stopped | Probably short of CPU, as above. It was not repeated on quiet cores |
+
+**A review of `check-upgrades.py`.** Comparing only an error's code is sound: a job that vanishes or returns still differs, and so does any other refusal. But the script, before that change too, never looked at what it first saw, so the same error before and after would have passed. It now requires `not_found` of finished and cancelled jobs, and a job of all others. The runs above had that.
