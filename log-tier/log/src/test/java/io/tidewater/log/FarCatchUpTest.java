@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FarCatchUpTest {
   private static final int JOBS = 3_000;
@@ -14,7 +16,20 @@ class FarCatchUpTest {
   @ParameterizedTest(name = "{0} ms away, losing one page in {1}")
   @CsvSource({"0,1000,false", "40,1000,true", "40,50,true"})
   void onlyAFarReplicaIsSentPagesAhead(long distanceMillis, int lostOneIn, boolean ahead) {
-    LogCluster cluster = new LogCluster(1, 24_000_000);
+    assertThat(getsMostPagesAhead(1, distanceMillis, 200, lostOneIn)).isEqualTo(ahead);
+  }
+
+  @Test
+  @ExpectedToFail(value = "uneven-link-gets-few-pages-ahead", withExceptions = AssertionError.class)
+  void soIsOneWhoseDelaysAreUneven() {
+    for (long seed = 1; seed <= 16; seed++) {
+      assertThat(getsMostPagesAhead(seed, 0, 40_000, 1_000)).as("seed %d", seed).isTrue();
+    }
+  }
+
+  private static boolean getsMostPagesAhead(
+      long seed, long distanceMillis, long latencyMicros, int lostOneIn) {
+    LogCluster cluster = new LogCluster(seed, 24_000_000);
     cluster.lead(1);
     cluster.enqueueBacklog(PREFIX, JOBS);
     cluster.host(3).powerLoss();
@@ -34,15 +49,18 @@ class FarCatchUpTest {
           return !(message instanceof LogMessage.Fetch);
         });
     cluster.world.network().setDistanceMillis(3, distanceMillis);
+    cluster.world.network().setLatencyMicros(latencyMicros);
     cluster.host(3).start();
     cluster.world.await("node 3 to fill", () -> cluster.unfinishedOn(3) == JOBS, 60_000);
 
-    assertThat(pages[1] > pages[0] / 2).isEqualTo(ahead);
+    boolean mostCameAhead = pages[1] > pages[0] / 2;
+    cluster.world.network().setLatencyMicros(200);
     cluster.world.network().setDistanceMillis(3, 0);
     cluster.lead(3);
     for (int i = 0; i < JOBS; i++) {
       assertThat(cluster.lookUp(PREFIX + i).getFirst().job().payload())
           .isEqualTo(LogCluster.payloadOf(PREFIX + i));
     }
+    return mostCameAhead;
   }
 }
