@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits that are set, lifted and lowered while jobs run. */
 final class ChangedLimitTest {
@@ -116,6 +117,76 @@ final class ChangedLimitTest {
     rules.setPolicy("a", ONE_AT_A_TIME);
 
     assertNextWaitsFor(running);
+  }
+
+  @Test
+  void aConcurrencyThatIsSetAgainCountsAJobThatWasCancelledMeanwhile() {
+    assertNextWaitsFor(cancelWhileLiftedUnseen(500));
+  }
+
+  @Test
+  @ExpectedToFail(value = "new-limit-misses-removed-job", withExceptions = AssertionError.class)
+  void soDoesOneThatIsSetAgainAtOnce() {
+    assertNextWaitsFor(cancelWhileLiftedUnseen(20));
+  }
+
+  @Test
+  void aFirstConcurrencyCountsARunWhoseJobWasCompletedByALostLease() {
+    assertNextWaitsFor(completeByLostLease(1_500));
+  }
+
+  @Test
+  @ExpectedToFail(value = "new-limit-misses-removed-job", withExceptions = AssertionError.class)
+  void itDoesSoInThatRunsFirstSecondToo() {
+    assertNextWaitsFor(completeByLostLease(0));
+  }
+
+  /** No request reaches the issuer while the limit is lifted. */
+  private LeaseToken cancelWhileLiftedUnseen(long thenWaitMillis) {
+    rules.setPolicy("a", ONE_AT_A_TIME);
+    cluster.enqueue("first");
+    cluster.tellDispatcher(Outcome.of(start(), Outcome.Action.COMPLETE));
+    boolean[] lifted = {true};
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> !(lifted[0] && message instanceof LimitMessage.PermitsWanted));
+    changeAtOnce(new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.CONCURRENCY)), false);
+    cluster.enqueue("running");
+    LeaseToken running = cluster.lease(60_000).getFirst();
+    cluster.cancel(SmallCluster.QUEUE, "running");
+    cluster.world.runFor(thenWaitMillis);
+    changeAtOnce(new PolicyChange(ONE_AT_A_TIME, List.of()), true);
+    lifted[0] = false;
+    cluster.world.runFor(1_000);
+    return running;
+  }
+
+  private void changeAtOnce(PolicyChange change, boolean limits) {
+    var request = new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), change);
+    cluster.hosts.forEach(host -> cluster.ask(host.id(), request));
+    cluster.world.await(
+        "every node has the change",
+        () ->
+            cluster.hosts.stream()
+                .map(host -> cluster.node(host.id()).topology())
+                .allMatch(known -> known.hasConcurrencyLimit(SmallCluster.QUEUE, "a") == limits),
+        3_000);
+  }
+
+  /** The job's first lease is lost with its dispatcher, unrecorded. Returns its second. */
+  private LeaseToken completeByLostLease(long afterMillis) {
+    cluster.enqueue("running");
+    LeaseToken lost = cluster.lease(60_000).getFirst();
+    cluster.host(lost.dispatcher()).crash();
+    cluster.host(lost.dispatcher()).start();
+    cluster.world.runFor(5_000);
+    LeaseToken running = cluster.lease(60_000).getFirst();
+    cluster.world.runFor(afterMillis);
+    cluster.tellShard(Outcome.of(lost, Outcome.Action.COMPLETE));
+    cluster.world.runFor(20);
+    rules.setPolicy("a", ONE_AT_A_TIME);
+    return running;
   }
 
   private void assertNextWaitsFor(LeaseToken running) {
