@@ -158,6 +158,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Two nodes that moved at one restart never found each other](moved-together.md)
 - [New jobs passed their type's backlog, and large polls got few jobs](new-jobs-pass-backlog.md)
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](new-leader-forgets-write-off.md)
+- [A new concurrency can miss a removed job that still runs](new-limit-misses-removed-job.md)
 - [A file system with no inodes left stopped enqueues and completions](no-inodes-stops-draining.md)
 - [The Node.js client's batches could be three times their limit](node-batch-counts-characters.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](node-batch-starves-renewals.md)
