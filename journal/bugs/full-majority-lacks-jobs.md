@@ -4,7 +4,7 @@
 
 - 91007855: one replica was rolled back and another had been paused. Neither had room for the jobs that it lacked, and those could not finish without one of them.
 - 91037846: an emptied node had no room to open its replicas, and two shards [waited for it](full-node-cannot-start-anew.md).
-- In both, the simulator excuses those shards. It failed for another, whose jobs were all paused or under a concurrency limit. Such jobs stop while shards with half of the hashes have no majority. The check still does not excuse that.
+- In both, the simulator excuses those shards. It failed for another, whose jobs were all paused or under a concurrency limit. Such jobs stop while shards with half of the hashes have no majority. The check excuses just that since seed 5008222 met it at 89e891f8. That seed passes without ed751910, and we did not find whether it only takes another path then.
 - 74181901 was the model's fault. It put back an old copy that was 332,639 bytes larger than the disk had since become, so the ballast freed nothing. The disk now holds what is put back, and with that change alone the seed passes on 5226a23d.
 
 **Tried.** Letting a catch-up take jobs with no regard for room: the test still fails, as the jobs are larger than the ballast and the log together.

@@ -178,8 +178,17 @@ public final class Simulation {
           cluster.map().groups().stream()
               .anyMatch(group -> group.id() == 0 && faults.waitsForLostCopy(group));
       Topology topology = new Topology(cluster.map());
+      // A concurrency is promised to stop its jobs while half of the hashes have no majority.
+      boolean halfWaits =
+          undrainedShards().stream()
+                  .filter(faults::waitsForLostCopy)
+                  .mapToDouble(shard -> shard.lastHash() - shard.firstHash() + 1.0)
+                  .sum()
+              >= Long.MAX_VALUE / 2.0;
       Predicate<TypeName> held =
-          name -> controlWaits && topology.policyOf(name.queue(), name.type()).paused();
+          name ->
+              (controlWaits && topology.policyOf(name.queue(), name.type()).paused())
+                  || (halfWaits && topology.hasConcurrencyLimit(name.queue(), name.type()));
       Check.DRAINS_ON_A_FULL_DISK.require(
           undrainedShards().stream()
               .allMatch(shard -> faults.waitsForLostCopy(shard) || hasOnlyJobsOf(held, shard)),
