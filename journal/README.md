@@ -164,6 +164,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why did a job cost more on more nodes? | [cost-of-size](cost-of-size.md) |
 | Where does an enqueue's time go on three machines? | [three-machines](three-machines.md) |
 | What do clusters of small machines carry? | [small-machines](small-machines.md) |
+| Why do jobs wait when two-core nodes fail over? | [calm-failover](calm-failover.md) |
 | What happened in a brownout of a full hour? | [real-hour](real-hour.md) |
 
 ## Interfaces
@@ -196,6 +197,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What do the features cost a job that uses none? | [unused-features](unused-features.md) |
 | How are other queues measured fairly? | [peers](peers.md) |
 | What was measured up to ff5f4c3? | [figures-at-ff5f4c3](figures-at-ff5f4c3.md) |
+| What was measured on 0.2.0? | [figures-at-0.2.0](figures-at-0.2.0.md) |
 | What did the runs for 0.2.0 show? | [closing-runs](closing-runs.md) |
 | How is every combination of features checked? | [reference-model](reference-model.md) |
 

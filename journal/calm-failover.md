@@ -52,6 +52,11 @@ They were not traced, and may be [healthy types under the slow types' limit](bug
 
 Pacing by itself took a repair's worst enqueue from 604 to 154 ms, and its worst wait from 889 to 202. That is one run each of an earlier draft, both void as the generator lagged.
 
+## Reverted
+
+On 27 servers the first two paced repairs took 32 s, and the last ended after two minutes. [A zone's loss meanwhile](small-machines.md#after-the-hour) stopped one shard for a minute. Without pacing, on the same machines, no shard stopped.
+A quick repair matters more than the enqueues' tail, so 162cc658 reverted 0d6d014d. It also reverted 28641748, whose gain was never shown. [The patch](calm-failover-paced-copies.patch) has both.
+
 ## Not taken
 
 - **Readers at nice 10 too.** That draft had it, and its two kills cost 0.5 and 1.0 s. But healthy jobs that are 2 s late use the same readers, so a lasting overload could starve them.

@@ -1,6 +1,6 @@
 # What small machines carry
 
-These runs ask [the questions that one machine cannot answer](cost-of-size.md#questions-for-many-machines). Each is a single run, with payloads of 2 to 8 KB and default settings, and with every job checked off. None lost or refused a job.
+These runs ask [the questions that one machine cannot answer](cost-of-size.md#questions-for-many-machines). Each is a single run, with payloads of 2 to 8 KB and default settings, and all but the last had every job checked off. None of those lost or refused a job.
 
 The machines are virtual, and their network is a tunnel on their own cores, with a round trip of 2 ms. It costs about as much CPU as a server does. Neighbours stole 0.1 to 0.3 of a core on average, and a whole core from some machine much of the time.
 
@@ -81,4 +81,49 @@ So seconds of waiting now come only where shards change leader or place. Why a c
 The question: do 27 two-core servers carry the whole hour, with 39 million jobs on disk, and do cost and latency stay level as the backlog grows?
 Eight minutes cannot show that, and one machine has neither the disk nor the cores. The limits on latency will be missed, as above.
 
-Two questions follow it. Do the remedies for what the hour showed shorten the waits, in the same eight minutes on 27 servers? And do 48 servers keep up with 450,000 jobs a second, though six missed the limits at their share?
+It ran once at 3c76bc47, on seed 22238. The bare program's p99 by team was 14 to 47 ms. A server was destroyed at 1,680 s, and 44 s later the machine of another was lost, which was not planned.
+
+**All 205,284,817 saved jobs finished. None was lost or refused, and 21 ran an extra time.** The database was fully used throughout, and the backlog drained at its limit.
+
+| Seconds | Phase | Enqueue p50; p99, ms | Healthy wait p99; worst, ms | A server's cores |
+|---|---|---|---|---|
+| 0 to 1,500 | Slow database, with 9 reliefs | 9; 42 to 63 | 50 to 74; 5,287 | 0.47 to 0.52 |
+| 1,500 to 1,800 | Two servers lost and repaired | 10; 138 | 174; 15,244 | 0.51 |
+| 1,800 to 2,400 | 25 servers | 10; 52 to 60 | 63 to 74; 1,288 | 0.52 |
+| 2,400 to 3,000 | A zone cut off for 130 s, and back | 11; 161 | 221 to 248; **33,402** | 0.47 to 0.53 |
+| 3,000 to 3,600 | Three servers joined | 10; 60 to 65 | 74 to 86; 6,432 | 0.51 to 0.56 |
+| 3,600 to 4,500 | Recovery, at 97,000 jobs/s | 10 to 13; 56 to 71 | 63 to 89; 1,834 | 0.46 to 0.61 |
+
+Those are windows of 300 s. Cost and latency stayed level as the backlog grew. A job took about 290 µs before the faults, where 18101d19 took 526 on four-core servers in another run. A node's resident memory peaked at 3.3 GB, mostly heap that the collector had grown.
+
+**It fails its limits.** The enqueue p99 missed in all seven of the workload's windows, and the healthy wait's in the two with faults. [The worst waits](calm-failover.md) lay at nodes with too many shards.
+The 50 rare `audit` types also waited 2,288 s at p90, against 10. That was [a bug in the sharing of slots](bugs/running-types-keep-the-slots.md), which the shorter runs had not checked for.
+
+## After the hour
+
+Do the remedies for what the hour showed shorten the waits? The eight minutes ran twice more, on one set of machines and seed 21835. The bare p99 was 14 to 36 ms in eight teams, and 157 in one.
+
+| | 888079c9, with paced repairs | Without them, and with the fix for `audit`: the code of 89e891f8 | Limit |
+|---|---|---|---|
+| Enqueue p99; p99.9, ms | 483; **41,946** | 260; 1,255 | 25; 100 |
+| Healthy wait p99; the worst type's | 1,756; **58,528** | 372; 3,466 | 100; 1,000 |
+| Worst healthy wait | 126,737 | 27,454, as the zone returned | |
+| `audit` wait p90 | Not checked | 4,155 | 10,000 |
+| Jobs lost; extra runs | 0; 2,089 | 0; 43 | |
+
+In the first run a repair was still going when the zone was cut off, so its shard had no majority for that minute. Pacing [was reverted](calm-failover.md#reverted).
+The second is **no better than 4f5bd4a1** on other machines, which had 170 and 239 ms. So the other remedies have shown no gain here.
+
+## Ten times the load
+
+Do 48 servers of four cores keep up with 450,000 jobs a second, though six missed the limits at their share? **No.** It ran once, with the code of 89e891f8 and seed 13524, from 3,000 producers to 30,000 workers on 48 more machines. The database slowed from 50 to 80 s, and a server was killed at 64 s.
+
+| Offered, jobs/s | Enqueue p50; p99, ms | Finished a second | Busy cores of a server's machine; the server's own |
+|---|---|---|---|
+| 100,000, on cold nodes | 12; 204 | 99,000 | 1.7; 0.8 |
+| 250,000 | 15; 248 | 248,000 | 2.1; 0.8 |
+| 450,000, before the slowdown | 636 to 1,507; 6,000 to 20,000 | 345,000 to 452,000 | 2.8; 1.3 |
+| 450,000, in the recovery | 805 to 1,695; over 1% not confirmed | Up to 576,000 | 2.7; 1.2 |
+
+Some shards fell ever further behind, and 143,873 jobs were unfinished when the run ended. The generators were saturated too, with a lag of up to 229 ms, so the run does not show the servers' own limit. The bare program gave no figures there, and we did not find out why.
+**This run was not checked off.** `bench merge` was still looking up the unfinished jobs after five minutes, and the machines were given back.
