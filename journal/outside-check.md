@@ -4,6 +4,93 @@ Two things judge what clients send and get back while nodes fail: `tidewater cha
 
 ## The latest check
 
+This is a model-run check of 0.3.0. The model had written none of the product, until it fixed one fault that it found. It listed what the brief and the manual promise, and used `chaos` and [the second recorder](#a-second-recorder-on-order-keys-and-commits-without-the-leaders-disk), which has a *general* load and a *keyed* one.
+
+**No run lost or damaged a job, made one twice, broke a key's order or gave a false answer about a job.** But most failed a rule about time. Other work kept the machine's load at 40 to 250 on 32 cores, so this check says little about the promises of time.
+
+### The promises
+
+| Promise | Checked by |
+|---|---|
+| A saved job survives, and ends completed, dead or removed on request | Both loads, `chaos` |
+| Payloads, headers, tenants and priorities come back whole | Both loads, `chaos` |
+| A repeated ID or a resend makes no second job. An ID's calls are linearizable | Both loads, `chaos` |
+| Only the quota refuses. Memory and disk stay within their bounds | `chaos` |
+| With no backlog, a job is offered within a second | General, `chaos` |
+| A node with an old or empty disk catches up before it answers | Both loads, `chaos` |
+| A confirmed end is final. A recorded lease lasts. Attempts are exact, and `stale` is final | General, `chaos` |
+| Delays, expiry, `run_again`, pauses and ticks hold | General, `chaos` |
+| `concurrency`, rates and shared limits hold across the cluster | General, `chaos` |
+| A key's jobs start in order, within `key_concurrency`, also once that is lowered. `sequence` rises | Keyed, `chaos` |
+| An SQS FIFO group keeps its order, has one message out at a time, and drops repeats | Keyed, `chaos` |
+| A finished job's record and result are right, and last as long as set. A look-up waits for the end | Keyed |
+| A returned job keeps its place, and new jobs do not pass a backlog. `keep_dead_ms` holds | Keyed |
+| Higher priorities go first, and lower ones keep a share | Keyed, by a new rule: high jobs get twice the starts of normal ones, and each lower priority four fifths of its share |
+| Tenants take turns | Keyed, by a new rule: those that send 15% of a backlog get half of its starts |
+| SQS finds a queue just if it has been used | Keyed, by a new rule |
+| The history keeps its samples through faults, counts truly and has the backlog's episode | Keyed, by new rules |
+
+**The rules can fail.** Records that were corrupted on purpose set off each of the 27 keyed rules that we tried. One build had `one-turn-too-many`, `lower-priority-goes-first` and `resend-not-recognised` planted together. The rules for order, priority and second jobs each caught it (seed 9406).
+
+### Every run
+
+Nodes were killed, paused, cut off, wiped, given old disks, restarted, added, and killed with their writes blocked. Shards had three copies unless noted. "Passing" means that new jobs took over a twentieth of a backlog's starts. "Slow return" means that a node was not ready within 60 s.
+
+| Commit | Load | Nodes | Seed | Saved | Faults | Rules that failed |
+|---|---|---|---|---|---|---|
+| 83b365353 | Keyed | 3 | 9401 | 101,889 | 7 | None |
+| | Keyed | 5 | 9402 | 99,447 | 3 | History. Passing, 52%. Tenants, just under half |
+| | General | 3 | 9403 | 35,081 | 8 | 2 late offers |
+| | Keyed | 5 | 9404 | 111,446 | 4 | History. Passing, 10%. One wait |
+| a164c7eaf | Keyed, five copies | 5 | 9405 | 105,223 | 5 | Passing, 6% |
+| | General | 5 | 9408 | 42,542 | 8 | 1 late offer |
+| e427211c1 | `chaos` | 3 | 9407 | 220,123 | 9 | None, but `pause-holds` had no case, which fails the run |
+| 5700c669c | Keyed | 3 | 9411 | 151,056 | 10 | Passing, 7%. One lost place |
+| | Keyed | 5 | 9412 | 123,533 | 5 | Passing, 23%. Slow return |
+| | General | 3 | 9413 | 49,423 | 10 | 5 late offers |
+| | General | 5 | 9414 | 48,656 | 10 | 4,068 Java enqueues timed out as `unknown`. 1,109 late offers, and 48 other delays. Slow return. The count of dead letters |
+| | `chaos` | 3 | 9415 | 177,499 | 10 | `available`, twice: not all were ready 90 s after `old-majority`, which ended the faults, and an enqueue failed. Three rules had no case |
+| 89e891f83 | Keyed | 3 | 9421 | 83,739 | 2 | Passing, 20%. Tenants, 46%. Slow return |
+| | Keyed | 5 | 9425 | 137,107 | 5 | Passing, 14%. One wait. Slow return. 905 jobs were still draining when time ran out |
+| | General | 3 | 9426 | 17,231 | 4 | 33 late offers, and 9 other delays |
+| | General | 5 | 9427 | 17,721 | 3 | 53 late offers, and 4 other delays |
+| The same, on a less busy machine | Keyed | 3 | 9421 | 92,546 | 6 | None |
+| | Keyed | 5 | 9425 | 99,454 | 8 | A node stopped unasked |
+
+Five more runs have no verdict. We stopped `chaos` on five nodes (9416) as it began, for lack of CPU. A time limit cut off four on 89e891f83 (9421, 9422, 9423 and 9414). Three of those lack their last listings, without which the rules for loss and order cannot be judged.
+
+### Faults and alarms
+
+| What was seen | Outcome |
+|---|---|
+| A returning node gave an empty or old history | [Fixed](bugs/returning-node-gives-old-history.md) in e6d9ab589. Later answers lacked at most a recent sample |
+| A sample of the history was replaced by another of the same 10 s | Harmless: two keepers took one. The rule now compares spans |
+| New jobs pass a backlog after any failover, and all the time on starved nodes | [Open](bugs/new-jobs-pass-backlog.md#what-is-left). Its known issue had named only a restart of all nodes |
+| A waiting look-up showed its job as unfinished, though the job ended during the wait. An earlier run at seed 8313 had one too | The answer was true during the call. Plain look-ups took as long as the whole wait at those times, and `EndWait` returns a read that arrives after its deadline. That it was the first read is inferred |
+| One returned job lost its place | It had waited 116 s, and was passed in the last drain by jobs that were saved a median of 1.3 s later. That is within what counts as like age |
+| Statistics gave 513 dead letters, and the listing 929 | Unresolved. The next statistics gave 929. Shards were probably missing and marked so, but the recorder had not kept that field. It now does |
+| A paused node stopped gracefully, unasked | It woke 0.8 s before the recorder resumed it, just as the shell that had started the run ended. So the signals evidently came from outside |
+| Late offers, idle keys, slow returns, time-outs, and Java look-ups that took up to a minute | Put down to the lack of CPU, and not traced. The last two runs repeat earlier seeds with more CPU, and broke no rule about time |
+
+**Not checked:** power cuts, upgrades, backups, TLS and tokens, wrong clocks, the Node.js and Python clients, wide queues, records that are dropped for room, history older than minutes, isolation of slow types, `chaos` on five nodes or on the last commit, and faults above about 1,000 jobs/s.
+
+### Changed checks, third review
+
+| Change | Verdict |
+|---|---|
+| Any busy worker excused a missed offer in the model (b00e4a3e2) | Looser than needed. Narrowed to one pool in c5c23f86d |
+| `WorkerCrashTest` allowed any number of runs in company (5902f0dd0) | Looser than needed. Bounded in ddf3b34e7 |
+| A snoozed job had only to follow its own shard's jobs (b073b413e) | It hid a fault: the job also passed 600 that were a minute older. fa9265203 fixed that, and restored the test |
+| `FarCatchUpTest` got a fixed delay once its seed failed (c18249863) | Looser. The old case is back as [an expected failure](bugs/uneven-link-gets-few-pages-ahead.md) |
+| A calm run's split counts as a move in the model (83b365353) | A little loose: it also ends the check of priorities for that script, as planned splits do. Left so |
+| A poll may lose a job to slow reads (0697bd4ee) | A little loose: it does not ask that the job be limited. Left so |
+| ecb84c6c5, 7e1c26eec, 6eebea5b1 and 12cdb6064, in the model and the simulator | Sound |
+| Limited jobs need not drain while half of the hashes have no majority (c6f01b741) | Sound. It is a stated limit, and counts only shards that were excused already |
+| `bench` judges a keyed job's wait in the window where it began (f0c10bc8d) | Sound, and the same as for other jobs |
+| `OverflowTest` takes two pulls, and `SlowNodesTest` waits 30 s more | Sound. Each follows a change of the product exactly |
+
+## The check of d749704a0
+
 A model that wrote none of the product ran [the second recorder](#a-second-recorder-on-order-keys-and-commits-without-the-leaders-disk) on what is new since 1168b817e. It kept every older rule, and added these.
 
 | Promise | Load, and rule |

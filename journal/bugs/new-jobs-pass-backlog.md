@@ -50,7 +50,7 @@ An 18101d19 shard does neither, so during an upgrade its backlog may wait for th
 | Sending a fresh job back though a worker is idle | It is the stall that [the relay once had](../relay.md#a-pause-is-not-a-backlog) |
 
 **On real nodes.** The outside recorder had counted 212 new jobs in 1,080 starts at seed 8313. It now counted 49 in 1,201 through 11 faults, which passes narrowly.
-Another run, at low priority under a machine load of 120, **failed** with 166 in 508. There a restart took 32 s, and a waiting look-up also missed its job's end, which we did not trace.
+Another run, at low priority under a machine load of 120, **failed** with 166 in 508. There a restart took 32 s, and a waiting look-up also missed its job's end, [as its answer was slow](../outside-check.md#faults-and-alarms).
 
 **Cost.** These are checked runs of `brownout-short` at scale 0.4, on 12 cores of a busy machine, in this order. None lost a job. They are too noisy to show a cost in CPU, but the waits were longer in both pairs.
 
