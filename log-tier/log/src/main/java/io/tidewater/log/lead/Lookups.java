@@ -375,8 +375,12 @@ final class Lookups {
 
   /** A job whose new payload has a delay is not due, though its old one may be running. */
   private boolean mayBeRunning(JobRef job) {
-    return job.isDue(clock.wallMillis())
-        ? relay.get().mayBeDispatched(job.sequence())
+    if (job.isDue(clock.wallMillis())) {
+      return relay.get().mayBeDispatched(job.sequence());
+    }
+    // Until the change is applied, a pull that is reading the job may still send it.
+    return proposals.isChanging(job.sequence())
+        ? relay.get().isDispatched(job.sequence())
         : relay.get().hasBeenSent(job.sequence());
   }
 }

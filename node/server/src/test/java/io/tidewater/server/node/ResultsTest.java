@@ -102,7 +102,10 @@ class ResultsTest {
     worker.send(new WorkerRequest.Report(1, List.of(done)));
     cluster.world.runFor(20);
     // The answer to this waits for the dispatcher.
-    cluster.host(controller).connect(_ -> {}).send(new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), keep));
+    cluster
+        .host(controller)
+        .connect(_ -> {})
+        .send(new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), keep));
     cluster.world.await(
         "the shard's node has the policy",
         () -> cluster.node(leader).topology().policyOf(queue, "a").keepFinishedMillis() > 0,
