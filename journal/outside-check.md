@@ -34,7 +34,7 @@ This is a model-run check of 0.3.0. The model had written none of the product, u
 
 ### Every run
 
-Nodes were killed, paused, cut off, wiped, given old disks, restarted, added, and killed with their writes blocked. Shards had three copies unless noted. "Passing" means that new jobs took over a twentieth of a backlog's starts. "Slow return" means that a node was not ready within 60 s.
+Nodes were killed, paused, cut off, wiped, given old disks, restarted, added, and killed with their writes blocked. The recorder's shards had three copies unless noted. "Passing" means that new jobs took over a twentieth of a backlog's starts. "Slow return" means that a node was not ready within 60 s.
 
 | Commit | Load | Nodes | Seed | Saved | Faults | Rules that failed |
 |---|---|---|---|---|---|---|
@@ -56,6 +56,8 @@ Nodes were killed, paused, cut off, wiped, given old disks, restarted, added, an
 | | General | 5 | 9427 | 17,721 | 3 | 53 late offers, and 4 other delays |
 | The same, on a less busy machine | Keyed | 3 | 9421 | 92,546 | 6 | None |
 | | Keyed | 5 | 9425 | 99,454 | 8 | A node stopped unasked |
+| | `chaos` | 3 | 9432 | 19,867 | 5 | None, but `prompt` and `crash-isolation` had no case, which fails the run |
+| | `chaos` | 5 | 9431 | 25,420 | 5 | The same |
 
 Five more runs have no verdict. We stopped `chaos` on five nodes (9416) as it began, for lack of CPU. A time limit cut off four on 89e891f83 (9421, 9422, 9423 and 9414). Three of those lack their last listings, without which the rules for loss and order cannot be judged.
 
@@ -70,9 +72,9 @@ Five more runs have no verdict. We stopped `chaos` on five nodes (9416) as it be
 | One returned job lost its place | It had waited 116 s, and was passed in the last drain by jobs that were saved a median of 1.3 s later. That is within what counts as like age |
 | Statistics gave 513 dead letters, and the listing 929 | Unresolved. The next statistics gave 929. Shards were probably missing and marked so, but the recorder had not kept that field. It now does |
 | A paused node stopped gracefully, unasked | It woke 0.8 s before the recorder resumed it, just as the shell that had started the run ended. So the signals evidently came from outside |
-| Late offers, idle keys, slow returns, time-outs, and Java look-ups that took up to a minute | Put down to the lack of CPU, and not traced. The last two runs repeat earlier seeds with more CPU, and broke no rule about time |
+| Late offers, idle keys, slow returns, time-outs, and Java look-ups that took up to a minute | Put down to the lack of CPU, and not traced. The last two keyed runs repeat earlier seeds with more CPU, and broke no rule about time |
 
-**Not checked:** power cuts, upgrades, backups, TLS and tokens, wrong clocks, the Node.js and Python clients, wide queues, records that are dropped for room, history older than minutes, isolation of slow types, `chaos` on five nodes or on the last commit, and faults above about 1,000 jobs/s.
+**Not checked:** power cuts, upgrades, backups, TLS and tokens, wrong clocks, the Node.js and Python clients, wide queues, records that are dropped for room, history older than minutes, isolation of slow types, and faults above about 1,000 jobs/s.
 
 ### Changed checks, third review
 

@@ -77,3 +77,5 @@ Now a pull ends at a gap in its shard's due times of over a second and a quarter
 - The dispatchers of a wide queue do not compare ages, so each orders only its own shards. In `DueOrderTest`, with the old backlog at one dispatcher and the new at the other, 291 of 485 starts were new jobs.
 
 Both tests are expected to fail.
+
+[A later check](../outside-check.md#every-run) saw such bursts after other failovers too. On nodes that were starved of CPU, new jobs took up to 395 of 756 starts, all through a run.
