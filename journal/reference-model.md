@@ -112,3 +112,16 @@ Each run also plays about five scripts amid its faults. In 400 seeds none failed
 
 Real bugs said the same. 25,000 scripts passed on a build with [an old payload that started](bugs/replaced-payload-awaits-credit.md) and [a leader that stopped](bugs/rescan-leaves-stale-turn.md). The kinds for new payloads and for expiry found those, as both need hundreds of jobs at once.
 So `Kind` stays, whole. The scripts make features meet, and the kinds put each under load.
+
+## Scripts run
+
+Each row has fresh seeds. A script costs 0.04 to 0.05 s of a core.
+
+| Commit | Scripts | Judged only in part | Failed |
+|---|---|---|---|
+| Just before b00e4a3e | 25,000 | 47 | 3: two for the workers' reserve, and [a dry redrive](bugs/dry-redrive-beside-deletion.md) |
+| 888079c9 | 25,000 | 46 | 2: that dry redrive (845618330729), and an ID whose dead letter aged out during a backup and was not remembered (845618321350). The manual now says that this can happen |
+| 5700c669 | Over 70,000, and then stopped for a newer commit | Not known | 5: [four wrong answers](bugs/three-rare-answers.md), and a wait that is probably the reserve after a failover (507482954823) |
+| 89e891f8 | 100,000 from 343345771972 | 179 | None. All 1,830 pairs met |
+
+The last row was lucky. The seven seeds of the two rows above it all still fail at 89e891f8, so about one script in 30,000 does. The fix in 0b04fe73 came after these runs.

@@ -201,6 +201,9 @@ A seed cost 0.12 to 0.3 s of a core at first, and [costs more now](#before-030).
 | 48807363 | 100,000 | 12 |
 | 28d546dd | 73,000,000 to 73,099,999 | 13. A file with a second name was cleared or cut: 73030186, 73068613, 73087020, 73093798, 73099145. `CLUSTER_RECOVERS`: 73012853, 73018021, 73055483, 73080006, 73089234. `DRAINS_ON_A_FULL_DISK`: 73065956. `ONE_JOB_A_TICK`: 73036755. `REFUSED_ONLY_AT_QUOTA`: 73080303 |
 | 355b9391 | 83,750 from 74,000,000 up | 4, not traced. `NOTHING_EARLY`: 74043639. A checkpoint that missed `wal/47`: 74103000. `DRAINS_ON_A_FULL_DISK`: 74122644, 74181901 |
+| 89e891f8 | 13,227, from all ranges in turn | 6, all `MODEL_ALLOWS` with no fault, and none traced. No offer for a second at a dispatcher of 64 or 128 KB: 1610000472, 4710000458, 500610000417, 5000610000078. A lease that ran out was not charged: 710000887, 400710000257. Another script's lease may have been its company |
+
+The run at 89e891f8 was to have 100,000 seeds. At 0.9 s of a core each that is 25 core-hours, and it had 23 minutes on about nine cores. The fix in 0b04fe73 came after it.
 
 The run at 70fa5d9 simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
 
@@ -273,7 +276,7 @@ A fault that one seed in 50,000 meets is met in hundreds if the draw is bent tow
 
 ## Before 0.3.0
 
-Earlier sweeps had mostly used low seeds, which lack the newer features. About 16,000 fresh ones from all ranges, on several commits, found these.
+Earlier sweeps had mostly used low seeds, which lack the newer features. About 20,000 fresh ones from all ranges, on several commits, found these.
 
 | Seeds | Seen as | Cause |
 |---|---|---|
@@ -287,6 +290,7 @@ Earlier sweeps had mostly used low seeds, which lack the newer features. About 1
 | 310000003617, 330000000874, 5100000000253 | The same | A crowded dispatcher of 64 or 128 KB did not pull the type. Not traced further |
 | 320000001018 | The same | A cancelled job kept its slot after its worker had reported, on a nearly full disk. That is probably [the price of freeing its payload](job-lifecycle.md#what-went-wrong). Left |
 
+One more, 330000001322, failed `MODEL_ALLOWS` with no fault, and was not looked at.
 Neither the check nor the workload was changed for the last three rows, so sweeps go on reporting such seeds. The product's least dispatch memory is 4 MiB.
 
 We looked for a cheap way to make seeds and scripts several times faster, and found none. In a profile no method of ours has over 2%, the collector has 1 to 5%, and the model under 5%. The rest is the nodes' own ticks, flushes and disk tasks.
