@@ -1,6 +1,6 @@
 # What the steps of the fast path gained
 
-Each step has its own entry. This one has the runs that compare them on a quiet 32-core machine. Each table is one machine, and machines differ.
+Each step has its own entry. This one has the runs that compare them on a quiet 32-core machine. Each table is one machine unless it names several, and machines differ.
 
 ## One step at a time
 
@@ -141,7 +141,7 @@ At b004dd32 these ran four at once on 8 cores each, and the last two at once on 
 
 Three rolling upgrades from 18101d19 to b004dd32, forward only and not checked off, had slowest enqueues of 882, 361 and 400 ms. Up to 20% of the CPU was withheld in the first.
 
-The whole of `brownout-keyed.json` **failed** just before f0c10bc8, on seed 24488: enqueue p99 42.4 ms, and a last backlog of 22,527. It took 171 µs a job, and none was lost or out of order.
+The whole of `brownout-keyed.json` **failed** at 83b36535 with the checker of f0c10bc8, on seed 24488: enqueue p99 42.4 ms, and a last backlog of 22,527. It took 171 µs a job, and none was lost or out of order.
 
 ## A regression or the disk?
 
@@ -177,8 +177,8 @@ Single runs. The sizes ran the first 60 s of `steady.json`, and lost no job. Sum
 |---|---|---|---|---|---|---|---|
 | G | e2d54992 | 15 of 4 | 24,000 | 4830 | Passed | 9.0, 12.8 | 376; 275 |
 | G | 18101d19 | 15 of 4 | 24,000 | 8468 | Failed | 587, 745 | 664; 446 |
-| H | Just before f0c10bc8 | 30 of 2 | 48,000 | 31070 | Void: up to 18% withheld | 492, 697 | 444; 318 |
-| H | Just before f0c10bc8 | 3 of 10 | 24,000 | 1301 | Passed | 9.5, 14.7 | 154; 120 |
+| H | 83b36535 | 30 of 2 | 48,000 | 31070 | Void: up to 18% withheld | 492, 697 | 444; 318 |
+| H | 83b36535 | 3 of 10 | 24,000 | 1301 | Passed | 9.5, 14.7 | 154; 120 |
 
 **Fifteen nodes cost far more than [the 178 µs of 0cf6099f](cost-of-size.md),** which ran on another machine. Since then the beat has been shortened for latency, and producers have a thread of their own. Those are the likely causes, and were not separated. Sixty nodes do not fit on 32 cores.
 
@@ -206,7 +206,7 @@ Each commit ran beside its parent on G, at scale 0.7, on 16 cores each and with 
 | The worst type's wait p99, against 1,000 ms | 565, 538 | **1,508**, **4,015** |
 
 The two failed seeds, 1138 and 8535, then ran on the parent on H, just after that machine had stood still. The generator lagged by 2 to 4 s and enqueues took up to 12 s, so they say nothing of the census.
-Neither lost a job, but **both broke the rule that no job or retry starts early.** A step of the machine's clock is a guess. The details were not kept.
+Neither lost a job, but **both broke the rule that no job or retry starts early.** [A step of the machine's clock](bugs/stepped-clock-looks-early.md) is the likely cause. The details were not kept.
 
 ## Scale 1.5 again
 
@@ -217,3 +217,37 @@ The whole of `brownout.json` at a164c7ea, on a busy host. None was lost. Alone, 
 | On disk | 26124 | 13 to 31% | Void, and far behind after the stall | 7,676, 9,589 | 112 |
 | In memory | 27538 | 2 to 25% | **Failed** on enqueue p99 alone | 43.8, 64.9 | 110 |
 | In memory | 17128 | 2 to 19% | **Failed** on enqueue p99 alone | 27.4, 51.6 | 108 |
+
+## Runs that showed nothing
+
+These ran on 12 cores of a machine that other work had saturated.
+
+| Question | Runs |
+|---|---|
+| Does the census cause `many-types`' failures? | Seeds 8535 and 1138 at 5902f0dd, and 8535 at c0ff059f. All fell a minute behind and were stopped, so **this is still open** |
+| What does the shorter beat gain (2993bca8)? | Of three pairs, two timed out. The other had medians of 108 ms before and 172 after, with no core idle |
+| What does filling the gateway's loops gain (202a1719)? | One pair, which timed out |
+
+So the gains of the shorter beat, the gateway's loops, peers' threads and the steps for keys still rest on single runs.
+
+## The closing runs
+
+The whole of `brownout.json` at scale 1, in this order on one machine. The file is the same in all three commits, and each ran its own generator. One line was added to it, to report the median from 100 to 138 s. No job was lost or run an extra time.
+The last two columns are the worst 14 s. Alone, the disk wrote 1,500 MiB/s for 12 GB, and then fell to 380.
+
+| Commit | Seed | Verdict | Enqueue p50, p99, p99.9, ms | µs a job | Written a payload byte | CPU withheld, % | A write, ms |
+|---|---|---|---|---|---|---|---|
+| 5700c669 | 22480 | Passed | 4.3, 12.5, 28.3 | 116 | 0.63 | 0 | 0.2 |
+| 18101d19 | 14135 | Passed | 9.0, 17.0, 29.2 | 119 | 0.60 | 1 | 0.2 |
+| 3f843b5 | 12219 | Failed | 4.5, 337, 900 | 145 | 0.92 | 0 | 0.9 |
+| 5700c669 | 2246 | Passed | 4.2, 12.3, 18.6 | 110 | 0.65 | 0 | 0.2 |
+| 18101d19 | 1576 | Failed | 9.2, 146, 311 | 118 | 0.62 | 16 at the start, then 3 | 1.0 |
+| 3f843b5 | 6187 | Failed | 5.6, 201, 750 | 154 | 0.93 | 6 | 1.2 |
+| 5700c669 | 13004 | Passed | 4.2, 12.6, 20.5 | 109 | 0.64 | 3 | 0.2 |
+| 18101d19 | 5313 | Failed | 10.0, 27.3, 45.5 | 143 | 0.58 | 2 | 0.5 |
+| 3f843b5 | 141 | Failed | 5.2, 8,381, 10,544 | 178 | 0.92 | 1 | 2.7 |
+
+**18101d19 passed in its quietest run,** and its two failures met a slower disk or host than 5700c669 did. So part of the gap in the tails may be the machine's. The halved median and the worst type's wait hold in every pass.
+CPU fell by 3, 7 and 24%, and the last is probably the host, as 3f843b5 rose with it.
+
+Three changes to the nodes came after these runs, and were not timed here: 162cc658, 89e891f8 and 0b04fe73.
