@@ -73,3 +73,7 @@ The load average was 100 to 240 on 32 cores, and there were no quiet cores. No r
 | `many-types-backlog-stops-node`, in an adapted copy | 251,728, 0 and 216,385 of 300,000 jobs were left at its deadline. No node stopped | Probably short of CPU, as above. It was not repeated on quiet cores |
 
 **A review of `check-upgrades.py`.** Comparing only an error's code is sound: a job that vanishes or returns still differs, and so does any other refusal. But the script, before that change too, never looked at what it first saw, so the same error before and after would have passed. It now requires `not_found` of finished and cancelled jobs, and a job of all others. The runs above had that.
+
+## On idle cores
+
+The four that had no verdict ran again at 6285ef7a, once each, and passed. `scripts/rolling-upgrade` had 26 cores. It lost none of 2,200,490 jobs, its slowest enqueue took 785 ms, and `chaos` found no broken promise in 55,067 more.
