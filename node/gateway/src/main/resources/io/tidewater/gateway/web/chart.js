@@ -39,7 +39,7 @@ export function drawChart(figure, points, series, format, { from, to, began, poi
     }),
   );
   const times = roundTimes(from, to, (width - left) / TIME_LABEL_WIDTH)
-    .filter(([time]) => x(time) < width - TIME_LABEL_WIDTH / 3)
+    .filter(([time]) => x(time) > TIME_LABEL_WIDTH / 2 && x(time) < width - TIME_LABEL_WIDTH / 3)
     .map(([time, label]) => svg('text', { x: x(time), y: BOTTOM + 18, 'text-anchor': 'middle' }, label));
   const side = x(began) > left + TIME_LABEL_WIDTH ? { dx: -4, 'text-anchor': 'end' } : { dx: 4 };
   const onset = began >= from ? [upright(began, 'onset'), svg('text', { class: 'onset', x: x(began), y: TOP + 12, ...side }, 'began')] : [];
