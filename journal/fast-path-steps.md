@@ -251,3 +251,15 @@ The last two columns are the worst 14 s. Alone, the disk wrote 1,500 MiB/s for 1
 CPU fell by 3, 7 and 24%, and the last is probably the host, as 3f843b5 rose with it.
 
 Three changes to the nodes came after these runs, and were not timed here: 162cc658, 89e891f8 and 0b04fe73.
+
+## After the close
+
+The whole brownout ran once more, at e49aada4 on another host. It passed, with an enqueue p99 of 18.5 ms, at 116 µs a job.
+
+Did the history make `many-types` fail? It ran alternately at scale 1, on seeds 61401 to 61403. The long waits did not come back, and each build missed the enqueue limit once.
+
+| | 5902f0dd, before the history | fce1bffa |
+|---|---|---|
+| The worst type's wait p99, ms | 571, 569, 567 | 563, 571, 563 |
+| Enqueue p99, ms | **27.1**, 17.8, 20.6 | 22.6, **29.1**, 17.1 |
+| CPU a job, µs | 181, 156, 170 | 180, 176, 145 |
