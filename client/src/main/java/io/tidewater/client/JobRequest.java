@@ -18,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class JobRequest {
   private final NewJob job;
 
+  /** Whether the order key came inside the ID, so that replacing it would merge different IDs. */
+  private final boolean idCameWhole;
+
   JobRequest(NewJob job) {
+    this(job, false);
+  }
+
+  private JobRequest(NewJob job, boolean idCameWhole) {
     this.job = job;
+    this.idCameWhole = idCameWhole;
   }
 
   /** The payload is read when the job is enqueued, and the array is then free for other use. */
@@ -49,16 +57,17 @@ public final class JobRequest {
 
   /**
    * A queue's jobs with one key start in the order in which they were saved, one at a time. The key
-   * becomes part of the job's ID, which its {@link Receipt} has.
+   * becomes part of the job's ID, which its {@link Receipt} has. It is refused if {@link #id} was
+   * given a whole ID with another key.
    */
   public JobRequest orderKey(String key) {
-    OrderedId earlier = OrderedId.parse(job.id());
+    OrderedId earlier = idCameWhole ? null : OrderedId.parse(job.id());
     return named(Objects.requireNonNull(key, "key"), earlier == null ? job.id() : earlier.name());
   }
 
   private JobRequest named(@Nullable String key, String id) {
     require(OrderedId.check(key, id));
-    return new JobRequest(job.withId(OrderedId.whole(key, id)));
+    return new JobRequest(job.withId(OrderedId.whole(key, id)), OrderedId.isOne(id));
   }
 
   public JobRequest queue(String queue) {
@@ -82,26 +91,26 @@ public final class JobRequest {
       throw new TidewaterException.NotDone(
           Failure.INVALID, "expires_in_ms must be at least 1, got " + limit.toMillis());
     }
-    return new JobRequest(job.withOptions(limit.toMillis(), job.runsAgain()));
+    return new JobRequest(job.withOptions(limit.toMillis(), job.runsAgain()), idCameWhole);
   }
 
   /**
    * If an unfinished job has this ID, it takes this payload. If it has started, it runs once more.
    */
   public JobRequest runAgainIfRunning() {
-    return new JobRequest(job.withOptions(job.expiresInMillis(), true));
+    return new JobRequest(job.withOptions(job.expiresInMillis(), true), idCameWhole);
   }
 
   /** Within a type, tenants with due jobs take turns. */
   public JobRequest tenant(String tenant) {
     require(Limits.checkTenant(tenant));
-    return new JobRequest(job.with(Standing.of(tenant, job.priority())));
+    return new JobRequest(job.with(Standing.of(tenant, job.priority())), idCameWhole);
   }
 
   /** Higher ones go first within a type and within a shared limit. */
   public JobRequest priority(Priority priority) {
     Objects.requireNonNull(priority, "priority");
-    return new JobRequest(job.with(Standing.of(job.tenant(), priority)));
+    return new JobRequest(job.with(Standing.of(job.tenant(), priority)), idCameWhole);
   }
 
   /** Adds a header, such as {@code traceparent}, that the worker can read. */
@@ -126,6 +135,7 @@ public final class JobRequest {
       String id, String queue, long delayMillis, long dueAtMillis, Map<String, String> headers) {
     return new JobRequest(
         new NewJob(id, queue, job.type(), delayMillis, dueAtMillis, headers, job.payload())
-            .withOptionsOf(job));
+            .withOptionsOf(job),
+        idCameWhole);
   }
 }
