@@ -131,15 +131,12 @@ public final class Clusters implements AutoCloseable {
     return known != null ? known : clients.computeIfAbsent(key, this::connect);
   }
 
-  /** Unless one loop does everything, it is one that has no connections, while there is any. */
-  private EventLoop gatheringLoopOf(@Nullable Token token) {
-    int inUse = transport.threadsInUse();
-    if (inUse == 1) {
-      return loops.getFirst();
-    }
-    int choices = inUse == loops.size() ? inUse : loops.size() - inUse;
+  /** It never changes, as pipelined enqueues keep their order only within one client. */
+  EventLoop gatheringLoopOf(@Nullable Token token) {
     return loops.get(
-        loops.size() - 1 - (token == null ? 0 : Math.floorMod(token.name().hashCode(), choices)));
+        loops.size()
+            - 1
+            - (token == null ? 0 : Math.floorMod(token.name().hashCode(), loops.size())));
   }
 
   private EventLoop nearestLoop() {
