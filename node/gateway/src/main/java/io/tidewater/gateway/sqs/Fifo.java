@@ -35,6 +35,14 @@ final class Fifo {
     }
     String name =
         deduplicationId != null ? deduplicationId : Digests.sha256Of(ByteBuffer.wrap(body));
-    return new OrderedId(group, queue + ":" + name).toString();
+    // The IDs of a deleted queue are still remembered. No deduplication ID has a space.
+    String generation = settings.generation();
+    String suffix = generation == null ? "" : " " + generation;
+    return new OrderedId(group, queue + ":" + name + suffix).toString();
+  }
+
+  static String withoutGeneration(String name) {
+    int space = name.indexOf(' ');
+    return space < 0 ? name : name.substring(0, space);
   }
 }

@@ -184,7 +184,7 @@ final class Messages {
     } else if (!job.type().equals(DEFAULT_TYPE)) {
       all.put("MessageGroupId", job.type());
     }
-    String id = ordered == null ? job.id() : ordered.name();
+    String id = ordered == null ? job.id() : Fifo.withoutGeneration(ordered.name());
     if (id.startsWith(job.queue() + ":")) {
       all.put("MessageDeduplicationId", id.substring(job.queue().length() + 1));
     }

@@ -43,6 +43,7 @@ record QueueSettings(Policy policy) {
   private static final int RECEIVES_DEFAULT = 10;
   private static final int RECEIVES_MAX = 1_000;
   private static final String TAG_PREFIX = "sqs-tag:";
+  private static final String GENERATION = "Generation";
   private static final long DELETED_FOR_MILLIS = 600_000;
 
   /** Kept and read back, so that set-up tools run, but with no effect here. */
@@ -116,6 +117,11 @@ record QueueSettings(Policy policy) {
   /** Whether they show that the queue exists. */
   boolean provesQueue() {
     return !policy.equals(Policy.EMPTY) && !isDeleted();
+  }
+
+  /** When the FIFO queue that this one replaced was deleted, if that was still known. */
+  @Nullable String generation() {
+    return label(GENERATION);
   }
 
   long delaySeconds() {
@@ -218,6 +224,10 @@ record QueueSettings(Policy policy) {
       return with(leaseMillis, labels);
     }
     labels.put(PREFIX + FIFO, "true");
+    long deletedAtMillis = UsedQueues.deletedAtMillis(policy);
+    if (deletedAtMillis > 0) {
+      labels.put(PREFIX + GENERATION, Long.toString(deletedAtMillis));
+    }
     long rememberMillis = requireNonNullElse(policy.rememberMillis(), Fifo.DEDUPLICATION_MILLIS);
     return new QueueSettings(policy.withRemember(rememberMillis)).with(leaseMillis, labels);
   }
