@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.tidewater.transport.Transport;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ClustersTest {
   @Test
   void pipelinedEnqueuesShareOneClientWhateverTheLoad() {
     try (Transport transport = new Transport(4);
-        Clusters clusters = new Clusters(unused(), transport, unused(), () -> false, () -> 0)) {
+        Clusters clusters =
+            new Clusters(
+                ClustersTest::unused, transport, ClustersTest::unused, () -> false, () -> 0)) {
       EventLoop first = clusters.gatheringLoopOf(null);
       for (int inUse = 1; inUse <= 4; inUse++) {
         transport.useFirst(inUse);
@@ -20,9 +21,8 @@ class ClustersTest {
     }
   }
 
-  private static <T> Supplier<T> unused() {
-    return () -> {
-      throw new AssertionError();
-    };
+  @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns.
+  private static <T> T unused() {
+    throw new AssertionError();
   }
 }
