@@ -226,6 +226,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private Request requestOf(HttpRequest head) {
+    Proxied.toOriginForm(head);
     long readAtNanos = headReadAtNanos;
     return new Request(
         head,

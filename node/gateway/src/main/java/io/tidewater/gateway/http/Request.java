@@ -85,7 +85,7 @@ public final class Request {
 
   /** The address by which the caller reached this server, such as {@code http://host:port}. */
   public String baseUrl() {
-    return (secure ? "https://" : "http://")
+    return (secure || Proxied.claimsTls(head) ? "https://" : "http://")
         + head.headers().get(HttpHeaderNames.HOST, "localhost");
   }
 

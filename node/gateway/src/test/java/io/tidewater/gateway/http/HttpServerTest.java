@@ -128,6 +128,36 @@ class HttpServerTest {
   }
 
   @Test
+  void aWholeUrlGivesThePathAndTheHost() throws Exception {
+    start();
+    Map<String, String> paths = Map.of("/held?a=b", "/held?a=b", "", "/", "?a=/b", "/?a=/b");
+    for (Map.Entry<String, String> path : paths.entrySet()) {
+      connect().send(post("HTTP://127.0.0.1:81" + path.getKey(), ""));
+      Call call = calls.take();
+      call.answer("");
+      assertThat(call.request().head().uri()).isEqualTo(path.getValue());
+      assertThat(call.request().header("Host")).isEqualTo("127.0.0.1:81");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"X-Forwarded-Proto: %s, http", "Forwarded: for=a;Proto=\"%s\", proto=https"})
+  void theBaseUrlHasTheSchemeThatTheCallerGaveAProxy(String header) throws Exception {
+    start();
+    for (String scheme : List.of("http", "https")) {
+      connect()
+          .send(
+              "GET /held HTTP/1.1\r\nHost: localhost\r\n"
+                  + header.replace("%s", scheme)
+                  + "\r\n\r\n");
+      Call call = calls.take();
+      call.answer("");
+      assertThat(call.request().baseUrl()).isEqualTo(scheme + "://localhost");
+    }
+  }
+
+  @Test
   void enqueuesPastTheBudgetWaitWhileOtherRequestsPass() throws Exception {
     start();
     int senders = 24;
