@@ -42,7 +42,11 @@ final class Messages {
 
   /** The job's ID is empty unless the message has a deduplication ID. */
   static NewJob toJob(
-      SqsInput message, String queue, QueueSettings settings, Map<String, String> traceHeaders) {
+      SqsInput message,
+      String queue,
+      QueueSettings settings,
+      Map<String, String> traceHeaders,
+      @Nullable String awsTraceId) {
     byte[] body = message.messageBody;
     if (body == null || !isLegalInXml(body)) {
       throw SqsError.of(
@@ -62,6 +66,11 @@ final class Messages {
       Map<String, String> traced = new LinkedHashMap<>(headers);
       traced.putAll(traceHeaders);
       traced.put(IMPLIED_HEADER, String.join(" ", traceHeaders.keySet()));
+      headers = Limits.fitAnyJob(traced) ? traced : headers;
+    }
+    if (trace == null && awsTraceId != null) {
+      Map<String, String> traced = new LinkedHashMap<>(headers);
+      traced.put(TRACE_HEADER, awsTraceId);
       headers = Limits.fitAnyJob(traced) ? traced : headers;
     }
     String deduplicationId = checkedId(message, "MessageDeduplicationId");

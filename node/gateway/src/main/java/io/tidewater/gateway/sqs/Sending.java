@@ -27,6 +27,7 @@ final class Sending {
   static CompletableFuture<List<Result>> send(SqsCall call, List<SqsInput> entries) {
     String queue = call.queue();
     Map<String, String> trace = Tracing.headersOf(call.request());
+    String awsTraceId = call.request().header("x-amzn-trace-id");
     Invocation invocation = Invocation.of(call.request(), queue);
     return call.settings(queue)
         .thenCompose(cached -> ofCreated(call, queue, cached))
@@ -35,7 +36,7 @@ final class Sending {
           return SqsCall.forEach(
               entries,
               entry -> {
-                NewJob job = Messages.toJob(entry, queue, settings, trace);
+                NewJob job = Messages.toJob(entry, queue, settings, trace, awsTraceId);
                 JsonObject checksums = Messages.checksumsOf(entry, job);
                 if (invocation == null) {
                   return new Message(job, Origin.NONE, checksums);

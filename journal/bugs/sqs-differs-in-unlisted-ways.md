@@ -1,0 +1,9 @@
+# Five differences from SQS were not listed
+
+**Found by** an independent, model-run test. It compared replies with recordings of AWS and the API reference.
+
+**Cause.** A send ignored `X-Amzn-Trace-Id`. The other four follow from how messages map to jobs.
+
+**Fix.** That header becomes `AWSTraceHeader`. The other four remain, and `docs/sqs.md` lists them: a late change of visibility, the count of receives after a move, and the groups `default` and `*`.
+
+**Test.** `MessagesTest`.
