@@ -61,11 +61,6 @@ final class TokenCommand {
       throw UserError.misuse(
           "give the token a right: --produce, --work, --admin, --inspect or --read");
     }
-    TokenFile old =
-        Files.exists(file) ? TokenFile.read(file) : new TokenFile(TokenFile.newSecret(), List.of());
-    if (old.tokens().stream().anyMatch(token -> token.name().equals(name))) {
-      throw new UserError(file + " has a token named " + name + " already");
-    }
     var token =
         new TokenFile.Entry(
             name,
@@ -75,9 +70,19 @@ final class TokenCommand {
             orNone(admin),
             orNone(read),
             orNone(inspect));
-    new TokenFile(
-            old.clusterSecret(), Stream.concat(old.tokens().stream(), Stream.of(token)).toList())
-        .write(file);
+    TokenFile.edit(
+        file,
+        target -> {
+          TokenFile old =
+              Files.exists(target)
+                  ? TokenFile.read(target)
+                  : new TokenFile(TokenFile.newSecret(), List.of());
+          if (old.tokens().stream().anyMatch(other -> other.name().equals(name))) {
+            throw new UserError(file + " has a token named " + name + " already");
+          }
+          return new TokenFile(
+              old.clusterSecret(), Stream.concat(old.tokens().stream(), Stream.of(token)).toList());
+        });
     output.print(
         json ->
             json.writeStringProperty("name", name).writeStringProperty("secret", token.secret()),
@@ -91,12 +96,16 @@ final class TokenCommand {
   @Command(name = "remove", header = "Remove a token. Its connections are closed.")
   void remove(@Parameters(paramLabel = "NAME") String name, @Mixin Output output)
       throws IOException {
-    TokenFile old = TokenFile.read(file);
-    var kept = old.tokens().stream().filter(token -> !token.name().equals(name)).toList();
-    if (kept.size() == old.tokens().size()) {
-      throw new UserError(file + " has no token named " + name);
-    }
-    new TokenFile(old.clusterSecret(), kept).write(file);
+    TokenFile.edit(
+        file,
+        target -> {
+          TokenFile old = TokenFile.read(target);
+          var kept = old.tokens().stream().filter(token -> !token.name().equals(name)).toList();
+          if (kept.size() == old.tokens().size()) {
+            throw new UserError(file + " has no token named " + name);
+          }
+          return new TokenFile(old.clusterSecret(), kept);
+        });
     output.print(json -> json.writeStringProperty("removed", name), "Removed token " + name + ".");
   }
 

@@ -5,7 +5,9 @@ import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -142,15 +144,48 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
         : SHAPE;
   }
 
-  /** Replaces the file atomically, readable by its owner alone. */
-  public void write(Path file) throws IOException {
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    Path draft = Files.createTempFile(Files.createDirectories(folder), "tokens", null);
-    Files.writeString(draft, JSON.writeValueAsString(this) + "\n", StandardOpenOption.SYNC);
-    if (Files.exists(file)) {
-      Files.setOwner(draft, Files.getOwner(file));
+  /** Gives a file's next contents. */
+  public interface Edit {
+    TokenFile apply(Path file) throws IOException;
+  }
+
+  /** Edits the file, or the one that it links to, while no other process does. */
+  public static void edit(Path given, Edit edit) throws IOException {
+    Path file = Files.isSymbolicLink(given) ? given.toRealPath() : given;
+    // The file itself is replaced, and a lock on it would stay with the old one.
+    Path lock = createFolderOf(file).resolve("." + file.getFileName() + ".lock");
+    try (var channel =
+            FileChannel.open(
+                lock,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS);
+        var _ = channel.lock()) {
+      copyOwner(file, lock);
+      edit.apply(file).write(file);
     }
+  }
+
+  /** Replaces the file atomically and durably, readable by its owner alone. */
+  public void write(Path file) throws IOException {
+    Path folder = createFolderOf(file);
+    Path draft = Files.createTempFile(folder, "tokens", null);
+    Files.writeString(draft, JSON.writeValueAsString(this) + "\n", StandardOpenOption.SYNC);
+    copyOwner(file, draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    try (var entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
+  }
+
+  private static Path createFolderOf(Path file) throws IOException {
+    return Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  private static void copyOwner(Path from, Path to) throws IOException {
+    if (Files.exists(from)) {
+      Files.setAttribute(to, "owner:owner", Files.getOwner(from), LinkOption.NOFOLLOW_LINKS);
+    }
   }
 
   Tokens toTokens() {
