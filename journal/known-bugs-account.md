@@ -5,7 +5,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 
 - **Fixed**: the entry names the test, and any narrow case that it leaves.
 - **No bug**: the row says why.
-- **Open**: it has a test that is expected to fail, and a line in the [known issues](../docs/known-issues.md).
+- **Open**: it has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues).
 - **Not tried**, or **unsettled** if something was tried: none of those is true yet.
 
 | Item | What it was | Ending | Entry or evidence |

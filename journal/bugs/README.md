@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found it, how it showed, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists those that are open.
+Each entry says who found it, how it showed, its cause, its fix and its test. [Known issues](../../README.md#known-issues) lists those that are open.
 
 - [A purge that was hung up on ran later, and deleted newer jobs](abandoned-purge-deletes-later-jobs.md)
 - [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
@@ -374,3 +374,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Losing a zone stopped a shard that was moving within it](zone-lost-in-a-move.md)
 - [`chaos` did not know that another queue's lease can spare a job](chaos-counts-company-by-queue.md)
 - [A job ran again some milliseconds before the end of its recorded lease](rerun-just-before-recorded-end.md)
+- [A request with a whole URL got 404](absolute-url-is-not-found.md)
+- [The BullMQ export dropped a past tick that awaited its retry](bullmq-export-drops-jobs.md)
+- [An order key merged different IDs](java-order-key-merges-different-ids.md)
+- [Pipelined enqueues changed order](pipelined-enqueues-change-order.md)
+- [A FIFO queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
+- [A token that `token remove` had removed stayed in force](removed-token-stays-in-force.md)
+- [Five differences from SQS were not listed](sqs-differs-in-unlisted-ways.md)
+- [Behind a proxy that ends TLS, a queue's URL started with http](sqs-url-behind-proxy.md)
