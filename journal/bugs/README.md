@@ -382,3 +382,4 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A token that `token remove` had removed stayed in force](removed-token-stays-in-force.md)
 - [Five differences from SQS were not listed](sqs-differs-in-unlisted-ways.md)
 - [Behind a proxy that ends TLS, a queue's URL started with http](sqs-url-behind-proxy.md)
+- [A Python worker stopped renewing leases for good](python-worker-stops-renewing.md)

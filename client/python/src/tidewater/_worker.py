@@ -164,7 +164,7 @@ class Worker:
                 for run in list(self._runs):
                     run.tick(now)
                 self._tick_at = min((run.due_at() for run in self._runs), default=math.inf)
-                self._sooner.wait(self._tick_at - now if self._runs else None)
+                self._sooner.wait(min(self._tick_at - now, threading.TIMEOUT_MAX))
 
     def _finish_jobs(self) -> None:
         with self._freed:
