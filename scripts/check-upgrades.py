@@ -3,7 +3,7 @@
 
 Usage: scripts/check-upgrades.py LAST OLDER [CHECK...]
 
-LAST is the launcher of a release at cluster format 4, and OLDER of one at format 3.
+LAST is the launcher of a release at cluster format 5, and OLDER of one at format 4.
 It uses eight ports from 7600 up.
 """
 
@@ -241,7 +241,7 @@ class Cluster:
         self.check_counts(unfinished_states=3, dead_states=0)
 
     def check_new_features(self) -> None:
-        """Uses what needs format 5, in a queue that the earlier release made."""
+        """Uses what OLDER lacks, in a queue that the earlier release made."""
         queue = "b0.waiting"
         assert self.call(f"policies/{queue}/t", {"keep_finished_ms": HOUR_MS}, "PUT")["keep_finished_ms"]
         marks = {"order_key": "k", "tenant": "acme", "priority": "high"}
@@ -262,7 +262,7 @@ def rolling(cluster: Cluster) -> None:
         if node == NODES[-1]:
             cluster.await_status(f"waits for node {node} to")
         cluster.roll(NEW, node)
-    cluster.await_format(5)
+    cluster.await_format(6)
     cluster.add_jobs()
     cluster.check_refusal(LAST, 4)
 
@@ -275,15 +275,15 @@ def rollback(cluster: Cluster, *flags: str) -> None:
     for node in NODES:
         cluster.roll(NEW, node, *flags)
     cluster.add_jobs()
-    cluster.await_status("format 4, and is held by")
+    cluster.await_status("format 5, and is held by")
     for node in NODES:
         cluster.roll(LAST, node)
     cluster.add_jobs()
     for node in NODES:
         cluster.roll(NEW, node, *flags)
-    cluster.await_status("format 4, and is held by")
+    cluster.await_status("format 5, and is held by")
     cluster.must("node", "raise-format")
-    cluster.await_format(5)
+    cluster.await_format(6)
 
 
 def one_stop(cluster: Cluster) -> None:
@@ -293,7 +293,7 @@ def one_stop(cluster: Cluster) -> None:
     for node in NODES:
         cluster.start(NEW, node)
     wait_for("all are ready", cluster.are_ready)
-    cluster.await_format(5)
+    cluster.await_format(6)
 
 
 def dead_member(cluster: Cluster) -> None:
@@ -312,11 +312,11 @@ def dead_member(cluster: Cluster) -> None:
     for node in (1, 2, 4):
         cluster.start(NEW, node)
     wait_for("the rest are ready", cluster.are_ready)
-    cluster.await_status("format 4, and waits for node 3 to")
+    cluster.await_status("format 5, and waits for node 3 to")
     cluster.add_jobs()
     cluster.check_refusal(OLDER, 3)
     cluster.must("node", "remove", "3", "--wait")
-    cluster.await_format(5)
+    cluster.await_format(6)
 
 
 def dead_voter(cluster: Cluster) -> None:
@@ -330,14 +330,14 @@ def dead_voter(cluster: Cluster) -> None:
     for node in NODES:
         cluster.start(NEW, node)
     wait_for("all are ready", cluster.are_ready)
-    cluster.await_format(5)
+    cluster.await_format(6)
 
 
 def mistaken_roll(cluster: Cluster) -> None:
     cluster.found(OLDER)
     cluster.stop(3)
     cluster.start(NEW, 3)
-    wait_for("status says why", lambda: "format 3 is too old" in cluster.tool("status").stdout)
+    wait_for("status says why", lambda: "format 4 is too old" in cluster.tool("status").stdout)
     cluster.add_jobs()
     assert cluster.tool("node", "ok-to-stop", "1").returncode == 1
     cluster.stop(1)
@@ -345,7 +345,7 @@ def mistaken_roll(cluster: Cluster) -> None:
     assert cluster.running[2].wait(30) == 1
     cluster.start(NEW, 2)
     wait_for("all are ready", cluster.are_ready)
-    cluster.await_format(5)
+    cluster.await_format(6)
 
 
 def restore(cluster: Cluster, program: str) -> None:

@@ -144,7 +144,7 @@ public final class AsyncAdmin {
       return changePolicy(name, change, problem);
     }
     // A node of an earlier release would leave the setting out, and say nothing.
-    return topology().thenCompose(now -> changePolicy(name, change, now.lacksFormat(setting)));
+    return topology().thenCompose(now -> changePolicy(name, change, now.lacksFormat(5, setting)));
   }
 
   private CompletableFuture<PolicyState> changePolicy(
@@ -178,7 +178,7 @@ public final class AsyncAdmin {
     }
     // A node of an earlier release would leave that out, and say nothing.
     return topology()
-        .thenCompose(now -> putSchedule(name, schedule, now.lacksFormat(Standing.FEATURE)));
+        .thenCompose(now -> putSchedule(name, schedule, now.lacksFormat(5, Standing.FEATURE)));
   }
 
   private CompletableFuture<Defined> putSchedule(
@@ -236,7 +236,7 @@ public final class AsyncAdmin {
   public CompletableFuture<History> history(long afterMillis) {
     return topology()
         .thenCompose(now -> {
-          String lack = now.lacksFormat(History.FEATURE);
+          String lack = now.lacksFormat(5, History.FEATURE);
           return lack != null
               ? CompletableFuture.failedFuture(
                   new TidewaterException.NotDone(Failure.INVALID, lack))

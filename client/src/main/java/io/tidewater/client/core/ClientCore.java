@@ -204,7 +204,8 @@ public final class ClientCore {
     return (cluster.topology().map().hasFormat(5) ? topology() : refreshTopology())
         .thenCompose(map -> {
           String problem = Limits.checkRange("wait_ms", waitMillis, 0, Limits.DELAY_MILLIS_MAX);
-          problem = problem != null ? problem : map.lacksFormat("a look-up with wait_ms or a key");
+          problem =
+              problem != null ? problem : map.lacksFormat(5, "a look-up with wait_ms or a key");
           if (problem != null) {
             return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
           }

@@ -129,9 +129,9 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   boolean isTooLate(Pending pending, int shard) {
     // A leader of an earlier release would take its ID for an ordinary one, and drop its standing.
     String lack =
-        OrderedId.isOne(pending.job.id()) ? cluster.topology().lacksFormat("order_key") : null;
+        OrderedId.isOne(pending.job.id()) ? cluster.topology().lacksFormat(5, "order_key") : null;
     if (lack == null && pending.job.standing() != null) {
-      lack = cluster.topology().lacksFormat(Standing.FEATURE);
+      lack = cluster.topology().lacksFormat(5, Standing.FEATURE);
     }
     if (lack != null) {
       inFlight.fail(pending, Failure.INVALID, lack);

@@ -109,12 +109,15 @@ public final class Topology {
     return map.hasFormat(ClusterMap.FORMAT_MAX) ? null : formatWait.describe(map);
   }
 
-  /** Why a feature that needs the newest format is refused, or null if it may be used. */
   public @Nullable String lacksFormat(String feature) {
-    String delay = formatDelay();
-    return delay == null
+    return lacksFormat(5, feature);
+  }
+
+  /** Why a feature that came with that format is refused, or null if it may be used. */
+  public @Nullable String lacksFormat(int version, String feature) {
+    return map.hasFormat(version)
         ? null
-        : feature + " needs cluster format " + ClusterMap.FORMAT_MAX + ", but " + delay;
+        : feature + " needs cluster format " + version + ", but " + formatWait.describe(map);
   }
 
   /** Those that own hashes, in order of their ranges. */

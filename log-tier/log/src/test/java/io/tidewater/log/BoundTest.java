@@ -41,7 +41,7 @@ class BoundTest {
   }
 
   @ParameterizedTest(name = "in format {0}")
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void aLateCopySparesTheJobsOfALeaderWhoseClockIsBehind(int format) {
     cluster.setFormat(format);
     cluster.host(2).jumpWallClock(-SKEW_MILLIS);

@@ -36,7 +36,7 @@ class LeaseCountsTest {
   }
 
   @ParameterizedTest(name = "removed at format {0}, counted at {1}, among {2} types")
-  @CsvSource({"4,4,1", "4,5,1", "5,5,1", "5,5,1500"})
+  @CsvSource({"5,5,1", "5,6,1", "6,6,1", "6,6,1500"})
   void soIsThatOfARemovedJobAfterARestartUntilItsWorkerReports(int first, int then, int types) {
     cluster.setFormat(first);
     LeaseToken lease = start();

@@ -9,7 +9,6 @@ import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
-import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
@@ -70,7 +69,7 @@ class SalvagedLettersTest {
   }
 
   @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void onlyTheLettersAreCountedListedAndRedrivenAndTheyKeepTheirDueTimes(int format) {
     cluster.setFormat(format);
     user.enqueue("survives", "survives");
@@ -217,18 +216,6 @@ class SalvagedLettersTest {
     putBack(loseDisks());
 
     assertThat(user.contents()).containsExactly("old DEAD");
-  }
-
-  @Test
-  void theLastReleasesSalvageRunsNothingEither() {
-    cluster.setFormat(4);
-    user.enqueue("done", "done");
-    JobView asItStood = user.show("done");
-    cluster.complete("done");
-
-    user.salvage(asItStood);
-
-    assertThat(user.show("done").cause()).isEqualTo(JobView.Cause.SALVAGED);
   }
 
   @Test

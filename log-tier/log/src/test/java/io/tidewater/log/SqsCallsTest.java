@@ -17,7 +17,7 @@ class SqsCallsTest {
   private long gateways;
 
   @ParameterizedTest(name = "sent in format {0}, and retried in {1}")
-  @CsvSource({"4, 4", "4, 5", "5, 5"})
+  @CsvSource({"5, 5", "5, 6", "6, 6"})
   void aRetryOfAFinishedJobIsKnownAfterARestartAndASplit(int format, int laterFormat) {
     LogCluster cluster = new LogCluster(1, 64_000_000);
     cluster.setFormat(format);

@@ -16,7 +16,6 @@ final class Dispatched {
   private boolean loading;
   private boolean completing;
   private boolean recalled;
-  private boolean gone;
 
   Dispatched(Session session, QueueLanes queue, TypeName lane, @Nullable JobRef job) {
     this.session = session;
@@ -53,17 +52,6 @@ final class Dispatched {
 
   void changedTo(JobRef changed) {
     job = changed;
-  }
-
-  /** Cluster format 4 stores no ending job, so only this remains until its lease is known. */
-  void markGone() {
-    gone = true;
-    job = null;
-    found = null;
-  }
-
-  boolean isGone() {
-    return gone;
   }
 
   void keep(TenantWalk.Mark set) {

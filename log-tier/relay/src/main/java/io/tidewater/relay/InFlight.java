@@ -57,19 +57,17 @@ final class InFlight {
   }
 
   /** Takes over a job that a dispatcher says it holds. False if it must drop it. */
-  boolean adopt(Session session, Held held, boolean storesEndingJobs) {
+  boolean adopt(Session session, Held held) {
     long sequence = held.sequence();
-    boolean isGone = !store.contains(sequence);
-    if (contains(sequence) || (isGone && storesEndingJobs)) {
+
+    if (contains(sequence) || !store.contains(sequence)) {
       return heldBy(session, sequence) != null;
     }
     JobRef resident = store.resident(sequence);
     lanes.remove(resident);
     TypeName name = held.name();
     var out = new Dispatched(session, lanes.queue(name.queue()), name, resident);
-    if (isGone) {
-      out.markGone();
-    }
+
     add(sequence, out);
     return true;
   }
@@ -131,9 +129,7 @@ final class InFlight {
     out.clearMark();
     JobRef resident = store.resident(sequence);
     JobRef sent = out.job();
-    if (out.isGone()) {
-      return;
-    }
+
     if (resident != null) {
       lanes.add(resident);
       leftLeases.note(resident);

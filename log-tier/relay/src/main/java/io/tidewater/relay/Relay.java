@@ -147,11 +147,7 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void removed(long sequence, @Nullable JobRef before) {
     leftLeases.forget(sequence);
-    Dispatched out = leader.formatFourSlots().takeMayRun(sequence) ? inFlight.get(sequence) : null;
-    if (out != null && !out.isLoading()) {
-      out.markGone();
-      out.session().jobReplaced(sequence);
-    } else if (!inFlight.finished(sequence)) {
+    if (!inFlight.finished(sequence)) {
       leftLane(before);
     }
   }

@@ -54,10 +54,7 @@ final class Reports {
           continue;
         }
       }
-      if (out != null && out.isGone() && report.outcome().action() == Outcome.Action.EXTEND) {
-        leader.formatFourSlots().keep(out.lane(), report.outcome());
-        leader.afterCommit(() -> inFlight.finished(sequence));
-      }
+
       var source = Reporter.dispatcher(holds, report);
       Executor wait = doubled ? sessions::afterDrops : Runnable::run;
       leader

@@ -138,10 +138,10 @@ final class Session {
     phase = Phase.OPEN;
     heard();
     firstOpenedAtMillis = Math.min(firstOpenedAtMillis, now());
-    boolean storesEndingJobs = !leader.formatFourSlots().areInUse();
+
     LongHashSet kept = new LongHashSet();
     for (RelayMessage.Held held : opened.held()) {
-      if (inFlight.adopt(this, held, storesEndingJobs)) {
+      if (inFlight.adopt(this, held)) {
         kept.add(held.sequence());
       } else {
         outbox.drop(held.sequence());
@@ -149,9 +149,7 @@ final class Session {
     }
     holdsOnly(kept);
     drops.opened(kept.size() < opened.held().size() ? sent + 1 : 0, now());
-    for (long sequence : inFlight.select(out -> out.isGone() && equals(out.session()))) {
-      jobReplaced(sequence);
-    }
+
     relay.sessions().changed();
     referrals.forEach(this::sendReferral);
     reportReplaced(kept.stream().mapToLong(Long::longValue).sorted().toArray());

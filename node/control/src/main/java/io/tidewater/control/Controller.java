@@ -99,7 +99,7 @@ final class Controller {
 
   /** What does not fit is reported again. */
   private void noteUses(@Nullable Map<String, Long> uses) {
-    if (uses != null && cache.map().hasFormat(5)) {
+    if (uses != null) {
       uses.forEach((queue, atMillis) -> {
         if (reportedUses.size() < UsedQueues.BATCH_MAX
             && UsedQueues.isNews(cache.map(), queue, atMillis)) {

@@ -9,7 +9,6 @@ import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Schedule;
-import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest.PutLimit;
@@ -73,13 +72,7 @@ final class DefinitionOperations {
   static @Nullable Rejected put(PutSchedule request, Draft draft, long nowMillis) {
     Definitions before = draft.definitions();
     Schedule schedule = request.schedule();
-    String lack =
-        schedule == null || schedule.job().standing() == null
-            ? null
-            : draft.lacksFormat(Standing.FEATURE);
-    if (lack != null) {
-      return new Rejected(request.requestId(), "invalid", lack);
-    }
+
     Scheduled old = before.schedules().get(request.name());
     // A deploy that sends the same times again must not pass over a tick that is just due.
     Scheduled next =

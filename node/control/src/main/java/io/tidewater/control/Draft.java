@@ -11,7 +11,6 @@ import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UsedQueues;
 import java.util.ArrayList;
@@ -261,10 +260,6 @@ final class Draft {
         .filter(name -> test.test(policy(name)))
         .findFirst()
         .orElse(null);
-  }
-
-  @Nullable String lacksFormat(String feature) {
-    return new Topology(base).lacksFormat(feature);
   }
 
   Definitions definitions() {

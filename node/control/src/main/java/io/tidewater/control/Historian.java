@@ -6,7 +6,6 @@ import io.tidewater.control.ControlMessage.Recall;
 import io.tidewater.control.ControlMessage.Recalled;
 import io.tidewater.control.history.Histories;
 import io.tidewater.platform.Platform;
-import io.tidewater.protocol.History;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -53,10 +52,7 @@ final class Historian {
 
   void ask(Link client, ControlRequest.GetHistory request) {
     long id = request.requestId();
-    String lack = cache.topology().lacksFormat(History.FEATURE);
-    if (lack != null) {
-      client.send(new Refusal.Rejected(id, "unsupported", lack));
-    } else if (waiting.size() >= WAITING_MAX) {
+    if (waiting.size() >= WAITING_MAX) {
       client.send(new Refusal.Redirect(id, 0, cache.version()));
     } else {
       afterNews(() ->
@@ -111,7 +107,7 @@ final class Historian {
     // A node that has only just started would find its peers silent.
     boolean isDue = span != lastSpan && lastSpan != 0;
     lastSpan = span;
-    if (isDue && rank >= 0 && cache.map().hasFormat(HistoryCopy.FORMAT)) {
+    if (isDue && rank >= 0) {
       afterNews(this::sampleIfMissing);
     }
   }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * it, so its file is never synced, and a failure to read or write that stops nothing.
  */
 final class HistoryCopy {
-  static final int FORMAT = 5;
+  private static final int FORMAT = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCopy.class);
   private static final StoredFile<History> FILE = new StoredFile<>("history", History.class);

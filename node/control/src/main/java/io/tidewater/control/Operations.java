@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -174,11 +173,7 @@ final class Operations {
   }
 
   private Refusal.@Nullable Rejected objectionTo(ControlRequest.ChangePolicy request, Draft draft) {
-    String setting = request.change().newSetting();
-    if (setting != null && !draft.base().hasFormat(5)) {
-      String lack = Objects.requireNonNull(new Topology(draft.base()).lacksFormat(setting));
-      return new Refusal.Rejected(request.requestId(), "invalid", lack);
-    }
+
     Policy before = draft.policy(request.name());
     if (request.change().expected() != null && !before.equals(request.change().expected())) {
       return new Refusal.Rejected(

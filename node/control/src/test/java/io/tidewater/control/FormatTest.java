@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import static io.tidewater.protocol.ClusterMap.FORMAT_MAX;
+import static io.tidewater.protocol.ClusterMap.FORMAT_MIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -18,10 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FormatTest {
+  private static final int RETIRED = FORMAT_MIN - 1;
+
   private final TestCluster cluster = new TestCluster(1);
 
   private void foundOnTheLastRelease(int nodes) {
-    IntStream.rangeClosed(1, nodes).forEach(node -> cluster.earlierReleases.put(node, 4));
+    IntStream.rangeClosed(1, nodes).forEach(node -> cluster.earlierReleases.put(node, FORMAT_MIN));
     cluster.holdingFormat.add(1);
     TestCluster.found(cluster, nodes);
     cluster.holdingFormat.clear();
@@ -41,10 +45,11 @@ class FormatTest {
   }
 
   private void assertThatAllRefuse(String reason) {
-    assertThat(cluster.map().formatVersion()).isEqualTo(4);
+    assertThat(cluster.map().formatVersion()).isEqualTo(FORMAT_MIN);
     assertThat(cluster.running())
         .isNotEmpty()
-        .allSatisfy(node -> assertThat(node.topology().lacksFormat("it")).contains(reason));
+        .allSatisfy(
+            node -> assertThat(node.topology().lacksFormat(FORMAT_MAX, "it")).contains(reason));
   }
 
   private Reply raiseTo(int format) {
@@ -64,8 +69,8 @@ class FormatTest {
 
     upgrade(2);
 
-    assertThat(cluster.running()).hasSize(3).allMatch(node -> node.map().formatVersion() == 5);
-    assertThat(cluster.node(1).topology().lacksFormat("it")).isNull();
+    assertThat(cluster.running()).hasSize(3).allMatch(node -> node.map().hasFormat(FORMAT_MAX));
+    assertThat(cluster.node(1).topology().lacksFormat(FORMAT_MAX, "it")).isNull();
   }
 
   @Test
@@ -95,7 +100,7 @@ class FormatTest {
 
     cluster.ask(1, id -> new ControlRequest.SetDuty(id, 5, ClusterMap.Duty.REMOVING));
 
-    cluster.await("the format is raised", () -> cluster.map().hasFormat(5), 30_000);
+    cluster.await("the format is raised", () -> cluster.map().hasFormat(FORMAT_MAX), 30_000);
   }
 
   @Test
@@ -103,17 +108,17 @@ class FormatTest {
     foundOnTheLastRelease(3);
     hold();
     upgrade(1, 2);
-    assertThat(raiseTo(5)).hasFieldOrPropertyWithValue("code", "node_too_old");
+    assertThat(raiseTo(FORMAT_MAX)).hasFieldOrPropertyWithValue("code", "node_too_old");
     upgrade(3);
-    assertThat(raiseTo(4)).isInstanceOf(ControlReply.Done.class);
+    assertThat(raiseTo(FORMAT_MIN)).isInstanceOf(ControlReply.Done.class);
     IntStream.of(1, 2, 3).forEach(node -> cluster.machine(node).powerLoss());
     IntStream.of(1, 2, 3).forEach(node -> cluster.machine(node).start());
     cluster.world.runFor(10_000);
     assertThatAllRefuse("is held by `tidewater node hold-format`");
 
-    assertThat(raiseTo(5)).isInstanceOf(ControlReply.Done.class);
+    assertThat(raiseTo(FORMAT_MAX)).isInstanceOf(ControlReply.Done.class);
 
-    assertThat(cluster.map().formatVersion()).isEqualTo(5);
+    assertThat(cluster.map().formatVersion()).isEqualTo(FORMAT_MAX);
     assertThat(cluster.map().policies()).isEmpty();
   }
 
@@ -126,18 +131,18 @@ class FormatTest {
     assertThatAllRefuse("--hold-format on node 2");
 
     if (byCommand) {
-      raiseTo(5);
+      raiseTo(FORMAT_MAX);
     } else {
       restart(2, cluster.holdingFormat::clear);
     }
 
-    assertThat(cluster.map().formatVersion()).isEqualTo(5);
+    assertThat(cluster.map().formatVersion()).isEqualTo(FORMAT_MAX);
   }
 
   @Test
   void aNodeThatIsTooOldIsToldWhy() {
     TestCluster.found(cluster, 3);
-    cluster.earlierReleases.put(4, 4);
+    cluster.earlierReleases.put(4, FORMAT_MIN);
     // It could not decode the map.
     cluster
         .world
@@ -147,18 +152,18 @@ class FormatTest {
     cluster.start(4, 1, 2, 3);
     cluster.world.runFor(2_000);
 
-    assertThat(cluster.node(4).stoppedBecause).contains("has format version 5", "only up to 4");
+    assertThat(cluster.node(4).stoppedBecause).contains("has format version 6", "only up to 5");
     assertThat(cluster.map().members()).hasSize(3);
   }
 
   /** Returns the control group of five nodes. */
-  private List<Integer> stopAtFormatThree() throws IOException {
+  private List<Integer> stopAtARetiredFormat() throws IOException {
     foundOnTheLastRelease(5);
     cluster.world.runFor(60_000);
-    ClusterMap map = Records.with(ClusterMap.class, cluster.map(), "formatVersion", 3);
+    ClusterMap map = Records.with(ClusterMap.class, cluster.map(), "formatVersion", RETIRED);
     for (int node = 1; node <= 5; node++) {
       cluster.machine(node).crash();
-      MapCache.FILE.write(cluster.machine(node).drive(), 3, new MapCache.Saved(node, map));
+      MapCache.FILE.write(cluster.machine(node).drive(), RETIRED, new MapCache.Saved(node, map));
     }
     cluster.world.runFor(1_000);
     cluster.earlierReleases.clear();
@@ -167,7 +172,7 @@ class FormatTest {
 
   @Test
   void aMajorityRaisesAnOlderClusterAsFarAsItsDeadMembersAllow() throws IOException {
-    List<Integer> control = stopAtFormatThree();
+    List<Integer> control = stopAtARetiredFormat();
 
     control.forEach(node -> cluster.machine(node).start());
     assertThat(cluster.running()).allMatch(node -> node.shards.isEmpty());
@@ -179,18 +184,18 @@ class FormatTest {
 
   @Test
   void aStragglerOnTheOldReleaseDoesNotKeepThatMajorityWaiting() throws IOException {
-    List<Integer> control = stopAtFormatThree();
-    cluster.earlierReleases.put(control.getFirst(), 3);
+    List<Integer> control = stopAtARetiredFormat();
+    cluster.earlierReleases.put(control.getFirst(), RETIRED);
 
     control.forEach(node -> cluster.machine(node).start());
     cluster.world.runFor(5_000);
 
-    assertThat(cluster.map().formatVersion()).isEqualTo(4);
+    assertThat(cluster.map().formatVersion()).isEqualTo(FORMAT_MIN);
   }
 
   @Test
   void aNodeThatCannotServeAsksForItsQueuesToBeMoved() throws IOException {
-    int node = stopAtFormatThree().getFirst();
+    int node = stopAtARetiredFormat().getFirst();
     List<ControlMessage.Heartbeat> beats = new ArrayList<>();
     cluster
         .world
@@ -206,17 +211,17 @@ class FormatTest {
 
   @Test
   void nothingServesOrRaisesAnOlderClusterWithoutSuchAMajority() throws IOException {
-    List<Integer> control = stopAtFormatThree();
-    control.stream().skip(1).forEach(node -> cluster.earlierReleases.put(node, 3));
+    List<Integer> control = stopAtARetiredFormat();
+    control.stream().skip(1).forEach(node -> cluster.earlierReleases.put(node, RETIRED));
 
     IntStream.rangeClosed(1, 5).forEach(node -> cluster.machine(node).start());
     cluster.world.runFor(20_000);
 
-    assertThat(cluster.map().formatVersion()).isEqualTo(3);
+    assertThat(cluster.map().formatVersion()).isEqualTo(RETIRED);
     TestNode upgraded = cluster.node(control.getFirst());
     assertThat(upgraded.ready()).isFalse();
     assertThat(upgraded.stats(false).replicas())
         .singleElement()
-        .satisfies(replica -> assertThat(replica.trouble()).contains("format 3 is too old"));
+        .satisfies(replica -> assertThat(replica.trouble()).contains("format 4 is too old"));
   }
 }

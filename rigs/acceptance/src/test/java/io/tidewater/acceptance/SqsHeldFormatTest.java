@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SqsHeldFormatTest {
   @Test
-  void queuesAreListedAndLargeAttributesWaitForTheFormat(@TempDir Path directory) throws Exception {
+  void queuesAreListedAndLargeAttributesAreTaken(@TempDir Path directory) throws Exception {
     var settings =
         new LocalCluster.Settings(directory)
             .nodes(1)
@@ -26,9 +26,7 @@ class SqsHeldFormatTest {
       Api send = api.with("x-amz-target", "AmazonSQS.SendMessage");
       String message =
           "{'QueueUrl':'/0/q','MessageBody':'m','MessageAttributes':{'a':{'DataType':'String','StringValue':%s}}}";
-      send.post("/", message, "x".repeat(8_000)).ok();
-      assertThat(send.post("/", message, "x".repeat(9_000)).text())
-          .contains("needs cluster format 5");
+      send.post("/", message, "x".repeat(9_000)).ok();
     }
   }
 }

@@ -53,9 +53,7 @@ class HeldFormatTest {
   @Test
   void norDoesItForAnyCallOfTheModel() throws IOException {
     for (int i = 0; i < 200; i++) {
-      Script script =
-          Grammar.draw(
-              Scenario.FIRST_HELD_SEED + i, feature -> !Grammar.needsNewestFormat(feature));
+      Script script = Grammar.draw(Scenario.FIRST_HELD_SEED + i, _ -> true);
       assertThat(
               LastRelease.cannotRead(() -> {
                 Trial trial = WorldDoor.play(script, null);
@@ -93,11 +91,17 @@ class HeldFormatTest {
   void aNewAdvisoryFieldMayBeSentButNotStored() throws IOException {
     var plain = new MapUpdate(1, 1, null, List.of(), Map.of());
     var update = Records.with(MapUpdate.class, plain, "formatWait", FormatWait.NONE);
+    List<String> older =
+        LastRelease.declarations().stream()
+            .filter(line -> !line.startsWith("FormatWait("))
+            .map(line -> line.replaceFirst(", FormatWait\\? formatWait.*", ")"))
+            .toList();
 
-    assertThat(LastRelease.cannotRead(() -> Node.codec().encode(update))).isEmpty();
-    assertThat(LastRelease.cannotRead(() -> Codec.of(MapUpdate.class).encode(update)))
+    assertThat(LastRelease.cannotRead(older, () -> Node.codec().encode(update))).isEmpty();
+    assertThat(LastRelease.cannotRead(older, () -> Codec.of(MapUpdate.class).encode(update)))
         .containsExactly("ControlReply.MapUpdate.formatWait");
-    assertThat(LastRelease.cannotRead(() -> Codec.of(FormatWait.class).encode(FormatWait.NONE)))
+    assertThat(
+            LastRelease.cannotRead(older, () -> Codec.of(FormatWait.class).encode(FormatWait.NONE)))
         .containsExactly("FormatWait");
   }
 }

@@ -27,15 +27,23 @@ public final class LastRelease implements Codec.Watcher {
   private final Map<Class<?>, List<Field>> fields = new HashMap<>();
   private final SortedSet<String> unknown = new TreeSet<>();
 
-  private LastRelease() throws IOException {
-    for (String line : Files.readAllLines(Path.of("src/test/resources/last-release.txt"))) {
+  private LastRelease(List<String> declarations) {
+    for (String line : declarations) {
       List<String> parts = List.of(line.replaceAll("<[^>]*>+|\\).*", "").split("\\(| \\[|, "));
       declared.put(parts.getFirst(), parts.subList(1, parts.size()));
     }
   }
 
+  static List<String> declarations() throws IOException {
+    return Files.readAllLines(Path.of("src/test/resources/last-release.txt"));
+  }
+
   public static SortedSet<String> cannotRead(Runnable encoder) throws IOException {
-    LastRelease release = new LastRelease();
+    return cannotRead(declarations(), encoder);
+  }
+
+  static SortedSet<String> cannotRead(List<String> declarations, Runnable encoder) {
+    LastRelease release = new LastRelease(declarations);
     Codec.WATCHER.set(release);
     try {
       encoder.run();

@@ -44,7 +44,7 @@ public final class Inquests {
 
   private List<Integer> others = List.of();
   private long otherLeftAt = Nanos.NEVER;
-  private boolean allCanAnswer;
+
   private long askedAt = Nanos.NEVER;
   private int asks;
 
@@ -62,7 +62,6 @@ public final class Inquests {
             .map(ClusterMap.Member::id)
             .toList();
     otherLeftAt = Set.copyOf(others).containsAll(before) ? otherLeftAt : now;
-    allCanAnswer = map.hasFormat(5);
   }
 
   void open(Lease lease, long lostAt) {
@@ -150,7 +149,7 @@ public final class Inquests {
   }
 
   private void close(BiConsumer<Lease, Boolean> report) {
-    boolean anySilent = allCanAnswer && !awaited.isEmpty();
+    boolean anySilent = !awaited.isEmpty();
     if (anySilent) {
       // The same silence would spare these, a second later.
       batch.putAll(waiting);

@@ -155,11 +155,7 @@ final class Admission {
     Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
     String problem = Limits.check(job);
-    if (problem == null) {
-      problem =
-          JobFeatures.lacksFormat(
-              policies, job.headers(), job.standing(), next.ids().get(i).isOrdered());
-    }
+
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);
     }

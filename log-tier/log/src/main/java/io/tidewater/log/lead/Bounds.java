@@ -22,16 +22,16 @@ final class Bounds {
   private record Waiting(long untilMillis, Runnable action) {}
 
   private final Proposals proposals;
-  private final Notebook notebook;
+
   private final ShardClock clock;
   private final Background background;
   private final PriorityQueue<Waiting> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Waiting::untilMillis));
   private long openedAtMillis;
 
-  Bounds(Proposals proposals, Notebook notebook, ShardClock clock, Background background) {
+  Bounds(Proposals proposals, ShardClock clock, Background background) {
     this.proposals = proposals;
-    this.notebook = notebook;
+
     this.clock = clock;
     this.background = background;
   }
@@ -39,7 +39,7 @@ final class Bounds {
   /** Until now another leader, or a split's parent, gave jobs their times. */
   void open() {
     openedAtMillis = clock.monotonicMillis();
-    clock.startFrom(notebook.read().passedMillis());
+    clock.startFrom(proposals.notes().passedMillis());
   }
 
   void give(Call call, ShardRequest.GetBound request) {
@@ -67,9 +67,9 @@ final class Bounds {
     at(
         bound,
         () -> {
-          long logged = notebook.read().passedMillis();
+          long logged = proposals.notes().passedMillis();
           if (logged < bound || logged > clock.wallMillis()) {
-            notebook.write(new Note.TimePassed(bound));
+            proposals.note(new Note.TimePassed(bound));
           }
           step.run();
         });

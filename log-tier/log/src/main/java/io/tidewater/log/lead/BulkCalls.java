@@ -6,7 +6,7 @@ import io.tidewater.protocol.message.ShardRequest.Sweep;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the tries at a step of a bulk operation act, and count, as one. */
-record BulkCalls(Notebook notebook) {
+record BulkCalls(Proposals proposals) {
   private static final long NO_END = Long.MAX_VALUE;
 
   /** An SQS purge names no end, so each gateway takes its own, and the earliest holds. */
@@ -15,18 +15,18 @@ record BulkCalls(Notebook notebook) {
     if (attempt == null || attempt.isOneSweep() == null) {
       return sweep;
     }
-    long earlier = notebook.read().bulkCall(attempt.call()).toMillis();
+    long earlier = proposals.notes().bulkCall(attempt.call()).toMillis();
     if (sweep.selection().toMillis() < earlier) {
-      notebook.write(new BulkCall(attempt.call(), 0, 0, 0, sweep.selection().toMillis()));
+      proposals.note(new BulkCall(attempt.call(), 0, 0, 0, sweep.selection().toMillis()));
     }
     return sweep.before(earlier);
   }
 
   /** Whether no later try at the same call has been heard. From now on no earlier one will be. */
   boolean isLatest(Attempt attempt) {
-    BulkCall call = notebook.read().bulkCall(attempt.call());
+    BulkCall call = proposals.notes().bulkCall(attempt.call());
     if (attempt.number() > Math.max(stepOf(attempt), call.latestTry())) {
-      notebook.write(new BulkCall(attempt.call(), attempt.number(), 0, 0, NO_END));
+      proposals.note(new BulkCall(attempt.call(), attempt.number(), 0, 0, NO_END));
     }
     return attempt.number() >= Math.max(call.latestTry(), call.step());
   }
@@ -35,7 +35,7 @@ record BulkCalls(Notebook notebook) {
   void count(@Nullable Attempt attempt, int jobs) {
     // An SQS reply has no count, and its gateways number their steps alike.
     if (attempt != null && attempt.isOneSweep() == null && jobs > 0) {
-      notebook.write(
+      proposals.note(
           new BulkCall(attempt.call(), 0, stepOf(attempt), countOf(attempt) + jobs, NO_END));
     }
   }
@@ -45,7 +45,7 @@ record BulkCalls(Notebook notebook) {
     if (attempt == null) {
       return 0;
     }
-    BulkCall call = notebook.read().bulkCall(attempt.call());
+    BulkCall call = proposals.notes().bulkCall(attempt.call());
     return call.step() == stepOf(attempt) ? call.jobs() : 0;
   }
 

@@ -77,10 +77,7 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
       List<CurrentJob> jobs,
       Consumer<Map<Long, Job>> done) {
     List<JobRef> replaced =
-        jobs.stream()
-            .map(CurrentJob::job)
-            .filter(job -> job.version() != null && map.hasFormat(5))
-            .toList();
+        jobs.stream().map(CurrentJob::job).filter(job -> job.version() != null).toList();
     List<JobRef> records = new ArrayList<>(replaced);
     jobs.stream().flatMap(job -> Stream.ofNullable(job.newest)).forEach(records::add);
     loadRecords(

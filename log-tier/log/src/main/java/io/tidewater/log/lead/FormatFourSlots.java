@@ -1,17 +1,11 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.life.JobState.Ending;
-import io.tidewater.log.life.Lease;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Fence;
-import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.KeptLeases;
 import io.tidewater.protocol.Clock;
-import io.tidewater.protocol.Epoch;
-import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,18 +16,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cluster format 4 cannot store that a job is {@link Ending}. There the job goes at once, and its
- * queue's fence lists its lease. Those leases count until they end, whatever the format is by then.
+ * Cluster format 4 could not store that a job is {@link Ending}, and listed its lease in its
+ * queue's fence. After an upgrade those leases count until they end.
  */
-public final class FormatFourSlots {
-  /** A list is logged whole, so past this length it takes only what a concurrency counts. */
-  private static final int UNLIMITED_MAX = 1_024;
+final class FormatFourSlots {
 
   private final ShardStore store;
   private final Fences fences;
   private final Supplier<Policies> policies;
   private final Clock clock;
-  private final Set<Long> mayRun = new TreeSet<>();
 
   /** Those that may have any. A split's child gets its fences after its leader has started. */
   private @Nullable Set<String> queues;
@@ -43,47 +34,6 @@ public final class FormatFourSlots {
     this.fences = fences;
     this.policies = policies;
     this.clock = clock;
-  }
-
-  public boolean areInUse() {
-    return !policies.get().topology().map().hasFormat(5);
-  }
-
-  void keep(JobRef job, Ending ending) {
-    Lease lease = ending.lease();
-    if (lease == null) {
-      mayRun.add(job.sequence());
-    } else {
-      keep(job.name(), job.hash(), lease);
-    }
-  }
-
-  /** True once for a job that has just gone, if only its dispatcher knows whether it runs. */
-  public boolean takeMayRun(long sequence) {
-    return !mayRun.isEmpty() && mayRun.remove(sequence);
-  }
-
-  /** Takes the extension by which its dispatcher says that such a job runs. */
-  public void keep(TypeName name, Outcome extension) {
-    LeaseToken token = extension.lease();
-    // A lease with an epoch needs the extension in order to start, and is refused it.
-    if (token.epoch() == null && of(name.queue()).noneMatch(kept -> kept.has(token.leaseId()))) {
-      long endsAt = clock.wallMillis() + 1 + extension.millis();
-      keep(name, token.key().hash(), new Lease(token.leaseId(), endsAt, null));
-      cover();
-    }
-  }
-
-  private void keep(TypeName name, long hash, Lease lease) {
-    String queue = name.queue();
-    Fence fence = fences.orFirst(queue, Epoch.NONE);
-    long now = clock.wallMillis();
-    if (policies.get().isLimited(name)
-        || fence.kept().mapToLong(leases -> leases.countOpenAt(now)).sum() < UNLIMITED_MAX) {
-      List<KeptLeases> open = open(fence, _ -> true).toList();
-      fences.put(fence.keeping(KeptLeases.adding(open, name.type(), hash, lease)));
-      queues().add(queue);
-    }
   }
 
   /** The run of a job that is gone has ended. */

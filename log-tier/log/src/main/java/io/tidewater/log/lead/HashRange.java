@@ -91,9 +91,7 @@ public final class HashRange {
 
   /** The count needs the last split's strays gone, which cannot be while their heir is awaited. */
   private boolean knowsWhatGoes(long firstHash) {
-    return !policies.get().topology().map().hasFormat(5)
-        || awaitsHeir()
-        || store.strays().areCountedAbove(firstHash - 1);
+    return awaitsHeir() || store.strays().areCountedAbove(firstHash - 1);
   }
 
   /** After a loss the range may reach past the split's, and those jobs would have no heir. */
@@ -169,8 +167,7 @@ public final class HashRange {
       range = range.withDamageIn(group.epoch());
       proposals.setRange(range);
     }
-    if (group.epoch() > (range.resumption() == null ? 0 : range.resumption().epoch())
-        && topology.map().hasFormat(5)) {
+    if (group.epoch() > (range.resumption() == null ? 0 : range.resumption().epoch())) {
       range = range.with(new Changes.Resumption(group.epoch(), firstOfTerm));
       proposals.setRange(range);
     }

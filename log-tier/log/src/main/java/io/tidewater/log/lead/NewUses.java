@@ -36,8 +36,6 @@ final class NewUses {
     noticedAtMillis
         .entrySet()
         .removeIf(use -> !UsedQueues.isNews(now, use.getKey(), use.getValue()));
-    if (now.hasFormat(5)) {
-      noticedAtMillis.forEach(activity::noteNewUse);
-    }
+    noticedAtMillis.forEach(activity::noteNewUse);
   }
 }

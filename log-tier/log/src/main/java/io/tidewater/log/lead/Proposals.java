@@ -213,7 +213,7 @@ public final class Proposals {
     addedById.put(added.name(), added);
     open().added.add(added);
     if (first != null) {
-      addStatus(lastAdded(sequence, job, inClusterFormat(Status.of(first, job))));
+      addStatus(lastAdded(sequence, job, Status.of(first, job)));
     } else {
       watcher.added(sequence, job);
     }
@@ -286,7 +286,7 @@ public final class Proposals {
   }
 
   void setState(JobRef job, JobState state) {
-    JobRef after = job.with(inClusterFormat(Status.of(state)));
+    JobRef after = job.with(Status.of(state));
     addStatus(after);
     if (job.isInLine() && !after.isInLine()) {
       fronts.left(job);
@@ -297,10 +297,6 @@ public final class Proposals {
   void storeAgain(JobRef job) {
     beginChangeOf(job);
     setState(job, job.state());
-  }
-
-  private Status inClusterFormat(Status status) {
-    return policies.get().topology().map().hasFormat(5) ? status : status.inFormatFour();
   }
 
   private void addStatus(JobRef job) {
@@ -355,7 +351,7 @@ public final class Proposals {
     notes.apply(mark, clock.monotonicMillis());
   }
 
-  /** For the {@link Notebook}. */
+  /** It commits with the change before it. */
   void note(Note note) {
     open().notes.add(note);
     notes.apply(note, clock.monotonicMillis());

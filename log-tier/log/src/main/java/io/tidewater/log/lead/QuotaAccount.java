@@ -86,7 +86,7 @@ final class QuotaAccount {
 
   /** An admitted job must be the next that is added. */
   Verdict take(String id, int bytes) {
-    Verdict verdict = isDivided() ? judge(bytes) : judgeByShare();
+    Verdict verdict = judge(bytes);
     switch (verdict) {
       case ADMITTED -> {
         unapplied.add(new Admitted(shard.proposals.nextSequence(), bytes));
@@ -117,22 +117,6 @@ final class QuotaAccount {
     return isUnanswered ? Verdict.UNKNOWN : Verdict.WAITS;
   }
 
-  /** Older nodes know no division, so each shard has its share of the hashes. */
-  private boolean isDivided() {
-    return shard.topology.get().map().hasFormat(5);
-  }
-
-  private Verdict judgeByShare() {
-    Hashes hashes = shard.hashes.get();
-    double share = (double) (hashes.last() - hashes.first()) / (double) Long.MAX_VALUE;
-    OptionalLong held = heldBytes();
-    if (held.isEmpty()) {
-      return Verdict.UNKNOWN;
-    }
-    long shareBytes = (long) Math.ceil(share * (double) quotaBytes);
-    return held.getAsLong() < shareBytes ? Verdict.ADMITTED : Verdict.REFUSED;
-  }
-
   void await(Runnable retry) {
     waiting.add(retry);
   }
@@ -140,14 +124,12 @@ final class QuotaAccount {
   boolean isFull() {
     Allowance.Basis basis = allowance().basis();
     return now() - refusedAtMillis < Admission.REFUSING_MILLIS
-        || (isDivided()
-            ? basis != null && basis.queueBytes() >= quotaBytes
-            : judgeByShare() == Verdict.REFUSED);
+        || (basis != null && basis.queueBytes() >= quotaBytes);
   }
 
   void receive(int from, QuotaMessage.CountBytes request) {
     OptionalLong held = heldBytes();
-    if (request.quotaBytes() != quotaBytes || held.isEmpty() || !isDivided()) {
+    if (request.quotaBytes() != quotaBytes || held.isEmpty()) {
       return;
     }
     long allowed = request.recall().leaves(allowedBytes(), held.getAsLong() + wantedBytes());
@@ -200,7 +182,7 @@ final class QuotaAccount {
 
   /** Asks before any job needs it, as a shard may be silent by then. */
   void review() {
-    if (isDivided() && now() - grantedAtMillis >= REVIEW_MILLIS) {
+    if (now() - grantedAtMillis >= REVIEW_MILLIS) {
       OptionalLong held = heldBytes();
       if (held.isPresent() && isOutdatedAt(held.getAsLong())) {
         ask();
@@ -238,7 +220,7 @@ final class QuotaAccount {
   }
 
   private void ask() {
-    if (!isAsking && isDivided()) {
+    if (!isAsking) {
       isAsking = true;
       askedAtMillis = now();
       send();

@@ -19,17 +19,16 @@ import java.util.function.Supplier;
 final class Removals {
 
   private final Proposals proposals;
-  private final Notebook notebook;
+
   private final Supplier<ShardLeader.Listener> relay;
   private final Clock clock;
   private final Map<Long, Long> roundsByHash = new HashMap<>();
   private long round;
   private boolean hasInherited;
 
-  Removals(
-      Proposals proposals, Notebook notebook, Supplier<ShardLeader.Listener> relay, Clock clock) {
+  Removals(Proposals proposals, Supplier<ShardLeader.Listener> relay, Clock clock) {
     this.proposals = proposals;
-    this.notebook = notebook;
+
     this.relay = relay;
     this.clock = clock;
   }
@@ -40,7 +39,7 @@ final class Removals {
       return;
     }
     hasInherited = true;
-    for (Note.Cancelled job : notebook.read().cancelled()) {
+    for (Note.Cancelled job : proposals.notes().cancelled()) {
       round = Math.max(round, job.round());
       roundsByHash.merge(job.hashBits(), job.round(), Math::max);
     }
@@ -58,10 +57,10 @@ final class Removals {
     boolean isFirst = roundsByHash.isEmpty();
     if (isFirst) {
       // The time keeps it above a floor that only followers still have.
-      round = Math.max(clock.wallMillis(), Math.max(round, notebook.read().droppedBelowRound()));
+      round = Math.max(clock.wallMillis(), Math.max(round, proposals.notes().droppedBelowRound()));
     }
     roundsByHash.put(bitsOf(job.hash()), round);
-    notebook.write(new Note.Cancelled(round, bitsOf(job.hash())));
+    proposals.note(new Note.Cancelled(round, bitsOf(job.hash())));
     if (isFirst) {
       endRound();
     }
@@ -89,7 +88,7 @@ final class Removals {
 
   private void forget(long ended) {
     roundsByHash.values().removeIf(each -> each <= ended);
-    notebook.write(new Note.CancelsDropped(ended + 1));
+    proposals.note(new Note.CancelsDropped(ended + 1));
     if (!roundsByHash.isEmpty()) {
       endRound();
     }

@@ -184,13 +184,13 @@ public final class ShardLeader implements Issuer.Host {
     formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     endWaits = new EndWaits(reads, proposals, clock);
     transitions = new Transitions(proposals, policies, clock, counters, endWaits, formatFourSlots);
-    var notebook = new Notebook(proposals, policies);
-    var removals = new Removals(proposals, notebook, this::relay, clock);
+
+    var removals = new Removals(proposals, this::relay, clock);
     idHolders = new IdHolders(proposals, transitions, removals, policies, this::relay, clock);
     var resends = new Resends(proposals, clock, senders);
-    var sqsRetries = new SqsRetries(store.sqsCalls(), proposals, notebook);
-    bulkCalls = new BulkCalls(notebook);
-    bounds = new Bounds(proposals, notebook, clock, platform.background());
+    var sqsRetries = new SqsRetries(store.sqsCalls(), proposals);
+    bulkCalls = new BulkCalls(proposals);
+    bounds = new Bounds(proposals, clock, platform.background());
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
@@ -505,10 +505,6 @@ public final class ShardLeader implements Issuer.Host {
 
   public StoreReads reads() {
     return reads;
-  }
-
-  public FormatFourSlots formatFourSlots() {
-    return formatFourSlots;
   }
 
   public Settlement settlement() {

@@ -12,13 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class SqsRetries {
   private final SqsCalls applied;
   private final Proposals proposals;
-  private final Notebook notebook;
+
   private final LongHashSet unapplied = new LongHashSet();
 
-  SqsRetries(SqsCalls applied, Proposals proposals, Notebook notebook) {
+  SqsRetries(SqsCalls applied, Proposals proposals) {
     this.applied = applied;
     this.proposals = proposals;
-    this.notebook = notebook;
   }
 
   /** Null if none of its jobs came by such a call. */
@@ -34,14 +33,14 @@ final class SqsRetries {
     return origin.isOfCall()
         && (unapplied.contains(call)
             || lookup.has(call)
-            || notebook.read().formatFour().hasSqsCall(call));
+            || proposals.notes().formatFour().hasSqsCall(call));
   }
 
   /** Follows the job's addition, so as to commit with it. */
   void saved(Origin origin) {
     if (origin.isOfCall()) {
       long call = origin.serial();
-      notebook.write(new Note.SqsSend(proposals.nextSequence() - 1, call));
+      proposals.note(new Note.SqsSend(proposals.nextSequence() - 1, call));
       unapplied.add(call);
       proposals.afterCommit(() -> unapplied.remove(call));
     }

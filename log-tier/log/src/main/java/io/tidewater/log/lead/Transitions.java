@@ -72,7 +72,7 @@ final class Transitions {
     apply(record, new Discard());
   }
 
-  /** At cluster format 4, that is how the run of a removed job ends. */
+  /** That is how the run ends of a job that was removed at cluster format 4. */
   void runEndedWithoutJob(LeaseToken lease) {
     formatFourSlots.free(lease.leaseId());
   }
@@ -92,8 +92,7 @@ final class Transitions {
   /** For a completion. Its stand-in names the payload, so that a restore leaves the job out. */
   void propose(CurrentJob job, Job payload, Decision decision) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
-    Lineage lineage =
-        isWanted && policies.get().topology().map().hasFormat(5) ? Lineage.of(payload) : null;
+    Lineage lineage = isWanted ? Lineage.of(payload) : null;
     propose(job.job(), decision, isWanted ? standInFor(job, payload.id()).with(lineage) : null);
   }
 
@@ -154,11 +153,8 @@ final class Transitions {
     dropLaterPayloadOf(job);
     if (exit.ending() == null) {
       proposals.finish(job);
-    } else if (!formatFourSlots.areInUse()) {
-      proposals.setState(job, exit.ending());
     } else {
-      proposals.finish(job);
-      formatFourSlots.keep(job, exit.ending());
+      proposals.setState(job, exit.ending());
     }
   }
 

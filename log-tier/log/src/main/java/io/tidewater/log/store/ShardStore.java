@@ -120,7 +120,6 @@ public final class ShardStore {
   private long nextSequence = 1;
   private long lastPlaceholder;
   private long mends;
-  private boolean hasFormatFive;
 
   public ShardStore(Storage storage, int shard) {
     this.storage = storage;
@@ -374,19 +373,14 @@ public final class ShardStore {
     nextSequence = Math.max(nextSequence, changes.nextSequence());
   }
 
-  public boolean hasFormatFive() {
-    return hasFormatFive;
-  }
-
   public void follow(ClusterMap map) {
     strays.follow(map, range);
-    hasFormatFive = map.hasFormat(5);
+
     leaveStraysOut();
   }
 
-  /** An older node counts a split's child only once the map lists it, and so needs the strays. */
   private void leaveStraysOut() {
-    if (hasFormatFive && range != null) {
+    if (range != null) {
       hot.ownThrough(range.lastHash());
       due.ownThrough(range.lastHash());
     }

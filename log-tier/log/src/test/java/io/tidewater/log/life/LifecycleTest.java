@@ -216,8 +216,27 @@ class LifecycleTest {
                     job.dueAtMillis(), job.hold(), job.past().withPlace(null), job.payload());
             case JobState other -> other;
           };
-      assertThat(Status.of(step.before()).inFormatFour().state()).isEqualTo(kept);
+      assertThat(inFormatFour(Status.of(step.before())).state()).isEqualTo(kept);
     }
+  }
+
+  private static Status inFormatFour(Status status) {
+    return new Status(
+        status.kind(),
+        status.attempts(),
+        status.state() instanceof Waiting job ? job.dueAtMillis() : status.atMillis(),
+        status.leaseId(),
+        status.error(),
+        status.sharedLosses(),
+        status.expiresInMillis(),
+        status.version(),
+        status.fellDueAtMillis(),
+        status.heldUntilMillis(),
+        status.leaseMillis(),
+        null,
+        null,
+        null,
+        null);
   }
 
   private static List<Step> steps(Predicate<Step> test) {

@@ -146,11 +146,9 @@ public record Cluster(
     return wholeStats(() -> admin().statsOf(queue), System.nanoTime() + STATS_WAIT.toNanos());
   }
 
-  /** Likewise, with as few rows for each queue as the cluster's format allows. */
+  /** Likewise, with one row for each queue. */
   public CompletableFuture<ClusterStats> wholeStatsByQueue() {
-    return admin()
-        .cachedTopology()
-        .thenCompose(now -> wholeStatsOf(now.map().hasFormat(5) ? TypeList.BY_QUEUE : ""));
+    return wholeStatsOf(TypeList.BY_QUEUE);
   }
 
   private CompletableFuture<ClusterStats> wholeStats(

@@ -129,8 +129,8 @@ final class Messages {
             + (version == null ? "" : "." + version);
     NewJob copy =
         new NewJob(id, queue, job.type(), 0, 0, headers, job.payload()).with(job.standing());
-    // A copy must not need a newer cluster format than its original.
-    return Limits.check(copy) == null && Limits.areLarge(headers) == Limits.areLarge(job.headers())
+
+    return Limits.check(copy) == null
         ? copy
         : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload())
             .with(job.standing());

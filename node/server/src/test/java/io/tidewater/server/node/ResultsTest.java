@@ -16,7 +16,6 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
-import io.tidewater.server.rehearsal.HostedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -121,20 +120,5 @@ class ResultsTest {
 
   private static String nameThat(Predicate<String> suits) {
     return IntStream.range(0, 1_000).mapToObj(i -> "n" + i).filter(suits).findFirst().orElseThrow();
-  }
-
-  @Test
-  void aClusterThatIsBeingUpgradedRefusesThePolicy() {
-    SmallCluster old =
-        new SmallCluster(
-            1,
-            1,
-            machine -> HostedNode.in("", 400 << 20, true, true, /* holdsFormat= */ true, machine));
-    var change = new PolicyChange(Policy.EMPTY.withKeepFinished(1L), List.of());
-
-    assertThat(old.ask(1, new ControlRequest.ChangePolicy(1, new TypeName("a", "*"), change)))
-        .isInstanceOfSatisfying(
-            Refusal.Rejected.class,
-            refusal -> assertThat(refusal.message()).contains("keep_finished_ms"));
   }
 }

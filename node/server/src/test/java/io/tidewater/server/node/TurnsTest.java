@@ -15,7 +15,6 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
-import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -156,19 +155,6 @@ class TurnsTest {
     assertThat(cluster.enqueue(job.with(Standing.of("two", HIGH))))
         .isEqualTo(EnqueueResult.Status.INVALID);
     assertThat(cluster.enqueue(job)).isEqualTo(EnqueueResult.Status.DUPLICATE);
-  }
-
-  @Test
-  void aClusterThatIsBeingUpgradedRefusesBoth() {
-    SmallCluster old =
-        new SmallCluster(
-            1,
-            3,
-            machine -> HostedNode.in("", 400 << 20, true, true, /* holdsFormat= */ true, machine));
-
-    assertThat(old.enqueue(jobOf("t", "one", NORMAL, 0))).isEqualTo(EnqueueResult.Status.INVALID);
-    assertThat(old.enqueue(jobOf("t", null, HIGH, 0))).isEqualTo(EnqueueResult.Status.INVALID);
-    assertThat(old.enqueue(jobOf("t", null, NORMAL, 0))).isEqualTo(EnqueueResult.Status.SAVED);
   }
 
   /** A dispatcher takes jobs only for a worker. */

@@ -17,15 +17,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
-/**
- * The HTTP API.
- *
- * @param hasRanks false while a node may be of the last release, which has no field "priority"
- */
-record HttpPort(Web web, BooleanSupplier hasRanks) implements Port.ById {
+/** The HTTP API. */
+record HttpPort(Web web) implements Port.ById {
   @Override
   public Via via() {
     return Via.HTTP;
@@ -48,9 +43,7 @@ record HttpPort(Web web, BooleanSupplier hasRanks) implements Port.ById {
                 job.delayMillis(),
                 "headers",
                 Map.of(Payloads.HEADER, job.header())));
-    if (hasRanks.getAsBoolean()) {
-      item.put("priority", job.rank().priority().name().toLowerCase(Locale.ROOT));
-    }
+    item.put("priority", job.rank().priority().name().toLowerCase(Locale.ROOT));
     Optional.ofNullable(job.rank().tenant()).ifPresent(tenant -> item.put("tenant", tenant));
     Optional.ofNullable(job.rank().orderKey()).ifPresent(key -> item.put("order_key", key));
     if (job.kind() == Kind.EXPIRING) {
@@ -100,10 +93,8 @@ record HttpPort(Web web, BooleanSupplier hasRanks) implements Port.ById {
         .toList();
   }
 
-  private Priority priorityOf(JsonNode job) {
-    return job.has("priority") || hasRanks.getAsBoolean()
-        ? Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT))
-        : Priority.NORMAL;
+  private static Priority priorityOf(JsonNode job) {
+    return Priority.valueOf(job.path("priority").asString().toUpperCase(Locale.ROOT));
   }
 
   @Override

@@ -51,7 +51,6 @@ public final class Load implements AutoCloseable {
   private final OrderedJobs ordered;
   private final Tasks chores;
   private final Tasks watchers;
-  private volatile boolean hasRanks;
 
   public Load(
       Settings settings,
@@ -68,11 +67,11 @@ public final class Load implements AutoCloseable {
                 .limit(2)
                 .toList(),
             new JavaPort(Tidewater.builder(servers).connectionsMax(16).connect()),
-            new HttpPort(web, () -> hasRanks),
+            new HttpPort(web),
             new SqsPort(web));
     queues = Queues.named(queuePrefix);
     operator = new Operator(ports.java(0).client().admin(), queues, history);
-    producers = new Producers(settings, ports, queues, history, () -> hasRanks);
+    producers = new Producers(settings, ports, queues, history);
     consumers = new Consumers(history, ports, operator::isRedriven, settings.holdSeconds());
     ticks = new Ticks(ports.java(1).client(), queues.ticks(), history);
     redrives = new Redrives(ports.sqs(), queuePrefix, history);
@@ -85,10 +84,7 @@ public final class Load implements AutoCloseable {
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
     redrives.setPolicy();
-    hasRanks = clusterHasRanks();
-    if (hasRanks) {
-      ordered.setPolicies();
-    }
+    ordered.setPolicies();
     consumers.start(queues);
     ticks.start();
     Thread.sleep(1_000); // A policy applies within a second.
@@ -114,11 +110,7 @@ public final class Load implements AutoCloseable {
       chores.repeat(5_000, () -> operator.listParked(queue));
     }
     redrives.start();
-    if (hasRanks) {
-      ordered.start();
-    } else {
-      chores.repeat(1_000, this::sendRanksOnceUpgraded);
-    }
+    ordered.start();
     producers.start();
   }
 
@@ -199,20 +191,6 @@ public final class Load implements AutoCloseable {
   public void close() {
     ports.javas().forEach(port -> port.client().abort());
     ports.narrow().client().abort();
-  }
-
-  /** An upgrade begins on a cluster that refuses order keys, tenants and priorities. */
-  private boolean clusterHasRanks() throws IOException {
-    return JavaPort.call(() -> ports.java(0).client().admin().topology().map().hasFormat(5));
-  }
-
-  private void sendRanksOnceUpgraded() throws IOException, InterruptedException {
-    if (!hasRanks && clusterHasRanks()) {
-      ordered.setPolicies();
-      Thread.sleep(1_000); // A policy applies within a second.
-      hasRanks = true;
-      ordered.start();
-    }
   }
 
   private void checkStatsAtRest(long dead) throws IOException, InterruptedException {

@@ -12,12 +12,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 
 /** Sends jobs at a fixed rate whatever the replies, and looks some up or cancels them. */
 final class Producers {
@@ -31,30 +28,25 @@ final class Producers {
   private final Ports ports;
   private final Queues queues;
   private final Recorder history;
-  private final BooleanSupplier hasRanks;
+
   private final Tasks tasks;
   private final SplittableRandom random;
   private final AtomicLong sends = new AtomicLong();
   private final Semaphore javaCalls = new Semaphore(20_000);
   private final Semaphore webCalls = new Semaphore(300);
   private final List<String> parkedIds = new ArrayList<>();
-  private final Set<String> editedWithoutRank = ConcurrentHashMap.newKeySet();
+
   private long planned;
   private long repeats;
   private long remembered;
   private long twins;
 
-  Producers(
-      Load.Settings settings,
-      Ports ports,
-      Queues queues,
-      Recorder history,
-      BooleanSupplier hasRanks) {
+  Producers(Load.Settings settings, Ports ports, Queues queues, Recorder history) {
     this.settings = settings;
     this.ports = ports;
     this.queues = queues;
     this.history = history;
-    this.hasRanks = hasRanks;
+
     tasks = new Tasks(history);
     random = new SplittableRandom(settings.seed());
   }
@@ -227,15 +219,9 @@ final class Producers {
     return sent;
   }
 
-  private Rank rankOf(String id, Kind kind, long send) {
-    if (kind != Kind.EDITED) {
-      return hasRanks.getAsBoolean() ? Rank.draw(send, null) : Rank.NONE;
-    }
+  private static Rank rankOf(String id, Kind kind, long send) {
     // A new payload must have the tenant and the priority of its job.
-    if (!hasRanks.getAsBoolean()) {
-      editedWithoutRank.add(id);
-    }
-    return editedWithoutRank.contains(id) ? Rank.NONE : Rank.draw(id.hashCode(), null);
+    return Rank.draw(kind == Kind.EDITED ? id.hashCode() : send, null);
   }
 
   void lookUp(Port.ById port, String id) throws IOException {

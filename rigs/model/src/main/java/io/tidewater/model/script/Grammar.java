@@ -194,8 +194,10 @@ public final class Grammar {
     return FEATURES;
   }
 
-  /** Whether a cluster that is being upgraded refuses it. */
-  public static boolean needsNewestFormat(String feature) {
+  /**
+   * Whether it came after the simulator's seeds that once failed, which must keep their scripts.
+   */
+  public static boolean isRecent(String feature) {
     return feature.endsWith(" tenant")
         || feature.endsWith(" priority")
         || feature.endsWith(" order")
@@ -203,14 +205,8 @@ public final class Grammar {
         || feature.endsWith(" await")
         || feature.endsWith(" headers")
         || feature.startsWith("set-keep-")
-        || feature.startsWith("set-key-concurrency");
-  }
-
-  /**
-   * Whether it came after the simulator's seeds that once failed, which must keep their scripts.
-   */
-  public static boolean isRecent(String feature) {
-    return needsNewestFormat(feature) || feature.startsWith("work");
+        || feature.startsWith("set-key-concurrency")
+        || feature.startsWith("work");
   }
 
   /** The script of this seed, among those that have only the allowed features. */

@@ -161,10 +161,7 @@ public final class WorldDoor implements Door {
         .call(ClientCore::presentTopology)
         .thenCompose(topology ->
             export(Operation.EXPORT, List.of())
-                .thenCompose(jobs ->
-                    topology.map().hasFormat(5)
-                        ? export(Operation.EXPORT_FINISHED, jobs)
-                        : CompletableFuture.completedFuture(jobs))
+                .thenCompose(jobs -> export(Operation.EXPORT_FINISHED, jobs))
                 .thenCompose(jobs -> sleep(0).thenCompose(_ -> restore(topology.map(), jobs))));
   }
 

@@ -2,7 +2,6 @@ package io.tidewater.simulator.scripts;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Answer.Offer;
@@ -151,14 +150,14 @@ class DeepLinesTest {
   }
 
   @Test
-  void aClusterThatHoldsItsFormatRefusesKeysAndTheirConcurrency() {
+  void aClusterThatHoldsItsFormatTakesKeysAndTheirConcurrency() {
     world = new World(0);
     nodes = new Nodes(world, 1, 1, /* holdsFormat= */ true);
     await(nodes.found());
     var job = new Call.Enqueue(new Name("q", "a", "k"), "t", "", 0, null, false, Standing.NONE);
-    assertThat(sendAll(List.of(job))).containsExactly(new Answer.Invalid());
-    assertThatThrownBy(() -> setConcurrency(2)).hasMessageContaining("needs cluster format 5");
-    assertThat(pollAll()).isEmpty();
+    assertThat(sendAll(List.of(job))).containsExactly(new Answer.Saved());
+    setConcurrency(2);
+    assertThat(pollAll()).hasSize(1);
   }
 
   private void enqueue(int count) {

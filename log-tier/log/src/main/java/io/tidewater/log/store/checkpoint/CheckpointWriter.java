@@ -52,7 +52,6 @@ final class CheckpointWriter {
 
   private final ShardStore store;
   private final ShardIndex index;
-  private final boolean marksSalvaged;
 
   private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
   private final List<Place> spilledPlaces = new ArrayList<>();
@@ -64,7 +63,7 @@ final class CheckpointWriter {
     this.store = store;
     this.plan = plan;
     index = store.index();
-    marksSalvaged = store.hasFormatFive();
+
     shardRow = plan.shard();
     nextFile = shardRow.nextFile();
     strays = store.strays().nextStep();
@@ -178,7 +177,7 @@ final class CheckpointWriter {
         plan.slots().drop(file);
         dropped.add(touched.file());
       } else {
-        changes.add(index.put(file.toRow(marksSalvaged)));
+        changes.add(index.put(file.toRow()));
         plan.slots().update(file);
       }
     }
@@ -276,7 +275,7 @@ final class CheckpointWriter {
           slot.tenantIfAny());
     }
     plan.slots().add(file, writer.write(damaged), _ -> file.id(), changes);
-    changes.add(index.put(file.toRow(marksSalvaged)));
+    changes.add(index.put(file.toRow()));
     rewritten = file;
   }
 
@@ -305,7 +304,7 @@ final class CheckpointWriter {
     }
     plan.slots()
         .add(file, slots, file.kept() == null ? _ -> file.id() : writer::keptSegmentOf, changes);
-    changes.add(index.put(file.toRow(marksSalvaged)));
+    changes.add(index.put(file.toRow()));
     spilled = file;
     spilledSlots = slots;
   }

@@ -110,7 +110,7 @@ public final class Strays {
   /** There is one cut at a time, so the next split's waits until the last one's strays are gone. */
   public void follow(ClusterMap map, Changes.@Nullable Range range) {
     wantedHash = NO_CUT;
-    if (range == null || !map.hasFormat(5)) {
+    if (range == null) {
       return;
     }
     if (range.strays()) {

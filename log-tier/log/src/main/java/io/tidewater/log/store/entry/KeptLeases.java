@@ -1,9 +1,6 @@
 package io.tidewater.log.store.entry;
 
-import io.tidewater.log.life.Lease;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -14,32 +11,6 @@ import java.util.stream.IntStream;
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never changed or compared.
 public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] endsMillis) {
-  /** A queue's list, with one more lease. */
-  public static List<KeptLeases> adding(
-      List<KeptLeases> byType, String type, long hash, Lease lease) {
-    var own = new KeptLeases(type, new long[0], new long[0], new long[0]);
-    List<KeptLeases> all = new ArrayList<>();
-    for (KeptLeases leases : byType) {
-      if (leases.type.equals(own.type)) {
-        own = leases;
-      } else {
-        all.add(leases);
-      }
-    }
-    all.add(own.with(lease.id(), hash, lease.overAtMillis()));
-    return all;
-  }
-
-  private KeptLeases with(long leaseId, long hash, long endMillis) {
-    return new KeptLeases(
-        type, append(leaseIds, leaseId), append(hashes, hash), append(endsMillis, endMillis));
-  }
-
-  private static long[] append(long[] column, long value) {
-    long[] longer = Arrays.copyOf(column, column.length + 1);
-    longer[column.length] = value;
-    return longer;
-  }
 
   public KeptLeases without(long leaseId) {
     return where(row -> leaseIds[row] != leaseId);
@@ -66,10 +37,6 @@ public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] end
 
   public boolean has(long leaseId) {
     return Arrays.stream(leaseIds).anyMatch(id -> id == leaseId);
-  }
-
-  public long countOpenAt(long nowMillis) {
-    return Arrays.stream(endsMillis).filter(end -> end > nowMillis).count();
   }
 
   public int size() {

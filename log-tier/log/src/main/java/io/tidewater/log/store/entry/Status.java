@@ -17,7 +17,6 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lease;
 import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
-import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -187,27 +186,6 @@ public record Status(
   /** That of a new job which only waits for its turn. The index keeps just a bit for it. */
   public static Status justBlocked(long enqueuedAtMillis) {
     return bare(Kind.BLOCKED, 0, enqueuedAtMillis, "", null, null);
-  }
-
-  /** Without what only cluster format 5 has. */
-  public Status inFormatFour() {
-    Invariant.check(kind != Kind.ENDING, "format 4 has no status for a removed job", this);
-    return new Status(
-        kind,
-        attempts,
-        dueAtMillis(),
-        leaseId,
-        error,
-        sharedLosses,
-        expiresInMillis,
-        version,
-        fellDueAtMillis,
-        heldUntilMillis,
-        leaseMillis,
-        null,
-        null,
-        null,
-        null);
   }
 
   public JobState state() {

@@ -254,7 +254,7 @@ public final class SpillFile {
     return new SpillFile(this);
   }
 
-  public Rows.File toRow(boolean marksSalvaged) {
+  public Rows.File toRow() {
     return new Rows.File(
         id,
         first,
@@ -268,7 +268,7 @@ public final class SpillFile {
         Bitmaps.toBytes(remembered),
         unlessEmpty(expiring),
         kept,
-        dead.isEmpty() || !marksSalvaged ? null : Bitmaps.toBytes(salvaged),
+        dead.isEmpty() ? null : Bitmaps.toBytes(salvaged),
         unlessEmpty(inLine),
         unlessEmpty(blocked),
         unlessEmpty(RoaringBitmap.and(asPlain, live)));

@@ -26,9 +26,6 @@ public final class Notes {
   private long turnsShared;
   private long endedBelow;
 
-  /** A note that was stored as such shows that the cluster has format 5. */
-  private boolean storesNotes;
-
   public Notes copy(long nowMillis) {
     Notes copy = new Notes();
     Stored all = stored();
@@ -39,18 +36,13 @@ public final class Notes {
 
   public void apply(Changes.Mark mark, long nowMillis) {
     if (FormatFourMarks.standsForNotes(mark)) {
-      formatFour.read(mark, nowMillis).forEach(note -> take(note, nowMillis));
+      formatFour.read(mark, nowMillis).forEach(note -> apply(note, nowMillis));
     } else {
       marks.apply(mark, nowMillis);
     }
   }
 
   public void apply(Note note, long nowMillis) {
-    storesNotes = true;
-    take(note, nowMillis);
-  }
-
-  private void take(Note note, long nowMillis) {
     switch (note) {
       case Note.BulkCall call -> bulkCalls.apply(bulkCall(call.call()).and(call), nowMillis);
       case Note.TimePassed(long millis) -> passedMillis = millis;
@@ -142,9 +134,7 @@ public final class Notes {
     }
     List<Changes.Mark> all = marks.all();
     all.addAll(formatFour.ring());
-    if (!storesNotes) {
-      notes.forEach(note -> all.add(formatFour.markFor(note)));
-    }
-    return new Stored(all, storesNotes ? notes : List.of());
+
+    return new Stored(all, notes);
   }
 }

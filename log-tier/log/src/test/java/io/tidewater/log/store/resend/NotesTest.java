@@ -21,14 +21,12 @@ class NotesTest {
   }
 
   @Test
-  void theMarksOfFormatFourAreReadAndStayMarksUntilANoteIsStored() {
+  void theMarksOfFormatFourAreReadAndStoredAsNotes() {
     notes.apply(new Mark(Long.MIN_VALUE + 3, 0, 1_000, new long[] {77}), 0);
     notes.apply(new Mark(Long.MIN_VALUE + 17, 5L << 20, 0, new long[] {(5L << 20) + 9}), 0);
     notes.apply(new Mark(42, 4, (3L << 24) + 100, new long[0]), 0);
-    assertThat(notes.stored().notes()).isEmpty();
-    holdsThem(notes.copy(0));
+    holdsThem(notes);
 
-    notes.apply(new Note.TimePassed(1), 0);
     assertThat(notes.stored().notes()).contains(new Note.Cancelled(5, 9));
     holdsThem(notes.copy(0));
   }

@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** A running job is removed, and its type gets a concurrency only afterwards, at either format. */
-final class FormatFourSlotTest {
+/** A running job is removed, and its type gets a concurrency only afterwards. */
+final class RemovedJobSlotTest {
   private static final long HOUR = 3_600_000;
 
   @Test
   void aJobThatIsPurgedInItsFirstSecondKeepsItsSlot() {
-    SmallCluster cluster = runningAJobAt(4);
+    SmallCluster cluster = runningAJob();
     cluster.purgeShardOf("running");
 
     assertThat(startsUnderALimitOfOne(cluster)).isEmpty();
@@ -26,7 +26,7 @@ final class FormatFourSlotTest {
 
   @Test
   void soDoesOneThatIsCancelled() {
-    SmallCluster cluster = runningAJobAt(4);
+    SmallCluster cluster = runningAJob();
     cluster.cancel(SmallCluster.QUEUE, "running");
 
     assertThat(startsUnderALimitOfOne(cluster)).isEmpty();
@@ -34,7 +34,7 @@ final class FormatFourSlotTest {
 
   @Test
   void soDoesOneWhoseLeaseIsOnRecord() {
-    SmallCluster cluster = runningAJobAt(4);
+    SmallCluster cluster = runningAJob();
     cluster.world.runFor(1_500);
     cluster.purgeShardOf("running");
 
@@ -43,7 +43,7 @@ final class FormatFourSlotTest {
 
   @Test
   void soDoesOneWhoseLeaderDiesBeforeItsDispatcherAnswers() {
-    SmallCluster cluster = clusterAt(4);
+    SmallCluster cluster = cluster();
     LeaseToken lease = runAJobAwayFromItsLeader(cluster);
     ClusterMap.Shard shard = shardOf(cluster, lease);
     var leader = cluster.host(shard.replicas().getFirst());
@@ -62,7 +62,7 @@ final class FormatFourSlotTest {
 
   @Test
   void theSlotIsFreeOnceItsRunIsReported() {
-    SmallCluster cluster = clusterAt(4);
+    SmallCluster cluster = cluster();
     cluster.enqueue("running");
     LeaseToken lease = cluster.lease(HOUR).getFirst();
     cluster.purgeShardOf("running");
@@ -72,16 +72,8 @@ final class FormatFourSlotTest {
     assertThat(startsUnderALimitOfOne(cluster)).hasSize(1);
   }
 
-  @Test
-  void formatFiveNeedsNoRecord() {
-    SmallCluster cluster = runningAJobAt(5);
-    cluster.purgeShardOf("running");
-
-    assertThat(startsUnderALimitOfOne(cluster)).isEmpty();
-  }
-
-  private static SmallCluster runningAJobAt(int format) {
-    SmallCluster cluster = clusterAt(format);
+  private static SmallCluster runningAJob() {
+    SmallCluster cluster = cluster();
     cluster.enqueue("running");
     assertThat(cluster.lease(HOUR)).hasSize(1);
     return cluster;
@@ -103,13 +95,9 @@ final class FormatFourSlotTest {
     return Objects.requireNonNull(cluster.node(1).topology().shardOf(lease.key().hash()));
   }
 
-  private static SmallCluster clusterAt(int format) {
-    boolean holdsFormat = format == 4;
-    var cluster =
-        new SmallCluster(
-            1, 3, machine -> HostedNode.in("", 400 << 20, true, true, holdsFormat, machine));
-    assertThat(cluster.node(1).topology().map().hasFormat(5)).isEqualTo(!holdsFormat);
-    return cluster;
+  private static SmallCluster cluster() {
+    return new SmallCluster(
+        1, 3, machine -> HostedNode.in("", 400 << 20, true, true, false, machine));
   }
 
   /** A limited job starts once its lease has been extended. */
