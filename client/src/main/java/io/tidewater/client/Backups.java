@@ -6,13 +6,9 @@ import io.tidewater.client.core.Restores;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
-import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
-import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,13 +22,11 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -51,10 +45,21 @@ public final class Backups {
 
   private final Engine engine;
   private final Admin admin;
+  private final Consumer<String> differences;
 
   Backups(Engine engine, Admin admin) {
+    this(engine, admin, setting -> {});
+  }
+
+  private Backups(Engine engine, Admin admin, Consumer<String> differences) {
     this.engine = engine;
     this.admin = admin;
+    this.differences = differences;
+  }
+
+  /** Has merges name each setting that the cluster keeps, though the backup's differs. */
+  public Backups onDifference(Consumer<String> listener) {
+    return new Backups(engine, admin, Objects.requireNonNull(listener, "listener"));
   }
 
   /**
@@ -147,7 +152,7 @@ public final class Backups {
    */
   public long restore(Path file, boolean merge, LongConsumer progress) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      check(in, merge);
+      onDifference(setting -> {}).check(in, merge);
     }
     try (InputStream in = Files.newInputStream(file)) {
       return restore(in, merge, progress);
@@ -158,8 +163,9 @@ public final class Backups {
 
   /** Throws as a restore of this backup would, but changes nothing. Returns its number of jobs. */
   public long check(InputStream in, boolean merge) throws IOException {
-    checkTarget(BackupFile.readStart(in), merge);
-    return forEachPart(in, jobs -> {});
+    RestoredSettings settings = checkTarget(BackupFile.readStart(in), merge);
+    settings.differences().forEach(differences);
+    return forEachPart(in, settings::checkSpares);
   }
 
   /**
@@ -170,7 +176,8 @@ public final class Backups {
   public long restore(InputStream stream, boolean merge, LongConsumer progress) throws IOException {
     DigestInputStream in = new DigestInputStream(stream, sha256());
     BackupFile.Start start = BackupFile.readStart(in);
-    checkTarget(start, merge);
+    RestoredSettings settings = checkTarget(start, merge);
+    settings.differences().forEach(differences);
 
     long sender = new SecureRandom().nextLong();
     Restores restores =
@@ -182,15 +189,17 @@ public final class Backups {
       forEachPart(
           in,
           jobs -> {
+            settings.checkSpares(jobs);
             String digest = digestSoFar(in);
             if (done.covers(digest)) {
               long since = done.coveredSinceMillis();
               engine.await(() -> engine.call(core -> restores.save(jobs, since)));
             } else {
+
               // Settings come first, so that no job runs outside its limits. A merge that goes on
               // from a later part leaves them as they have been set since.
               if (done.isAtStart()) {
-                restoreSettings(start);
+                settings.setLimitsAndPolicies();
               }
               engine.await(() -> engine.call(core -> restores.save(jobs, null)));
             }
@@ -200,9 +209,9 @@ public final class Backups {
           });
       done.checkEnd();
       if (done.isAtStart()) {
-        restoreSettings(start);
+        settings.setLimitsAndPolicies();
       }
-      start.schedules().forEach(admin::putSchedule);
+      settings.setSchedules();
     } catch (IOException | RuntimeException e) {
       try {
         done.save();
@@ -213,56 +222,6 @@ public final class Backups {
     }
     done.clear();
     return restored[0];
-  }
-
-  private void restoreSettings(BackupFile.Start start) {
-    start.limits().forEach(admin::putLimit);
-    Map<TypeName, Policy> present = presentMap().policies();
-    // Those that shrink make room for the others.
-    keepingPauses(start.policies(), present).entrySet().stream()
-        .filter(each -> !each.getKey().equals(FormatWait.HOLD))
-        .sorted(Comparator.comparingLong(each -> growthOf(each, present)))
-        .forEachOrdered(each ->
-            admin.changePolicy(
-                each.getKey().queue(),
-                each.getKey().type(),
-                PolicyChange.restoring(each.getValue())));
-  }
-
-  private static Map<TypeName, Policy> keepingPauses(
-      Map<TypeName, Policy> restored, Map<TypeName, Policy> present) {
-    Map<TypeName, Policy> kept = new HashMap<>(restored);
-    kept.replaceAll((name, policy) -> {
-      Policy own = present.getOrDefault(name, Policy.EMPTY);
-      Policy shared = present.getOrDefault(new TypeName(name.queue(), TypeName.ANY), Policy.EMPTY);
-      // A pause that it inherits must still end with its queue's.
-      return Boolean.TRUE.equals(own.over(shared).paused()) && !Boolean.TRUE.equals(policy.paused())
-          ? policy.withPaused(own.paused())
-          : policy;
-    });
-    return kept;
-  }
-
-  private static long growthOf(
-      Map.Entry<TypeName, Policy> restored, Map<TypeName, Policy> present) {
-    TypeName name = restored.getKey();
-    return PolicyChange.bytesOf(name, restored.getValue())
-        - PolicyChange.bytesOf(name, present.getOrDefault(name, Policy.EMPTY));
-  }
-
-  private static void checkRoomFor(Map<TypeName, Policy> restored, ClusterMap map) {
-    Map<TypeName, Policy> merged = new HashMap<>(map.policies());
-    merged.putAll(keepingPauses(restored, merged));
-    long bytes =
-        merged.entrySet().stream()
-            .filter(each -> !each.getKey().queue().equals(PolicyChange.RESTORE_QUEUE))
-            .mapToLong(each -> PolicyChange.bytesOf(each.getKey(), each.getValue()))
-            .sum();
-    if (bytes > PolicyChange.POLICY_BYTES_MAX) {
-      throw refusal(
-          "the cluster's policies and the backup's would take %d bytes of at most %d; delete some"
-              .formatted(bytes, PolicyChange.POLICY_BYTES_MAX));
-    }
   }
 
   private static MessageDigest sha256() {
@@ -280,7 +239,7 @@ public final class Backups {
     return HexFormat.of().formatHex(digest);
   }
 
-  private void checkTarget(BackupFile.Start start, boolean merge) {
+  private RestoredSettings checkTarget(BackupFile.Start start, boolean merge) {
     ClusterMap map = presentMap();
     if (map.clusterId() == start.clusterId()) {
       throw refusal("this backup was taken from this very cluster; restore it into a new one");
@@ -289,24 +248,12 @@ public final class Backups {
     if (!merge && stats.unfinished() + stats.dead() > 0) {
       throw refusal("the cluster has jobs already; restore into an empty one, or merge");
     }
-    start
-        .policies()
-        .forEach((name, policy) -> {
-          String problem = PolicyChange.restoring(policy).check(name);
-          String limit = policy.limit();
-          if (limit != null
-              && !start.limits().containsKey(limit)
-              && !map.defined().limits().containsKey(limit)) {
-            problem = "the backup lacks its limit " + limit + "; define that first";
-          }
-          if (problem != null) {
-            throw refusal("the policy for " + name.queue() + "/" + name.type() + ": " + problem);
-          }
-        });
-    checkRoomFor(start.policies(), map);
+    var settings = new RestoredSettings(admin, start, map, merge);
+    settings.check();
+    return settings;
   }
 
-  private static TidewaterException refusal(String reason) {
+  static TidewaterException refusal(String reason) {
     return new TidewaterException.NotDone(Failure.INVALID, reason);
   }
 

@@ -59,7 +59,11 @@ final class BackupCommands {
     boolean run(Tidewater client) throws IOException {
       AtomicLong count = new AtomicLong();
       try (var _ = new Progress("restored", count::get)) {
-        client.admin().backups().restore(file, merge, count::set);
+        client
+            .admin()
+            .backups()
+            .onDifference(name -> output.note("the cluster keeps its own " + name))
+            .restore(file, merge, count::set);
       }
       output.print(
           json -> json.writeNumberProperty("restored", count.get()),

@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -395,6 +396,73 @@ class BackupTest {
     }
   }
 
+  private static void set(DatedNode node, String queue, String type, Policy policy) {
+    node.client().admin().changePolicy(queue, type, PolicyChange.restoring(policy));
+  }
+
+  @Test
+  void aMergeOnlyAddsSettings() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      Admin after = live.client().admin();
+      NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
+      Policy brief = Policy.EMPTY.withKeepDead(5_000L).withLease(7_000L);
+      set(old, "q", "*", brief);
+      set(old, "q", "t", brief);
+      old.client().admin().putLimit("db", new Limit(5, 9));
+      old.client().admin().putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
+      Policy own = Policy.EMPTY.withKeepDead(86_400_000L).withConcurrency(1);
+      set(live, "q", "*", own);
+      after.putLimit("db", new Limit(5, 1));
+      after.putSchedule("yearly", new Schedule("0 0 1 8 *", "UTC", 0, tick));
+      Map<String, Schedule> schedules = after.schedules();
+
+      List<String> kept = new ArrayList<>();
+      after
+          .backups()
+          .onDifference(kept::add)
+          .restore(new ByteArrayInputStream(backUp(old)), true, _ -> {});
+
+      assertThat(kept)
+          .containsExactly(
+              "keep_dead_ms of q/*", "keep_dead_ms of q/t", "limit db", "schedule yearly");
+      assertThat(after.policy("q", "*").own()).isEqualTo(own.withLease(7_000L));
+      assertThat(after.policy("q", "t").own()).isEqualTo(Policy.EMPTY.withLease(7_000L));
+      assertThat(after.limits()).containsEntry("db", new Limit(5, 1));
+      assertThat(after.schedules()).usingRecursiveComparison().isEqualTo(schedules);
+    }
+  }
+
+  @ParameterizedTest(name = "the letter is in the backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMergeIsRefusedIfOneSideWouldDeleteTheOthersLetters(boolean backedUp) throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      Tidewater keeper = (backedUp ? old : live).client();
+      keeper.enqueue(JobRequest.of("t", "").queue("q"));
+      report(keeper, "q", Outcome.Action.FAIL_PERMANENTLY, 0);
+      set(backedUp ? live : old, "q", "*", Policy.EMPTY.withKeepDead(5_000L));
+      var before = live.client().admin().policies();
+
+      assertThatThrownBy(() -> restore(live, backUp(old), true))
+          .hasMessageContaining("keep_dead_ms");
+
+      assertThat(live.client().admin().policies()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void theProgressOfARestoreStaysInItsCluster() throws Exception {
+    try (DatedNode half = start("half");
+        DatedNode fresh = start("fresh")) {
+      assertThat(restorePartlyInto(half)).isNotEmpty();
+
+      restore(fresh, backUp(half), false);
+
+      assertThat(fresh.client().admin().policies()).isEmpty();
+    }
+  }
+
   @Test
   void aMergeLiftsNoPauseThatATypeInherits() throws Exception {
     try (DatedNode old = start("old");
@@ -511,7 +579,8 @@ class BackupTest {
       assertThat(fresh.client().admin().policies().keySet()).isEqualTo(before.keySet());
 
       label(old, "z", 100, 1);
-      restore(fresh, backUp(old), true);
+      assertThatThrownBy(() -> restore(fresh, backUp(old), true)).hasMessageContaining("policies");
+      restore(fresh, backUp(old), false);
       assertThat(fresh.client().admin().policies()).hasSize(160);
     }
   }

@@ -10,6 +10,8 @@ import io.tidewater.protocol.access.Token;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -55,12 +57,19 @@ final class BackupApi {
     }
   }
 
-  private Response read(Backups backups, InputStream in, boolean merge, boolean dryRun) {
+  private Response read(Backups cluster, InputStream in, boolean merge, boolean dryRun) {
+    List<String> kept = new ArrayList<>();
+    Backups backups = cluster.onDifference(kept::add);
     AtomicLong restored = new AtomicLong();
     try {
       long jobs = dryRun ? backups.check(in, merge) : backups.restore(in, merge, restored::set);
       return Response.json(out -> {
         out.writeNumberProperty("restored", jobs);
+        if (!kept.isEmpty()) {
+          out.writeArrayPropertyStart("kept_settings");
+          kept.forEach(out::writeString);
+          out.writeEndArray();
+        }
         if (dryRun) {
           out.writeBooleanProperty("dry_run", true);
         }

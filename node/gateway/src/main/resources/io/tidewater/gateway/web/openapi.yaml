@@ -354,6 +354,7 @@ paths:
                 required: [restored]
                 properties:
                   restored: {type: integer, format: int64}
+                  kept_settings: {type: array, items: {type: string}, description: The cluster's settings that a merge kept though the backup's differ}
                   dry_run: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/stats:

@@ -1,0 +1,190 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.Backups.refusal;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a backup's policies, limits and schedules do to a cluster. A merge only fills gaps. */
+final class RestoredSettings {
+  private static final Codec<Schedule> SCHEDULES = Codec.of(Schedule.class);
+
+  private final Admin admin;
+  private final BackupFile.Start backup;
+  private final ClusterMap map;
+  private final boolean merge;
+  private final PolicyMerge merger;
+
+  /** Those that are to change, as they will be. */
+  private final Map<TypeName, Policy> policies;
+
+  RestoredSettings(Admin admin, BackupFile.Start backup, ClusterMap map, boolean merge) {
+    this.admin = admin;
+    this.backup = backup;
+    this.map = map;
+    this.merge = merge;
+    Map<TypeName, Policy> brought = new HashMap<>(backup.policies());
+    // These are about the other cluster itself, and not about its jobs.
+    brought.remove(FormatWait.HOLD);
+    brought.keySet().removeIf(RestoredSettings::isProgress);
+    merger = new PolicyMerge(map.policies(), brought);
+    policies = merge ? merger.changed() : keepingPauses(brought, map.policies());
+  }
+
+  private static boolean isProgress(TypeName name) {
+    return name.queue().equals(PolicyChange.RESTORE_QUEUE);
+  }
+
+  /** Throws if the cluster would refuse them, or they would harm its jobs. */
+  void check() {
+    policies.forEach(this::checkValid);
+    checkRoomForPolicies();
+    if (merge) {
+      policies.keySet().forEach(this::checkSparesOwnJobs);
+    }
+  }
+
+  private void checkValid(TypeName name, Policy policy) {
+    String problem = PolicyChange.restoring(policy).check(name);
+    String limit = policy.limit();
+    if (limit != null
+        && !backup.limits().containsKey(limit)
+        && !map.defined().limits().containsKey(limit)) {
+      problem = "the backup lacks its limit " + limit + "; define that first";
+    }
+    if (problem != null) {
+      throw refusal("the policy for " + name.queue() + "/" + name.type() + ": " + problem);
+    }
+  }
+
+  private void checkRoomForPolicies() {
+    Map<TypeName, Policy> all = new HashMap<>(map.policies());
+    all.putAll(policies);
+    long bytes =
+        all.entrySet().stream()
+            .filter(each -> !isProgress(each.getKey()))
+            .mapToLong(each -> PolicyChange.bytesOf(each.getKey(), each.getValue()))
+            .sum();
+    if (bytes > PolicyChange.POLICY_BYTES_MAX) {
+      throw refusal(
+          "the cluster's policies and the backup's would take %d bytes of at most %d; delete some"
+              .formatted(bytes, PolicyChange.POLICY_BYTES_MAX));
+    }
+  }
+
+  private void checkSparesOwnJobs(TypeName name) {
+    String setting = merger.harmToCluster(name);
+    if (setting != null && hasJobs(name)) {
+      throw refusal(
+          "the backup's policy for %s/%s would put the cluster's jobs under its %s; set that first"
+              .formatted(name.queue(), name.type(), setting));
+    }
+  }
+
+  /** Dead letters come last, so that a job which dies meanwhile is not missed. */
+  private boolean hasJobs(TypeName name) {
+    var jobs = Selections.type(name.queue(), name.type().equals(TypeName.ANY) ? "" : name.type());
+    return admin.purge(jobs).dryRun(true).run() > 0
+        || admin.deleteDead(jobs).dryRun(true).run() > 0;
+  }
+
+  /** Throws if the cluster's settings would harm any of these jobs of the backup. */
+  void checkSpares(List<JobView> jobs) {
+    for (JobView view : jobs) {
+      String setting = merge ? merger.harmTo(view) : null;
+      if (setting != null) {
+        throw refusal(
+            "the cluster's policy for %s/%s has a shorter %s than the backup's; raise or clear it"
+                .formatted(view.job().queue(), view.job().type(), setting));
+      }
+    }
+  }
+
+  /** Names the settings that the cluster keeps, though the backup's differ. */
+  List<String> differences() {
+    if (!merge) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>(merger.differences());
+    map.defined()
+        .limits()
+        .forEach((name, own) -> {
+          Limit other = backup.limits().get(name);
+          if (other != null && !other.equals(own)) {
+            names.add("limit " + name);
+          }
+        });
+    admin
+        .schedules()
+        .forEach((name, own) -> {
+          Schedule other = backup.schedules().get(name);
+          if (other != null && !Arrays.equals(SCHEDULES.encode(other), SCHEDULES.encode(own))) {
+            names.add("schedule " + name);
+          }
+        });
+    return names.stream().sorted().toList();
+  }
+
+  void setLimitsAndPolicies() {
+    toSet(backup.limits(), admin.limits()).forEach(admin::putLimit);
+    // Those that shrink make room for the others.
+    policies.entrySet().stream()
+        .sorted(Comparator.comparingLong(each -> growthOf(each, map.policies())))
+        .forEachOrdered(each -> set(each.getKey(), each.getValue()));
+  }
+
+  /** A merge fails sooner than undo an edit that was made after its check. */
+  private void set(TypeName name, Policy policy) {
+    Policy expected = merge ? map.policies().getOrDefault(name, Policy.EMPTY) : null;
+    admin.changePolicy(
+        name.queue(),
+        name.type(),
+        new PolicyChange(policy, PolicyChange.DELETE.clear(), expected, true));
+  }
+
+  void setSchedules() {
+    toSet(backup.schedules(), admin.schedules()).forEach(admin::putSchedule);
+  }
+
+  private <T> Map<String, T> toSet(Map<String, T> restored, Map<String, T> present) {
+    Map<String, T> chosen = new HashMap<>(restored);
+    if (merge) {
+      chosen.keySet().removeAll(present.keySet());
+    }
+    return chosen;
+  }
+
+  private static Map<TypeName, Policy> keepingPauses(
+      Map<TypeName, Policy> restored, Map<TypeName, Policy> present) {
+    Map<TypeName, Policy> kept = new HashMap<>(restored);
+    kept.replaceAll((name, policy) -> {
+      Policy own = present.getOrDefault(name, Policy.EMPTY);
+      Policy shared = present.getOrDefault(new TypeName(name.queue(), TypeName.ANY), Policy.EMPTY);
+      // A pause that it inherits must still end with its queue's.
+      return Boolean.TRUE.equals(own.over(shared).paused()) && !Boolean.TRUE.equals(policy.paused())
+          ? policy.withPaused(own.paused())
+          : policy;
+    });
+    return kept;
+  }
+
+  private static long growthOf(
+      Map.Entry<TypeName, Policy> restored, Map<TypeName, Policy> present) {
+    TypeName name = restored.getKey();
+    return PolicyChange.bytesOf(name, restored.getValue())
+        - PolicyChange.bytesOf(name, present.getOrDefault(name, Policy.EMPTY));
+  }
+}
