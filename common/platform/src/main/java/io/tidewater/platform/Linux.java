@@ -7,7 +7,7 @@ import java.lang.invoke.MethodHandle;
 
 /** The one way into Linux's C library. */
 public final class Linux {
-  /** Nothing may be linked where this is false. */
+  /** Only what POSIX defines may be linked where this is false. */
   public static final boolean IS_HERE = System.getProperty("os.name").equals("Linux");
 
   /** The invocation of a linked function. */

@@ -6,9 +6,10 @@ import io.tidewater.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,9 @@ final class Subprocess {
   /** These empty two full pipes. Any more are a child's. */
   private static final int WRITES_AFTER_EXIT_MAX = 20;
 
+  /** Twice the longest valid trace header. Linux starts no program with a variable of 128 KiB. */
+  private static final int VARIABLE_BYTES_MAX = 32 << 10;
+
   /** Where the command's standard output goes. */
   enum Output {
     SHARED,
@@ -39,23 +43,59 @@ final class Subprocess {
     RESULT
   }
 
+  private final String program;
+  private final Output output;
+  private final Sentinel sentinel;
   private final Process process;
   private final ByteArrayOutputStream result = new ByteArrayOutputStream(0);
   private final AtomicLong writesBegun = new AtomicLong();
   private final AtomicLong writesEnded = new AtomicLong();
   private final List<Thread> pumps = new ArrayList<>();
   private volatile byte[] errorEnds = {};
+  private volatile boolean resultIsWhole;
 
   /**
    * Starts the command.
    *
    * @throws IOException if the command cannot be started
    */
-  Subprocess(List<String> command, LeasedJob job, Output output) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(command);
-    builder.redirectOutput(
-        output == Output.SHARED ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.PIPE);
-    Map<String, String> environment = builder.environment();
+  Subprocess(List<String> command, LeasedJob job, Output output, Sentinel sentinel)
+      throws IOException {
+    program = command.getFirst();
+    this.output = output;
+    this.sentinel = sentinel;
+    ProcessBuilder builder = new ProcessBuilder(Sessions.leading(command));
+    describe(job, builder.environment());
+    try (CommandPipe errors = new CommandPipe();
+        CommandPipe out = new CommandPipe()) {
+      builder.redirectError(errors.writeEnd()).redirectOutput(out.writeEnd());
+      pump(errors, pipe -> copy(pipe, true));
+      switch (output) {
+        case SHARED -> builder.redirectOutput(ProcessBuilder.Redirect.INHERIT);
+        case TO_ERRORS -> pump(out, pipe -> copy(pipe, false));
+        case RESULT -> pump(out, this::keepResult);
+      }
+      process = start(builder, job.payload());
+    }
+    sentinel.watch(process);
+  }
+
+  /** All the input is there beforehand, or this process's death would look like its end. */
+  private static Process start(ProcessBuilder builder, byte[] input) throws IOException {
+    try (CommandPipe pipe = new CommandPipe()) {
+      if (pipe.tryFill(input)) {
+        return builder.redirectInput(pipe.readEnd()).start();
+      }
+    }
+    Path file = Files.createTempFile("tidewater-", ".payload");
+    try {
+      return builder.redirectInput(Files.write(file, input).toFile()).start();
+    } finally {
+      var _ = file.toFile().delete();
+    }
+  }
+
+  private static void describe(LeasedJob job, Map<String, String> environment) {
     Map.of(
             "TIDEWATER_JOB_ID", job.id(),
             "TIDEWATER_JOB_QUEUE", job.queue(),
@@ -67,39 +107,33 @@ final class Subprocess {
                 job.sequence().isEmpty() ? "" : Long.toString(job.sequence().getAsLong()),
             "TRACEPARENT", job.headers().getOrDefault("traceparent", ""),
             "TRACESTATE", job.headers().getOrDefault("tracestate", ""))
-        .forEach((name, value) -> environment.put(name, value.replace("\0", "\\x00")));
+        .forEach((name, value) -> environment.put(name, variableOf(value)));
     // The launcher sets LC_ALL for Java's sake, and says here what it was.
     String locale = System.getProperty("tidewater.locale");
     if (locale != null) {
       environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
     }
-    process = builder.start();
-    pump(() -> {
-      try (OutputStream in = process.getOutputStream()) {
-        in.write(job.payload());
-      }
-    });
-    pump(() -> copy(process.getErrorStream(), true));
-    if (output == Output.RESULT) {
-      pump(() -> keepResult(process.getInputStream()));
-    } else if (output == Output.TO_ERRORS) {
-      pump(() -> copy(process.getInputStream(), false));
-    }
+  }
+
+  private static String variableOf(String value) {
+    String text = value.replace("\0", "\\x00");
+    return text.getBytes(StandardCharsets.UTF_8).length > VARIABLE_BYTES_MAX ? "" : text;
   }
 
   private interface Copy {
-    void run() throws IOException;
+    void from(InputStream pipe) throws IOException;
   }
 
-  private void pump(Copy copy) {
+  private void pump(CommandPipe pipe, Copy copy) throws IOException {
+    InputStream in = pipe.openForReading();
     pumps.add(
         Thread.ofPlatform()
             .daemon()
             .start(() -> {
-              try {
-                copy.run();
+              try (in) {
+                copy.from(in);
               } catch (IOException e) {
-                // A command need not read its input, and its exit code tells how it fared.
+                // Only a result must be whole, and result() sees to that.
               }
             }));
   }
@@ -127,11 +161,14 @@ final class Subprocess {
     for (int read; (read = pipe.read(buffer)) > 0; ) {
       result.write(buffer, 0, result.size() > Limits.RESULT_BYTES_MAX ? 0 : read);
     }
+    resultIsWhole = true;
   }
 
   /** Throws a permanent failure if it is too long. */
-  byte[] result() throws InterruptedException {
-    drain();
+  byte[] result() {
+    if (!resultIsWhole) {
+      throw JobFailure.retry("the command's output could not be read");
+    }
     if (result.size() > Limits.RESULT_BYTES_MAX) {
       throw JobFailure.permanent(
           "result must be at most "
@@ -141,19 +178,36 @@ final class Subprocess {
     return result.toByteArray();
   }
 
-  /** Returns the exit code. An interrupt kills the command and whatever it has started. */
-  int await() throws InterruptedException {
+  /**
+   * Returns the exit code, once any result has been read to its end. An interrupt kills the command
+   * and whatever it has started.
+   *
+   * @throws IOException if the command turns out not to have started
+   * @throws JobFailure a release, if it may have been told to stop, when no exit code can be
+   *     trusted
+   */
+  int await() throws InterruptedException, IOException {
+    boolean undisturbed;
     try {
-      int code = process.waitFor();
+      process.waitFor();
+      if (output == Output.RESULT) {
+        pumps.getLast().join();
+      }
       awaitOutput();
-      return code;
     } catch (InterruptedException e) {
-      List<ProcessHandle> descendants = process.descendants().toList();
-      // Process.destroyForcibly would wait to close an input that a child holds and does not read.
-      process.toHandle().destroyForcibly();
-      descendants.forEach(ProcessHandle::destroyForcibly);
+      Sessions.kill(process);
       throw e;
+    } finally {
+      undisturbed = sentinel.forget(process);
     }
+    if (!undisturbed) {
+      throw JobFailure.release();
+    }
+    int code = process.exitValue();
+    if ((code == 126 || code == 127) && Sessions.isRefusalOf(program, errors())) {
+      throw new IOException(errors().substring("setsid: ".length()));
+    }
+    return code;
   }
 
   /**

@@ -104,6 +104,7 @@ final class WorkCommand extends ClientCommand {
   private final CountDownLatch signalled = new CountDownLatch(1);
   private final ExecutorService drains = Executors.newVirtualThreadPerTaskExecutor();
   private volatile @Nullable IdleWatch idle;
+  private @Nullable Sentinel sentinel;
 
   @Override
   boolean run(Tidewater client) throws InterruptedException {
@@ -182,7 +183,8 @@ final class WorkCommand extends ClientCommand {
               job,
               hasResult
                   ? Subprocess.Output.RESULT
-                  : output.isJson() ? Subprocess.Output.TO_ERRORS : Subprocess.Output.SHARED);
+                  : output.isJson() ? Subprocess.Output.TO_ERRORS : Subprocess.Output.SHARED,
+              sentinel());
       int code = run.await();
       // The wait for its last output is no part of the run, which may have a time limit.
       var _ =
@@ -203,6 +205,13 @@ final class WorkCommand extends ClientCommand {
       }
       running.decrementAndGet();
     }
+  }
+
+  private synchronized Sentinel sentinel() throws IOException {
+    if (sentinel == null || !sentinel.isAlive()) {
+      sentinel = new Sentinel();
+    }
+    return sentinel;
   }
 
   private void report(LeasedJob job, int code) {
@@ -234,7 +243,7 @@ final class WorkCommand extends ClientCommand {
     if (snooze != null) {
       throw JobFailure.snooze(snooze);
     }
-    // Ctrl-C or a hang-up reaches the command as well as this process, perhaps a moment sooner.
+    // The signal that stops this process may reach the command too, and a moment sooner.
     if (SIGNALLED.contains(code) && signalled.await(200, TimeUnit.MILLISECONDS)) {
       throw JobFailure.release();
     }

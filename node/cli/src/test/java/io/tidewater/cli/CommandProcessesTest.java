@@ -1,0 +1,113 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What becomes of the processes that `work` starts. Each job is named after its queue. */
+@Timeout(180)
+@EnabledOnOs(OS.LINUX)
+class CommandProcessesTest {
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(folder.resolve("cluster")).nodes(1).quotaBytes(300 << 20));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void ctrlCLetsACommandFinish() throws Exception {
+    enqueue("terminal", "");
+    Run work = work("terminal", "trap 'exit 0' INT; kill -s INT -- -$PPID; sleep 0.2; echo whole");
+    assertThat(work.out()).isEqualTo("whole\n");
+    assertThat(job("terminal").get("state").asString()).isEqualTo("completed");
+  }
+
+  /** As systemd does by default. */
+  @Test
+  void aSignalToEveryProcessCompletesNothing() throws Exception {
+    enqueue("unit", "");
+    work(
+        "unit",
+        "trap 'exit 0' TERM; kill $PPID $(grep -ls \"^PPid:.$PPID$\" /proc/*/status | tr -dc"
+            + " '0-9\\n')");
+    JsonNode job = job("unit");
+    assertThat(job.get("state").asString()).isNotEqualTo("completed");
+    assertThat(job.get("attempts").asInt()).isZero();
+  }
+
+  @Test
+  void aResultIsReadToItsEnd() throws Exception {
+    enqueue("late", "");
+    work("late", "printf first; (sleep 2; printf last) 2>&- &", "--result").ok();
+    assertThat(job("late").get("result").asString()).isEqualTo("firstlast");
+  }
+
+  @Test
+  void anOverrunEndsTheProcessesThatLeftTheirParent() throws Exception {
+    Run.on(cluster, "", "policy", "set", "orphans", "--max-run", "1s").ok();
+    enqueue("orphans", "");
+    String script =
+        "s='sleep 20; echo ran on'; (sh -c \"$s\" & timeout 30 sh -c \"$s\" &); sleep 60";
+    assertThat(work("orphans", script).out()).isEmpty();
+  }
+
+  @Test
+  void aKilledWorkerTakesItsCommandsAlong() throws Exception {
+    enqueue("killed", "");
+    assertThat(work("killed", "sleep 1; kill -9 $PPID; sleep 20; echo ran on").out()).isEmpty();
+  }
+
+  @Test
+  void aProcessThatOutlivesAKilledWorkerReadsTheWholePayload() throws Exception {
+    enqueue("cut", ",\"payload\":\"" + "x".repeat(1 << 20) + "\"");
+    String script = "setsid sh -c \"kill -9 $PPID; sleep 0.2; wc -c\"; true";
+    assertThat(work("cut", script).out()).isEqualTo((1 << 20) + "\n");
+  }
+
+  @Test
+  void aTraceThatNoEnvironmentHoldsIsLeftOut() throws Exception {
+    String state = "é".repeat(70_000);
+    enqueue("trace", ",\"headers\":{\"traceparent\":\"own\",\"tracestate\":\"" + state + "\"}");
+    assertThat(work("trace", "echo $TRACEPARENT,$TRACESTATE").ok()).isEqualTo("own,\n");
+  }
+
+  private static void enqueue(String queue, String fields) throws Exception {
+    Run.on(cluster, "", "policy", "set", queue, "--keep-finished", "1h").ok();
+    String line = "{\"type\":\"t\",\"id\":\"" + queue + "\"" + fields + "}";
+    Run.on(cluster, line, "enqueue", "-q", queue).ok();
+  }
+
+  /** The worker leads a process group, as under a terminal's shell. */
+  private static Run work(String queue, String script, String... options) throws Exception {
+    ProcessBuilder work = Run.command(cluster, "work", "-q", queue, "--count", "1");
+    work.command().addAll(0, List.of("setsid", "env", "--default-signal"));
+    work.command().addAll(List.of(options));
+    work.command().addAll(List.of("--", "sh", "-c", script));
+    // Java would close its pipe when the worker exits, and miss what is written later.
+    work.command().addAll(0, List.of("bash", "-o", "pipefail", "-c", "\"$@\" | cat", "bash"));
+    return Run.of(work, "");
+  }
+
+  private static JsonNode job(String id) throws Exception {
+    return Run.on(cluster, "", "job", "show", id, "--json").json();
+  }
+}
