@@ -85,7 +85,7 @@ final class ShardUser {
     report(new Outcome(lease, Outcome.Action.EXTEND, "", millis, true));
   }
 
-  private void report(Outcome outcome) {
+  void report(Outcome outcome) {
     List<Outcome.Status> verdicts = new ArrayList<>();
     cluster
         .host(1)

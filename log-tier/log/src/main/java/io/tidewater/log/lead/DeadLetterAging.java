@@ -106,6 +106,7 @@ final class DeadLetterAging {
   private void deleteHolding(Map<Long, ScopedId> ids) {
     reads.findIds(
         ids.values().stream().distinct().toList(),
+        proposals.latestLetters().and(ids::containsKey),
         found -> {
           ids.forEach((sequence, id) -> {
             List<JobRef> sameId = proposals.withId(id, found.of(id));

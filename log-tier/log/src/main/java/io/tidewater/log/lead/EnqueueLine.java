@@ -135,6 +135,7 @@ final class EnqueueLine {
     boolean onBeat = proposals.awaitLookUp();
     reads.findIds(
         ids,
+        proposals.latestLetters(),
         jobsWithId -> {
           lookups--;
           batch.forEach(request -> decide(request, jobsWithId, hasRoom));

@@ -76,6 +76,7 @@ final class Lookups {
         call,
         request.id(),
         request.queues(),
+        request.only(),
         applied -> {
           for (JobRef job : withSuccessors(request.id(), applied)) {
             if (job.isInLine() && !turns.settle(job, () -> lookUp(call, request))) {
@@ -211,6 +212,7 @@ final class Lookups {
         call,
         request.id(),
         List.of(request.queue()),
+        request.only(),
         applied -> {
           List<JobRef> jobs = withSuccessors(request.id(), applied);
           List<CurrentJob> found =
@@ -247,7 +249,12 @@ final class Lookups {
   /**
    * Gives the applied jobs with an ID in these queues, or with none in any, unless it redirects.
    */
-  private void find(Call call, String id, List<String> queues, Consumer<List<JobRef>> done) {
+  private void find(
+      Call call,
+      String id,
+      List<String> queues,
+      @Nullable JobKey only,
+      Consumer<List<JobRef>> done) {
     long hash = JobKey.hashOf(id);
     List<ScopedId> ids = queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList();
     Consumer<IdMatches> decide =
@@ -256,7 +263,7 @@ final class Lookups {
           List<JobRef> damaged = new ArrayList<>();
           if (ids.isEmpty()) {
             jobs.addAll(matches.inEveryQueue(id, hash));
-            damaged.addAll(matches.damagedWith(hash));
+            damaged.addAll(matches.damagedInEveryQueue(id, hash));
           }
           for (ScopedId scoped : ids) {
             jobs.addAll(matches.of(scoped));
@@ -269,10 +276,11 @@ final class Lookups {
             done.accept(jobs);
           }
         };
+    var wanted = proposals.latestLetters().and(each -> only != null && each == only.sequence());
     if (ids.isEmpty()) {
-      reads.findIdInEveryQueue(id, decide);
+      reads.findIdInEveryQueue(id, wanted, decide);
     } else {
-      reads.findIds(ids, decide);
+      reads.findIds(ids, wanted, decide);
     }
   }
 

@@ -5,8 +5,10 @@ import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.store.Namesakes;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.ChangesInParts;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Finished;
@@ -23,12 +25,14 @@ import io.tidewater.platform.Background;
 import io.tidewater.platform.Invariant;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.Tenants;
+import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,11 +50,16 @@ import org.jspecify.annotations.Nullable;
  * to a client only after it commits, so answers follow the order of the log.
  */
 public final class Proposals {
+  private static final Codec<EnqueueResult> ANSWERS = Codec.of(EnqueueResult.class);
+
   /** While an entry is in flight the next one gathers, but for no longer than this. */
   private static final long GATHER_NANOS_MAX = 2_000_000;
 
   /** How far ahead of their use the sequences of ordered jobs are logged: about a second. */
   private static final long SEQUENCES_LOGGED_AHEAD = 1_000_000;
+
+  /** About what a note, an outcome or a mark takes in an entry. */
+  private static final int SMALL_CHANGE_BYTES = 24;
 
   /** It keeps its hash, as its strings have left the cache by the time it is removed. */
   private record Name(String queue, String id, int hash) {
@@ -346,6 +355,12 @@ public final class Proposals {
     return nextFinished;
   }
 
+  /** Makes room for the marks of an answer that goes with no change. */
+  void beginAnswer(EnqueueResult answer) {
+    sealIfFull();
+    open().statusBytes += 2 * (SMALL_CHANGE_BYTES + ANSWERS.encode(answer).length);
+  }
+
   void mark(Changes.Mark mark) {
     open().marks.add(mark);
     notes.apply(mark, clock.monotonicMillis());
@@ -354,11 +369,13 @@ public final class Proposals {
   /** It commits with the change before it. */
   void note(Note note) {
     open().notes.add(note);
+    open().statusBytes += SMALL_CHANGE_BYTES;
     notes.apply(note, clock.monotonicMillis());
   }
 
   void recordOutcome(Changes.OutcomeBlock block) {
     open().outcomes.add(block);
+    open().statusBytes += SMALL_CHANGE_BYTES;
     outcomes.apply(block, clock.monotonicMillis());
   }
 
@@ -393,16 +410,16 @@ public final class Proposals {
     range = newRange;
   }
 
-  /** Proposes a whole entry, such as a split makes. Only a shard that is not yet open does this. */
+  /** Proposes whole entries, such as a split makes. Only a shard that is not yet open does this. */
   void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
     // There may be more than fit in one entry.
     Objects.requireNonNullElse(changes.fences(), List.<Fence>of()).forEach(this::setFence);
     seal();
+    List<Changes> parts = ChangesInParts.of(changes.withFences(List.of()), entryBytes);
+    parts.subList(0, parts.size() - 1).forEach(this::sealImport);
     records.forEach(builder::addRecord);
-    Proposal proposal = new Proposal();
-    proposal.entry = builder.finish(changes.withFences(List.of()));
-    proposal.afterCommit.add(committed);
-    unsent.add(proposal);
+    sealImport(parts.getLast());
+    unsent.getLast().afterCommit.add(committed);
     nextSequence = Math.max(nextSequence, changes.nextSequence());
     forgetWhoSucceedsWhom();
     long now = clock.monotonicMillis();
@@ -416,6 +433,12 @@ public final class Proposals {
     }
     lastOrderSequence = notes.numberedBelow();
     range = changes.range();
+  }
+
+  private void sealImport(Changes part) {
+    Proposal proposal = new Proposal();
+    proposal.entry = builder.finish(part);
+    unsent.add(proposal);
   }
 
   /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
@@ -434,6 +457,11 @@ public final class Proposals {
 
   boolean isChanging(long sequence) {
     return finishing.contains(sequence) || changed.containsKey(sequence);
+  }
+
+  /** What a search by ID must give, if {@link #withId} is to have the latest dead letters. */
+  Namesakes.Wanted latestLetters() {
+    return Namesakes.Wanted.latest(this::isChanging);
   }
 
   /** The latest job or stand-in with this ID that is not yet applied, as decisions leave it. */

@@ -92,6 +92,7 @@ final class Resends {
 
   /** Records and returns the answer to a job that changed nothing, and whose copies must not. */
   EnqueueResult turnedDown(Enqueue request, int i, EnqueueResult result) {
+    proposals.beginAnswer(result);
     remember(request, i, result, false);
     return result;
   }

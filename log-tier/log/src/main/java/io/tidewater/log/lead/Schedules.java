@@ -101,7 +101,10 @@ final class Schedules {
     }
     if (!own.isEmpty()) {
       reading = true;
-      reads.findIds(own.stream().map(Next::jobId).toList(), withId -> make(own, withId));
+      reads.findIds(
+          own.stream().map(Next::jobId).toList(),
+          proposals.latestLetters(),
+          withId -> make(own, withId));
     }
   }
 

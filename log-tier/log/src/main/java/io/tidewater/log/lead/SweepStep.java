@@ -9,6 +9,8 @@ import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.index.Rows;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Selection;
@@ -20,9 +22,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,11 +165,28 @@ final class SweepStep {
         });
   }
 
-  /** Gives the IDs of loaded jobs in order of their numbers, and all records that have those. */
+  /** Gives the IDs of loaded jobs in order of their numbers, and the records that have those. */
   void findIdsOf(Map<Long, Job> loaded, BiConsumer<Map<Long, ScopedId>, IdMatches> done) {
     Map<Long, ScopedId> ids = new TreeMap<>();
     loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
-    reads.findIds(ids.values().stream().distinct().toList(), found -> done.accept(ids, found));
+    reads.findIds(
+        ids.values().stream().distinct().toList(),
+        proposals.latestLetters().and(ids::containsKey).andFirstOf(selectedLetters()),
+        found -> done.accept(ids, found));
+  }
+
+  /** Like {@link #selects} for the dead letters of one type, on any thread. */
+  private Predicate<Rows.Stored> selectedLetters() {
+    Selection selection = request.selection();
+    Set<Long> named = selection.keys().stream().map(JobKey::sequence).collect(Collectors.toSet());
+    return row -> {
+      Status status = Objects.requireNonNull(row.status());
+      return (named.isEmpty() || named.contains(row.slot().sequence()))
+          && (tenant == null || tenant == row.slot().tenant())
+          && (selection.salvagedFromMillis() == null || status.isSalvaged())
+          && status.atMillis() >= selection.earliestMillis()
+          && status.atMillis() < selection.toMillis();
+    };
   }
 
   /** It comes before their removal in the log, so that no merge takes these jobs to have run. */

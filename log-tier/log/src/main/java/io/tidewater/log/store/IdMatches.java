@@ -1,5 +1,7 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.Namesakes.Match;
+import io.tidewater.log.store.Namesakes.Wanted;
 import io.tidewater.log.store.cold.ColdLanes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
@@ -13,39 +15,48 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 
 /** The jobs that have some IDs. It is good only within the callback that is given it. */
 public final class IdMatches {
-  private record Match(String id, Rows.Stored row) {}
+  private static final int RECORDS_PER_READ = 4_096;
+
+  private record Unreadable(Probe probe, Rows.Stored row) {}
 
   private final ShardStore store;
   private final Long2ObjectHashMap<List<Match>> coldByHash = new Long2ObjectHashMap<>();
 
   /** Jobs that have one of the hashes, and whose IDs could not be read. */
-  private final List<Rows.Stored> damaged = new ArrayList<>();
+  private final List<Unreadable> damaged = new ArrayList<>();
 
   private final ColdLanes.Names names;
 
-  private IdMatches(ShardStore store) {
+  private final Namesakes namesakes;
+
+  private IdMatches(ShardStore store, Wanted wanted) {
     this.store = store;
+    namesakes = new Namesakes(wanted, store.storage().fileBytesMax() / 32);
     names = store.cold().lanes().names();
   }
 
-  static void find(ShardStore store, List<ScopedId> ids, Consumer<IdMatches> done) {
-    IdMatches matches = new IdMatches(store);
+  static void find(ShardStore store, List<ScopedId> ids, Wanted wanted, Consumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store, wanted);
     List<Probe> probes = probesFor(store.ids().filters().tables(), ids);
     if (probes.isEmpty()) {
       done.accept(matches);
@@ -54,9 +65,39 @@ public final class IdMatches {
     }
   }
 
+  static void findAllOfFirst(ShardStore store, List<ScopedId> ids, ObjIntConsumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store, Wanted.latest(_ -> false).and(_ -> true));
+    List<Filtered> tables = store.ids().filters().tables();
+    if (probesFor(tables, ids).isEmpty()) {
+      done.accept(matches, ids.size());
+      return;
+    }
+    store
+        .gate()
+        .run(
+            Pool.LOOKUP,
+            () -> matches.readUntilFull(tables, ids),
+            count -> {
+              matches.adopt();
+              done.accept(matches, count);
+            });
+  }
+
+  /** Blocks. Returns how many of the IDs it has read. */
+  private int readUntilFull(List<Filtered> tables, List<ScopedId> ids) throws IOException {
+    Set<Probe> made = new HashSet<>();
+    int count = 0;
+    for (; count < ids.size() && !namesakes.isFull(); count++) {
+      read(probesFor(tables, List.of(ids.get(count))).stream().filter(made::add).toList());
+    }
+    readNames();
+    return count;
+  }
+
   /** Tries each queue that has jobs here, in the background, where it holds up no enqueue. */
-  static void findInEveryQueue(ShardStore store, String id, Consumer<IdMatches> done) {
-    IdMatches matches = new IdMatches(store);
+  static void findInEveryQueue(
+      ShardStore store, String id, Wanted wanted, Consumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store, wanted);
     List<Filtered> tables = store.ids().filters().tables();
     if (tables.isEmpty()) {
       done.accept(matches);
@@ -88,31 +129,43 @@ public final class IdMatches {
         .run(
             pool,
             () -> {
-              List<Long> unreadable = read(probes.run());
-              names.read(damaged);
-              for (List<Match> matches : coldByHash.values()) {
-                names.read(matches.stream().map(Match::row).toList());
-              }
-              return unreadable;
+              read(probes.run());
+              readNames();
+              return namesakes;
             },
-            unreadable -> {
-              store.noteDamaged(unreadable);
-              done.accept(this);
+            read -> {
+              if (read.confirm(store)) {
+                adopt();
+                done.accept(this);
+              } else {
+                damaged.clear();
+                read(pool, probes, done);
+              }
             });
   }
 
-  /** Blocks. Returns the numbers of the records that are damaged. */
-  private List<Long> read(List<Probe> probes) throws IOException {
-    LongArrayList withoutId = new LongArrayList();
+  private void readNames() throws IOException {
+    names.read(damaged.stream().map(Unreadable::row).toList());
+    names.read(namesakes.all().stream().map(Match::row).toList());
+  }
+
+  private void adopt() {
+    store.noteDamaged(damaged.stream().map(each -> each.row.slot().sequence()).toList());
+    for (Match match : namesakes.all()) {
+      coldByHash.computeIfAbsent(match.hash(), (long _) -> new ArrayList<>(1)).add(match);
+    }
+  }
+
+  /** Blocks. */
+  private void read(List<Probe> probes) throws IOException {
+    SortedMap<Long, Probe> withoutId = new TreeMap<>();
     for (Probe probe : probes) {
       readBucket(probe, withoutId);
     }
-    return withoutId.isEmpty()
-        ? List.of()
-        : readRecords(withoutId.longStream().sorted().distinct().toArray());
+    readRecords(withoutId);
   }
 
-  private void readBucket(Probe probe, LongArrayList withoutId) throws IOException {
+  private void readBucket(Probe probe, SortedMap<Long, Probe> withoutId) throws IOException {
     IdTable table = probe.table();
     long key = probe.key();
     long hash = probe.hash();
@@ -128,33 +181,45 @@ public final class IdMatches {
           if (job.id() != null) {
             add(job.id(), hash, withStatus(new Rows.Stored(job.slot(), 0, null)));
           } else {
-            withoutId.addLong(job.slot().sequence());
+            withoutId.put(job.slot().sequence(), probe);
+            if (withoutId.size() == RECORDS_PER_READ) {
+              readRecords(withoutId);
+            }
           }
         }
       }
     }
   }
 
-  private List<Long> readRecords(long[] sequences) throws IOException {
-    Map<Long, Rows.Stored> rows = new HashMap<>();
-    List<Extent> extents = new ArrayList<>();
-    for (Rows.Stored row : store.index().slots().locate(sequences)) {
-      rows.put(row.slot().sequence(), withStatus(row));
-      extents.add(Extent.of(row));
+  /** Reads the IDs that only the records have, and empties the map. */
+  private void readRecords(SortedMap<Long, Probe> withoutId) throws IOException {
+    if (withoutId.isEmpty()) {
+      return;
     }
-
+    List<Rows.Stored> rows =
+        store
+            .index()
+            .slots()
+            .locate(withoutId.keySet().stream().mapToLong(Long::longValue).toArray());
+    Map<Long, byte[]> ids = new HashMap<>();
     List<Long> unreadable =
         store
             .reader()
             .read(
-                extents,
-                (extent, bytes, offset) -> {
-                  Rows.Stored row = Objects.requireNonNull(rows.get(extent.sequence()));
-                  byte[] id = JobRecords.headAt(bytes, offset).id();
-                  add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), row);
-                });
-    unreadable.forEach(sequence -> damaged.add(Objects.requireNonNull(rows.get(sequence))));
-    return unreadable;
+                new ArrayList<>(rows.stream().map(Extent::of).toList()),
+                (extent, bytes, offset) ->
+                    ids.put(extent.sequence(), JobRecords.headAt(bytes, offset).id()));
+    for (Rows.Stored row : rows) {
+      long sequence = row.slot().sequence();
+      byte[] id = ids.get(sequence);
+      if (id != null) {
+        add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), withStatus(row));
+      } else if (unreadable.contains(sequence)) {
+        damaged.add(
+            new Unreadable(Objects.requireNonNull(withoutId.get(sequence)), withStatus(row)));
+      }
+    }
+    withoutId.clear();
   }
 
   private Rows.Stored withStatus(Rows.Stored plain) throws IOException {
@@ -163,7 +228,7 @@ public final class IdMatches {
   }
 
   private void add(String id, long hash, Rows.Stored row) {
-    coldByHash.computeIfAbsent(hash, (long _) -> new ArrayList<>(1)).add(new Match(id, row));
+    namesakes.add(new Match(id, hash, row));
   }
 
   /** IDs are compared whole. */
@@ -201,31 +266,39 @@ public final class IdMatches {
     return jobs;
   }
 
-  /** Those of {@link #damagedWith(long)} that are in the ID's queue. */
+  /**
+   * The jobs that may have the ID and are known to be damaged. Those whose IDs only a peer's copy
+   * can tell are not among {@link #of}.
+   */
   public List<JobRef> damagedWith(ScopedId id) {
-    List<JobRef> jobs = damagedWith(id.hash());
+    List<JobRef> jobs = damagedInEveryQueue(id.id(), id.hash());
     return jobs.isEmpty()
         ? jobs
         : jobs.stream().filter(job -> job.name().queue().equals(id.queue())).toList();
   }
 
-  /**
-   * The jobs with the ID's hash that are known to be damaged. Those whose IDs only a peer's copy
-   * can tell are not among {@link #of}.
-   */
-  public List<JobRef> damagedWith(long hash) {
+  /** Like {@link #damagedWith}, after a search in every queue. */
+  public List<JobRef> damagedInEveryQueue(String id, long hash) {
     if (store.damaged().isEmpty()) {
       return List.of();
     }
-    return store
-        .cold()
-        .current(
-            Stream.concat(
-                    damaged.stream().filter(row -> row.slot().hash() == hash),
-                    coldByHash.getOrDefault(hash, List.of()).stream()
-                        .map(Match::row)
-                        .filter(row -> store.damaged().contains(row.slot().sequence())))
-                .toList(),
-            names);
+    Stream<Rows.Stored> unnamed =
+        damaged.stream().filter(each -> mayHave(each, id, hash)).map(Unreadable::row);
+    Stream<Rows.Stored> named =
+        coldByHash.getOrDefault(hash, List.of()).stream()
+            .filter(match -> match.id().equals(id) && store.damaged().contains(match.sequence()))
+            .map(Match::row);
+    return store.cold().current(Stream.concat(unnamed, named).toList(), names);
+  }
+
+  /** The jobs of an order key share their hash, but not their places in a table. */
+  private boolean mayHave(Unreadable job, String id, long hash) {
+    TypeName name = names.of(job.row.slot().lane());
+    IdTable table = job.probe.table();
+    return name != null
+        && job.row.slot().hash() == hash
+        && table.fingerprintOf(job.probe.key())
+            == table.fingerprintOf(
+                table.keyOf(name.queue(), new ScopedId(name.queue(), id, hash).ownHash()));
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -127,12 +128,21 @@ public final class StoreReads {
     }
   }
 
-  public void findIds(List<ScopedId> ids, Consumer<IdMatches> done) {
-    IdMatches.find(store, ids, done);
+  public void findIds(List<ScopedId> ids, Namesakes.Wanted wanted, Consumer<IdMatches> done) {
+    IdMatches.find(store, ids, wanted, done);
   }
 
-  public void findIdInEveryQueue(String id, Consumer<IdMatches> done) {
-    IdMatches.findInEveryQueue(store, id, done);
+  public void findIds(List<ScopedId> ids, Consumer<IdMatches> done) {
+    findIds(ids, Namesakes.Wanted.latest(_ -> false).and(_ -> true), done);
+  }
+
+  /** Gives every dead letter too, but only for so many of the first IDs, and at least for one. */
+  public void findAllOfFirstIds(List<ScopedId> ids, ObjIntConsumer<IdMatches> done) {
+    IdMatches.findAllOfFirst(store, ids, done);
+  }
+
+  public void findIdInEveryQueue(String id, Namesakes.Wanted wanted, Consumer<IdMatches> done) {
+    IdMatches.findInEveryQueue(store, id, wanted, done);
   }
 
   /**

@@ -48,7 +48,7 @@ public record IdTable(
     return byQueue != null;
   }
 
-  long keyOf(String queue, long hash) {
+  public long keyOf(String queue, long hash) {
     return isByQueue() ? ScopedId.keyOf(queue, hash) : ScopedId.keyOf(hash);
   }
 

@@ -1,0 +1,19 @@
+# One redrive killed two of three nodes, if IDs had died often
+
+**Found by** an independent, model-run test of sizes.
+
+**How it showed.** 1,000 IDs died 70 times each, with errors of 2,000 characters. A redrive ended two nodes of 512 MB with `OutOfMemoryError`.
+
+**Cause.** A search by ID held every record with one of its IDs, each with its error. Enqueues, look-ups, bulk operations, schedules, restores and the aging of dead letters all make that search.
+
+**Fix.** `Namesakes` holds records whole up to a budget. Past it, it keeps the letters that the caller names, and of the others a few for each ID and type that stand for the rest, such as the last one added and the last to die. The rest cost a bit each in a bitmap.
+If one that stands for others has gone or changed by the time the read ends, the search is made again without it.
+A restore has to compare a job with every letter, so it takes only as many IDs at a time as fit, and at least one.
+
+**Not taken.** Leaving the errors out bounds nothing, and a status without its error could be written back.
+
+**Left.** The search still takes time for each letter.
+
+**Also.** A damaged job was matched by its order key's hash, and so put the key's other IDs of the same batch in doubt. It is now matched by its own ID.
+
+**Test.** `ManyDeathsTest`. Before the fix the search held every letter.
