@@ -49,7 +49,7 @@ final class LeasesApi {
       cluster.release(leased.subList(jobs.size(), leased.size()));
     }
     return Response.json(JsonObject.listing("jobs", jobs, JobForms::of))
-        .ifUndelivered(() -> cluster.release(jobs));
+        .ifUndelivered(cluster.releaseOf(jobs));
   }
 
   private static Cluster.Poll read(JsonInput in, @Nullable Integer queues) {

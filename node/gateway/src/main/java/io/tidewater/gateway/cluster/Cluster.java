@@ -133,7 +133,15 @@ public record Cluster(
 
   /** Gives jobs back uncharged. If that fails, their leases expire. */
   public void release(List<Delivery> jobs) {
-    var _ = report(Batches.map(jobs, job -> Outcome.givingBack(job.lease())));
+    releaseOf(jobs).run();
+  }
+
+  /** Does so when it is run, and holds no payload until then. */
+  public Runnable releaseOf(List<Delivery> jobs) {
+    List<Outcome> outcomes = List.copyOf(Batches.map(jobs, job -> Outcome.givingBack(job.lease())));
+    return () -> {
+      var _ = report(outcomes);
+    };
   }
 
   /** Statistics that cover every shard: a sum that lacks one could pass for an empty queue. */

@@ -156,6 +156,10 @@ final class Exchange {
     response = reply;
   }
 
+  void dropResponse() {
+    response = null;
+  }
+
   private Route.Kind kind() {
     return route == null ? Route.Kind.FIXED : route.kind();
   }

@@ -103,7 +103,7 @@ final class ReplyWriter {
     server.traffic.unsentBytes.addAndGet(bytes);
     ChannelFuture write = channel.write(message);
     write.addListener(_ -> server.traffic.unsentBytes.addAndGet(-bytes));
-    concludeAfter(write, exchange, response, bytes);
+    concludeAfter(write, exchange, response.ifUndelivered(), bytes);
   }
 
   private void sendFromFile(Exchange exchange, Route route, Response response, ByteBuf body) {
@@ -126,11 +126,14 @@ final class ReplyWriter {
     concludeAfter(
         spooled.send(channel, start, onProgress).addListener(_ -> midReply = false),
         exchange,
-        response,
+        response.ifUndelivered(),
         bytes);
   }
 
-  private void concludeAfter(ChannelFuture write, Exchange exchange, Response response, int bytes) {
+  /** Only the bytes wait for the reader, as nothing counts what they were made from. */
+  private void concludeAfter(
+      ChannelFuture write, Exchange exchange, @Nullable Runnable undo, int bytes) {
+    exchange.dropResponse();
     unwritten++;
     write.addListener(written -> {
       unwritten--;
@@ -140,7 +143,9 @@ final class ReplyWriter {
         LOG.atLevel(written.cause() instanceof IOException ? Level.DEBUG : Level.ERROR)
             .setCause(written.cause())
             .log("Could not send an HTTP reply of {} bytes", bytes);
-        undo(response);
+        if (undo != null) {
+          undo.run();
+        }
         var _ = channel.close();
       } else if (!exchange.keepsAlive()) {
         closeGently();

@@ -62,7 +62,7 @@ final class Receiving {
                             "Messages",
                             jobs,
                             job -> Messages.toMessage(job, call.input(), call.nowMillis())))
-                .ifUndelivered(() -> call.cluster().release(jobs)));
+                .ifUndelivered(call.cluster().releaseOf(jobs)));
   }
 
   private static List<Delivery> keepWhatFits(SqsCall call, List<Delivery> leased) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -704,6 +705,25 @@ class HttpServerTest {
       assertThat(client.reply()).isEqualTo(new RawHttp.Reply(200, ""));
     }
     assertThat(server.traffic.spooledReplyBytes).hasValue(0);
+  }
+
+  @Test
+  void anUnreadReplyDoesNotHoldWhatItWasMadeFrom() throws Exception {
+    start();
+    InputStream in = connect().send(post("/held", "")).socket.getInputStream();
+    WeakReference<byte[]> payload = answerWithPayload(calls.take());
+    assertThat(in.read()).isPositive();
+    for (int tries = 0; tries < 50 && !payload.refersTo(null); tries++) {
+      System.gc();
+      Thread.sleep(100);
+    }
+    assertThat(payload.refersTo(null)).isTrue();
+  }
+
+  private static WeakReference<byte[]> answerWithPayload(Call call) {
+    byte[] payload = new byte[16 << 20];
+    call.reply().complete(Response.of("text/plain", payload));
+    return new WeakReference<>(payload);
   }
 
   @Test
