@@ -3,6 +3,7 @@ package io.tidewater.control;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Sectors;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
@@ -42,7 +43,7 @@ final class StoredFile<T> {
     ByteBuffer bytes;
     try (DiskFile file = disk.open(path())) {
       bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
-      file.read(0, bytes);
+      Sectors.readForGood(disk, path(), file, 0, bytes);
     }
     boolean intact = bytes.capacity() >= HEADER_BYTES && bytes.getInt(0) == checksum(bytes);
     if (!intact && !mend(disk, bytes)) {
