@@ -32,8 +32,10 @@ public final class ClusterClock implements Clock {
 
   private static final long ROUND_TRIP_MILLIS_MAX = 1_000;
   private static final long ASK_MILLIS_AT_START = 50;
-  private static final long ASK_MILLIS_IN_DOUBT = 1_000;
-  private static final long ASK_MILLIS_AT_REST = 30_000;
+
+  /** Only its peers can show a node that both of its clocks have stood still. */
+  private static final long ASK_MILLIS = 1_000;
+
   private static final long ANSWER_LIFE_MILLIS = 3_000;
   private static final long START_WAIT_MILLIS = 1_000;
 
@@ -61,11 +63,12 @@ public final class ClusterClock implements Clock {
 
   private volatile boolean agreed;
   private boolean outvoted;
-  private boolean askAgain;
+
   private boolean warned;
   private boolean storing;
   private long firstAskedAtMillis = NEVER;
   private long askedAtMillis;
+  private long choseAtMillis;
   private long doubtedAtMillis = NEVER;
   private long storeAtMillis;
 
@@ -78,7 +81,7 @@ public final class ClusterClock implements Clock {
     offsetMillis = anchor.offsetMillis();
     Passed passed = FILE.read(platform.disk());
     passedOffsetMillis = (passed == null ? 0 : passed.millis()) - monotonicMillis();
-    askedAtMillis = monotonicMillis() - ASK_MILLIS_AT_REST;
+    choseAtMillis = monotonicMillis() - ASK_MILLIS;
     storeAtMillis = monotonicMillis();
   }
 
@@ -124,6 +127,13 @@ public final class ClusterClock implements Clock {
     }
   }
 
+  /** Compares the time with the peers' now, and not at the next turn. */
+  public void check() {
+    if (agreed && monotonicMillis() - askedAtMillis >= ASK_MILLIS_AT_START) {
+      askAll();
+    }
+  }
+
   public void receive(int from, TimeMessage message) {
     switch (message) {
       case TimeMessage.Ask ask -> answer(from, ask);
@@ -136,7 +146,9 @@ public final class ClusterClock implements Clock {
         new TimeMessage.Answer(
             ask.boot(), ask.askedAtMillis(), machine.wallMillis(), wallMillis(), agreed);
     platform.network().send(from, answer);
-    askAgain |= Math.abs(ask.clusterMillis() - answer.clusterMillis()) > ROUND_TRIP_MILLIS_MAX;
+    if (ask.clusterMillis() - answer.clusterMillis() > TimeVote.TOLERANCE_MILLIS) {
+      check();
+    }
   }
 
   private void hear(int from, TimeMessage.Answer answer) {
@@ -144,15 +156,32 @@ public final class ClusterClock implements Clock {
     long errorMillis = (nowMillis - answer.askedAtMillis() + 1) / 2;
     if (answer.boot() == boot && asked.contains(from) && 2 * errorMillis <= ROUND_TRIP_MILLIS_MAX) {
       long readAtMillis = nowMillis - errorMillis;
-      heard.put(
-          from,
+      var news =
           new Heard(
               nowMillis,
               new Reading(answer.machineMillis() - readAtMillis, errorMillis),
               new Reading(answer.clusterMillis() - readAtMillis, errorMillis),
-              answer.agreed()));
+              answer.agreed());
+      Heard before = heard.put(from, news);
+      if (agreed && isAhead(news) && (before == null || !isAhead(before))) {
+        agreeAnew();
+      }
       review();
     }
+  }
+
+  private boolean isAhead(Heard peer) {
+    return peer.agreed()
+        && peer.time().offsetMillis() > offsetMillis
+        && !peer.time().agreesWith(current());
+  }
+
+  /** This machine may have stood still, and then earlier answers only seem fresh. */
+  private void agreeAnew() {
+    heard.values().removeIf(each -> !isAhead(each));
+    agreed = false;
+    firstAskedAtMillis = monotonicMillis();
+    askAll();
   }
 
   public void tick(ClusterMap map) {
@@ -167,12 +196,9 @@ public final class ClusterClock implements Clock {
       offsetMillis = own.offsetMillis();
     }
     warn(agreed && wrong);
-    boolean inDoubt = strays || askAgain || doubtedAtMillis != NEVER;
-    long intervalMillis =
-        !agreed ? ASK_MILLIS_AT_START : inDoubt ? ASK_MILLIS_IN_DOUBT : ASK_MILLIS_AT_REST;
-    if (nowMillis - askedAtMillis >= intervalMillis) {
-      askedAtMillis = nowMillis;
-      askAgain = false;
+
+    if (nowMillis - choseAtMillis >= (agreed ? ASK_MILLIS : ASK_MILLIS_AT_START)) {
+      choseAtMillis = nowMillis;
       askPeers(map);
     }
     if (agreed && !storing && nowMillis >= storeAtMillis) {
@@ -202,9 +228,14 @@ public final class ClusterClock implements Clock {
     }
     asked.addAll(chosen);
     heard.keySet().retainAll(asked);
-    asked.forEach(this::ask);
+    askAll();
     firstAskedAtMillis = Math.min(firstAskedAtMillis, monotonicMillis());
     review();
+  }
+
+  private void askAll() {
+    askedAtMillis = monotonicMillis();
+    asked.forEach(this::ask);
   }
 
   private void ask(int node) {
@@ -213,7 +244,9 @@ public final class ClusterClock implements Clock {
 
   private void review() {
     heard.values().removeIf(each -> monotonicMillis() - each.atMillis() > ANSWER_LIFE_MILLIS);
-    TimeVote vote = new TimeVote(asked.size() + 1, ownMachine());
+    // Silent peers must not keep two right clocks from outvoting a wrong one.
+    int peers = awaitsPeers() ? asked.size() : Math.min(asked.size(), Math.max(2, heard.size()));
+    TimeVote vote = new TimeVote(peers + 1, ownMachine());
     for (Heard each : heard.values()) {
       vote.addMachine(each.machine());
       if (each.agreed()) {
@@ -263,18 +296,18 @@ public final class ClusterClock implements Clock {
   }
 
   private void adopt(Reading time) {
-    if (agreed) {
+    if (!time.agreesWith(current())) {
       LOG.warn(
           "Cluster time moves by {} ms, to follow most nodes", time.offsetMillis() - offsetMillis);
     }
-    // The next question shows the new time to any peer that keeps another.
-    askAgain = true;
     anchor = time;
     offsetMillis = time.offsetMillis();
     outvoted = !time.agreesWith(ownMachine());
     agreed = true;
     doubtedAtMillis = NEVER;
     storeAtMillis = monotonicMillis();
+    // The question shows the new time to any peer that is behind it.
+    askAll();
   }
 
   private void warn(boolean wrong) {

@@ -20,9 +20,12 @@ import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -32,12 +35,20 @@ class ClusterTimeTest {
   private final SmallCluster cluster = new SmallCluster(1);
 
   private long errorOf(int node) {
+    return errorOf(cluster, node);
+  }
+
+  private static long errorOf(SmallCluster cluster, int node) {
     return cluster.node(node).timeMillis() - Host.EPOCH_MILLIS - cluster.world.nowMillis();
   }
 
   private void assertTimeIsOffBy(long millis, int... nodes) {
+    assertTimeIsOffBy(cluster, millis, nodes);
+  }
+
+  private static void assertTimeIsOffBy(SmallCluster cluster, long millis, int... nodes) {
     for (int node : nodes) {
-      assertThat(errorOf(node)).as("node " + node).isCloseTo(millis, within(10L));
+      assertThat(errorOf(cluster, node)).as("node " + node).isCloseTo(millis, within(10L));
     }
   }
 
@@ -242,6 +253,60 @@ class ClusterTimeTest {
     cluster.host(3).start();
     cluster.world.runFor(3_000);
     assertTimeIsOffBy(0, 1, 2, 3);
+  }
+
+  @Test
+  void soDoesTheThirdOfFive() {
+    var five = new SmallCluster(1, 5, HostedNode::on);
+    five.world.runFor(2_000);
+    five.hosts.forEach(Host::crash);
+    five.world.runFor(2 * HOUR);
+    five.host(1).jumpWallClock(-12_000);
+    for (int node = 1; node <= 3; node++) {
+      five.host(node).start();
+      five.world.runFor(1_500);
+    }
+    assertTimeIsOffBy(five, 0, 1, 2, 3);
+  }
+
+  /** A paused guest's clocks, which both miss the pause. */
+  private record Guest(Clock machine, LongSupplier missedMillis) implements Clock {
+    @Override
+    public long wallMillis() {
+      return machine.wallMillis() - missedMillis.getAsLong();
+    }
+
+    @Override
+    public long monotonicNanos() {
+      return machine.monotonicNanos() - missedMillis.getAsLong() * 1_000_000;
+    }
+  }
+
+  @ParameterizedTest(name = "for {0} ms, with a peer down: {1}")
+  @CsvSource({"600,false", "8000,false", "8000,true"})
+  void aMachineWhoseClocksStoodStillTakesItsPeersTime(long pauseMillis, boolean withPeerDown) {
+    AtomicLong missed = new AtomicLong();
+    var guests =
+        new SmallCluster(
+            1,
+            3,
+            machine ->
+                HostedNode.on(
+                    machine.withClock(
+                        new Guest(machine.clock(), () -> machine.self() == 1 ? missed.get() : 0))));
+    if (withPeerDown) {
+      guests.host(3).crash();
+    }
+    guests.world.runFor(2_000);
+    guests.host(1).pause();
+    guests.world.runFor(pauseMillis);
+    missed.set(pauseMillis);
+    guests.host(1).resume();
+
+    guests.world.runFor(1_200);
+    assertTimeIsOffBy(guests, 0, 1, 2);
+    guests.world.runFor(70_000);
+    assertTimeIsOffBy(guests, 0, 1, 2);
   }
 
   @Test

@@ -1,0 +1,17 @@
+# A paused machine made delayed jobs run early
+
+**Found by** an independent, model-run test.
+
+**How it showed.** One node of three stood still for 8 s with both of its clocks. It then led a shard by a time 8 s behind, and 71 of 408 delayed jobs ran early.
+
+**Cause.** A node doubted its time only if its two clocks parted. Otherwise it asked its peers every 30 s.
+
+**Fix.** Nodes compare every second, so the interval for a node at rest is gone. They also compare as an election begins, and at once if a peer's question shows a later time.
+When a peer's agreed time has newly gone ahead, a node agrees anew, as at its start, and holds back consensus messages meanwhile. It drops earlier answers, which a monotonic clock that stood still would take for fresh.
+Between two nodes the later time wins, since a clock can miss time but cannot gain it.
+
+**Test.** `ClusterTimeTest.aMachineWhoseClocksStoodStillTakesItsPeersTime`, which failed before the fix.
+
+**Cost.** Up to eight small messages a second from each node.
+
+**Left.** A node that keeps its lead through the pause, as with one copy, stamps requests by its old time until a peer's answer comes. Nothing on the machine shows the pause, so only asking a peer for each request would close that.
