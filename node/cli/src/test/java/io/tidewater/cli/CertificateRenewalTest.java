@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,6 +129,18 @@ class CertificateRenewalTest {
     copy(Certificates.AUTHORITY_KEY, folder.resolve("theirs"), folder.resolve("ours"));
 
     assertThatThrownBy(() -> issue("ours", "a", 10)).hasMessageContaining("is not the key of");
+  }
+
+  @Test
+  void theExpiryIsThatOfTheAuthorityThatSigned() throws Exception {
+    Path node = issue("ours", "a", 30 * 365);
+    var alone = Objects.requireNonNull(new Security(node, null).tls()).expiry();
+    // A certificate's times are in whole seconds.
+    Thread.sleep(1_000);
+    Path next = issue("next", "a", 10).resolve(Tls.AUTHORITY);
+    Files.writeString(node.resolve(Tls.AUTHORITY), Files.readString(next), APPEND);
+
+    assertThat(Objects.requireNonNull(new Security(node, null).tls()).expiry()).isEqualTo(alone);
   }
 
   @Test

@@ -15,11 +15,13 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import javax.net.ssl.SSLException;
 
@@ -51,10 +53,33 @@ record TlsFiles(String authority, String certificate, String key) {
     return client().endpointIdentificationAlgorithm("HTTPS").build();
   }
 
-  /** While an authority is being replaced, its file holds the old one too. */
+  /** When the node's certificate, or one that it depends on, runs out. */
   Instant expiry() throws CertificateException {
-    Instant own = Collections.min(expiriesIn(certificate));
-    return Collections.min(List.of(own, Collections.max(expiriesIn(authority))));
+    List<X509Certificate> known = new ArrayList<>(certificatesIn(certificate));
+    known.addAll(certificatesIn(authority));
+    return expiryOf(known.getFirst(), known);
+  }
+
+  /** An authority that was renewed with its key signs twice, and either will do. */
+  private static Instant expiryOf(X509Certificate signed, List<X509Certificate> known) {
+    List<X509Certificate> others =
+        known.stream().filter(each -> !each.getPublicKey().equals(signed.getPublicKey())).toList();
+    Instant own = signed.getNotAfter().toInstant();
+    return others.stream()
+        .filter(each -> isSignedBy(signed, each))
+        .map(signer -> expiryOf(signer, others))
+        .max(Comparator.naturalOrder())
+        .filter(own::isAfter)
+        .orElse(own);
+  }
+
+  private static boolean isSignedBy(X509Certificate signed, X509Certificate signer) {
+    try {
+      signed.verify(signer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   /** Has the node shake hands with itself. That fails while only some of the files are new. */
@@ -103,9 +128,9 @@ record TlsFiles(String authority, String certificate, String key) {
         .trustManager(open(authority));
   }
 
-  private static List<Instant> expiriesIn(String pem) throws CertificateException {
+  private static List<X509Certificate> certificatesIn(String pem) throws CertificateException {
     return CertificateFactory.getInstance("X.509").generateCertificates(open(pem)).stream()
-        .map(each -> ((X509Certificate) each).getNotAfter().toInstant())
+        .map(X509Certificate.class::cast)
         .toList();
   }
 
