@@ -56,7 +56,8 @@ final class DefinitionCommands {
     boolean run(Tidewater client) {
       Defined defined = put(client.admin().async(), name).join();
       output.print(
-          Objects.requireNonNullElse(kind.one.apply(defined, name), DefinitionForms.deleted(name)),
+          Objects.requireNonNullElse(
+              kind.one.apply(defined, name), DefinitionForms.deleted(name, true)),
           kind.table.apply(defined));
       return true;
     }
@@ -74,8 +75,12 @@ final class DefinitionCommands {
 
     @Override
     boolean run(Tidewater client) {
+      boolean existed =
+          kind.one.apply(client.admin().async().definitions(name).join(), name) != null;
       kind.delete.accept(client.admin(), name);
-      output.print(DefinitionForms.deleted(name), "Deleted.");
+      output.print(
+          DefinitionForms.deleted(name, existed),
+          existed ? "Deleted." : "Nothing has the name " + name + ", so nothing was deleted.");
       return true;
     }
   }

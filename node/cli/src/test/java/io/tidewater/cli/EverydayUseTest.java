@@ -199,7 +199,8 @@ class EverydayUseTest {
         .ok();
     assertThat(run("work", "-q", "timed", "--count", "1", "--", "cat").ok()).isEqualTo("tock");
     assertThat(run("schedule", "list").ok()).contains("* * * * * * in UTC");
-    run("schedule", "delete", "tick").ok();
+    assertThat(run("schedule", "delete", "tock").ok()).contains("Nothing has the name tock");
+    assertThat(run("schedule", "delete", "tick").ok()).contains("Deleted.");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidewater.gateway.api;
 
+import io.tidewater.client.AsyncAdmin;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.DefinitionForms;
@@ -38,10 +39,13 @@ final class DefinitionsApi {
 
   static CompletableFuture<Response> deleteLimit(Call call) {
     String name = nameOf(call);
-    return call.cluster()
-        .admin()
-        .putLimit(name, null)
-        .thenApply(_ -> Response.json(DefinitionForms.deleted(name)));
+    AsyncAdmin admin = call.cluster().admin();
+    return admin
+        .definitions(name)
+        .thenCompose(before ->
+            admin
+                .putLimit(name, null)
+                .thenApply(_ -> deleted(name, DefinitionForms.limit(before, name))));
   }
 
   static CompletableFuture<Response> listSchedules(Call call) {
@@ -70,10 +74,17 @@ final class DefinitionsApi {
 
   static CompletableFuture<Response> deleteSchedule(Call call) {
     String name = nameOf(call);
-    return call.cluster()
-        .admin()
-        .putSchedule(name, null)
-        .thenApply(_ -> Response.json(DefinitionForms.deleted(name)));
+    AsyncAdmin admin = call.cluster().admin();
+    return admin
+        .definitions(name)
+        .thenCompose(before ->
+            admin
+                .putSchedule(name, null)
+                .thenApply(_ -> deleted(name, DefinitionForms.schedule(before, name))));
+  }
+
+  private static Response deleted(String name, @Nullable JsonObject before) {
+    return Response.json(DefinitionForms.deleted(name, before != null));
   }
 
   private static String nameOf(Call call) {

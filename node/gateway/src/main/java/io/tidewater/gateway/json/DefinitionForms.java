@@ -72,8 +72,8 @@ public final class DefinitionForms {
         each -> of(each.getKey(), each.getValue().schedule(), defined));
   }
 
-  public static JsonObject deleted(String name) {
-    return out -> out.writeStringProperty("name", name).writeBooleanProperty("deleted", true);
+  public static JsonObject deleted(String name, boolean existed) {
+    return out -> out.writeStringProperty("name", name).writeBooleanProperty("deleted", existed);
   }
 
   private static JsonObject of(String name, Limit limit) {
