@@ -92,10 +92,9 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
    */
   CompletableFuture<Optional<JobView>> cancel(
       @Nullable String queue, String id, @Nullable JobKey only, Caller caller) {
-    return lookUp(queue, id, false)
+    return lookUp(queue, id, false, only)
         .thenCompose(found ->
             found
-                .filter(job -> only == null || job.key().equals(only))
                 .map(job -> cancelOrLookAgain(job, id, only, caller))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
   }

@@ -48,6 +48,7 @@ class TokensTest {
   private static final String SCRAPER = "the-scrapers-own-secret";
 
   private static final String SUPPORT = "the-support-desks-secret";
+  private static final String LEAD = "the-team-leads-own-secret";
   private static final String OWNER = "the-owners-own-secret";
   private static final String HISTORIAN = "the-historians-own-secret";
   private static final String SELDOM = "a-secret-that-is-seldom-used";
@@ -73,6 +74,14 @@ class TokensTest {
                     "producer", PRODUCER, mail, List.of(), List.of(), List.of(), List.of()),
                 new TokenFile.Entry(
                     "worker", WORKER, List.of(), mail, List.of(), List.of(), List.of()),
+                new TokenFile.Entry(
+                    "lead",
+                    LEAD,
+                    List.of(),
+                    List.of(),
+                    List.of("led"),
+                    List.of(),
+                    List.of("watched")),
                 new TokenFile.Entry(
                     "support",
                     SUPPORT,
@@ -204,6 +213,22 @@ class TokensTest {
     as(SCRAPER).post("/v1/purge", "{'queue':'mail'}").error(403);
     as(SCRAPER).call("PUT", "/v1/policies/mail/t", "{'paused':true}").error(403);
     as(SCRAPER).get("/v1/dead").error(403);
+  }
+
+  @Test
+  void aCancelLooksOnlyWhereItMayCancelAndForTheJobThatItNames() {
+    Api admin = as(cluster.access().token());
+    String both =
+        "{'jobs':[{'id':'x','queue':'led','type':'t'},{'id':'x','queue':'watched','type':'t'}]}";
+    admin.post("/v1/jobs", both).ok();
+
+    as(LEAD).call("DELETE", "/v1/jobs/x", "").ok();
+    as(LEAD).call("DELETE", "/v1/jobs/x", "").error(404);
+
+    String key = admin.get("/v1/jobs/x?queue=watched").ok().get("key").asString();
+    admin.post("/v1/jobs", both).ok();
+    admin.call("DELETE", "/v1/jobs/x?key=" + key, "").ok();
+    assertThat(admin.get("/v1/jobs/x").ok().get("queue").asString()).isEqualTo("led");
   }
 
   @Test

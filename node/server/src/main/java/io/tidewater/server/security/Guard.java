@@ -92,16 +92,22 @@ public final class Guard implements Link {
   }
 
   private void pass(Message message) {
-    if (message instanceof ShardRequest.Lookup lookup
-        && lookup.queues().isEmpty()
-        && !token.seesJobsOf(Token.EVERY_QUEUE)) {
-      node.accept(this, lookup.in(token.queuesSeen()));
+    if (message instanceof ShardRequest.Lookup lookup && lookup.queues().isEmpty()) {
+      node.accept(this, lookup.in(queuesFor(lookup)));
     } else if (message instanceof WorkerRequest.Subscribe s) {
       List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
       node.accept(this, s.withBusy(busy));
     } else {
       node.accept(this, message);
     }
+  }
+
+  /** Only a cancel leaves dead letters out. Empty stands for every queue. */
+  private List<String> queuesFor(ShardRequest.Lookup lookup) {
+    List<String> administered = token.queuesOf(Right.ADMIN).stream().sorted().toList();
+    List<String> queues =
+        lookup.withDead() || administered.isEmpty() ? token.queuesSeen() : administered;
+    return queues.contains(Token.EVERY_QUEUE) ? List.of() : queues;
   }
 
   private void refuse(Message message, String objection) {
