@@ -115,9 +115,8 @@ public final class AsyncAdmin {
       boolean dryRun,
       int limit,
       @Nullable String cursor) {
-    return engine.call(core ->
-        core.sweep(new Sweep(operation, selection, dryRun, caller), limit, cursor)
-            .thenApply(AsyncAdmin::expand));
+    Sweep sweep = new Sweep(operation, selection, dryRun, caller);
+    return engine.call(core -> core.sweep(sweep, limit, cursor).thenApply(AsyncAdmin::expand));
   }
 
   public CompletableFuture<Instant> bound(String queue) {

@@ -86,8 +86,10 @@ public final class BulkOperation {
 
   /** The future gives the number of jobs, once it has ended or been stopped. */
   public CompletableFuture<Long> start() {
+    Sweep whole = new Sweep(operation, selection, dryRun, caller);
+    Sweep sweep = bound == null ? whole : whole.boundedAt(bound.toEpochMilli());
     if (started.compareAndSet(false, true)) {
-      engine.run(this::step);
+      engine.run(() -> step(sweep));
     }
     return result;
   }
@@ -112,7 +114,7 @@ public final class BulkOperation {
     return count.get();
   }
 
-  private void step() {
+  private void step(Sweep sweep) {
     resting = false;
     if (result.isDone()) {
       return;
@@ -120,10 +122,9 @@ public final class BulkOperation {
     double rate = dryRun ? Double.POSITIVE_INFINITY : ratePerSecond;
     int limit = (int) Math.max(1, Math.min(STEP_JOBS_MAX, rate / STEPS_PER_SECOND));
     long startNanos = System.nanoTime();
-    Sweep sweep = new Sweep(operation, selection, dryRun, caller);
     engine
         .core()
-        .sweep(bound == null ? sweep : sweep.boundedAt(bound.toEpochMilli()), limit, cursor)
+        .sweep(sweep, limit, cursor)
         .thenAccept(page -> {
           cursor = page.cursor();
           progress.accept(count.addAndGet(page.count()));
@@ -132,7 +133,7 @@ public final class BulkOperation {
           } else {
             long dueNanos = startNanos + (long) (page.count() * 1e9 / rate);
             resting = true;
-            engine.after(dueNanos - System.nanoTime(), this::step);
+            engine.after(dueNanos - System.nanoTime(), () -> step(sweep));
           }
         })
         .exceptionally(thrown -> {

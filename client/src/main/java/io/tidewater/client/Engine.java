@@ -6,7 +6,9 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.transport.Transport;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -64,6 +66,9 @@ final class Engine extends Timer {
   private final ClientCore core;
   private final Runnable drain = this::drain;
 
+  /** A loop that shuts down drops its own. */
+  private final Set<Task> delayed = new HashSet<>();
+
   /**
    * A stack that any thread pushes on, and that a drain turns over into {@link #oldest}. As fields,
    * these cost no cache misses of their own.
@@ -112,7 +117,14 @@ final class Engine extends Timer {
   <T extends @Nullable Object> CompletableFuture<T> call(
       Function<ClientCore, CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    run(() -> forward(call.apply(core), result));
+    run(() -> {
+      try {
+        forward(call.apply(core), result);
+      } catch (RuntimeException | Error e) {
+        result.completeExceptionally(e);
+        throw e;
+      }
+    });
     return result;
   }
 
@@ -162,11 +174,21 @@ final class Engine extends Timer {
     }
   }
 
-  void after(long nanos, Runnable task) {
+  /** Runs the task after that time, or as soon as the core is closed. For a task. */
+  void after(long nanos, Runnable action) {
+    Task task = new Task(action);
+    delayed.add(task);
+    Runnable due = () -> run(() -> runOnce(task));
     try {
-      loop.schedule(() -> run(task), nanos, TimeUnit.NANOSECONDS);
+      loop.schedule(due, nanos, TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
-      run(task);
+      due.run();
+    }
+  }
+
+  private void runOnce(Task task) {
+    if (delayed.remove(task)) {
+      task.action.run();
     }
   }
 
@@ -241,6 +263,11 @@ final class Engine extends Timer {
       awaitingWrite = null;
       // Each connection has queued its write on the loop by now.
       written.forEach(task -> after(0, task));
+    }
+    if (core.isClosed()) {
+      List<Task> due = List.copyOf(delayed);
+      delayed.clear();
+      due.forEach(task -> run(task.action));
     }
     ringBy(core.nextTickMillis());
     if (oldest != null || newest != null) {

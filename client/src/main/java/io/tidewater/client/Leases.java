@@ -136,6 +136,7 @@ public final class Leases {
 
   /** Likewise, with every option, as a gateway needs. */
   public Request lease(Demand demand, long waitMillis) {
+    Objects.requireNonNull(demand.queue(), "queue");
     Request request = new Request();
     engine.run(() -> request.start(demand, waitMillis));
     return request;

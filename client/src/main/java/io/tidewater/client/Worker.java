@@ -241,7 +241,7 @@ public final class Worker implements AutoCloseable {
 
     /** How long {@link Worker#close} lets running jobs go on. The default is 30 seconds. */
     public Builder grace(Duration length) {
-      grace = length;
+      grace = Objects.requireNonNull(length, "grace");
       return this;
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.Stamped;
@@ -57,7 +58,14 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
       passesOn = true;
       send(new Routing.PassOn());
     }
-    send(call.request(requestId));
+    Message request = call.request(requestId);
+    String problem = Sendable.check(request);
+    if (problem == null) {
+      send(request);
+    } else {
+      forget(call);
+      call.answered(new Refusal.Rejected(requestId, Failure.INVALID, problem));
+    }
   }
 
   void send(Message message) {

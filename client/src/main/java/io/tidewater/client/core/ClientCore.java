@@ -298,6 +298,10 @@ public final class ClientCore {
     cluster.close();
   }
 
+  public boolean isClosed() {
+    return cluster.isClosed();
+  }
+
   /** The monotonic time at which {@link #tick} next has work, or {@link Long#MAX_VALUE}. */
   public long nextTickMillis() {
     return cluster.isClosed() ? Scheduler.NEVER : scheduler.nextDueMillis();

@@ -70,7 +70,8 @@ final class InFlight<T extends InFlight.Entry> {
     open.remove(item);
     while (!waiters.isEmpty() && waiters.element().serial < floor()) {
       CompletableFuture<@Nullable Void> future = waiters.remove().future;
-      cluster.scheduler.defer(() -> future.complete(null));
+      // It takes a second turn, to come after the result that the caller is about to defer.
+      cluster.scheduler.defer(() -> completeInTurn(future));
     }
     return true;
   }
@@ -101,11 +102,20 @@ final class InFlight<T extends InFlight.Entry> {
   CompletableFuture<@Nullable Void> drained() {
     CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
     if (open.isEmpty()) {
-      future.complete(null);
+      completeInTurn(future);
     } else {
       waiters.add(new Waiter(lastSerial, future));
     }
     return future;
+  }
+
+  /** Why an item has run out of time. */
+  String lateness() {
+    return "no answer within " + timeoutMillis + " ms" + cluster.problems();
+  }
+
+  private void completeInTurn(CompletableFuture<@Nullable Void> future) {
+    cluster.scheduler.defer(() -> future.complete(null));
   }
 
   private void expire() {
@@ -116,7 +126,7 @@ final class InFlight<T extends InFlight.Entry> {
         return;
       }
       if (reason == null) {
-        reason = "no answer within " + timeoutMillis + " ms" + cluster.problems();
+        reason = lateness();
       }
       fail(oldest, Failure.UNAVAILABLE, reason);
     }

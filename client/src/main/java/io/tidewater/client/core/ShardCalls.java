@@ -40,8 +40,11 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
     }
   }
 
+  private final long timeoutMillis;
+
   ShardCalls(Cluster cluster, long timeoutMillis, Call.Kind kind) {
     super(cluster, new InFlight<>(cluster, timeoutMillis), kind, SEARCH_ROUND_MILLIS);
+    this.timeoutMillis = timeoutMillis;
   }
 
   /** Asks the shard that owns the hash, as often as it takes. */
@@ -92,6 +95,18 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
    */
   CompletableFuture<Optional<JobView>> cancel(
       @Nullable String queue, String id, @Nullable JobKey only, Caller caller) {
+    CompletableFuture<Optional<JobView>> late = new CompletableFuture<>();
+    var steps = lookUpAndCancel(queue, id, only, () -> caller.waits() && !late.isDone());
+    Scheduler.Alarm timeout =
+        cluster.scheduler.alarm(() ->
+            cluster.scheduler.fail(
+                late, new Failure(Failure.UNAVAILABLE, inFlight.lateness(), true)));
+    timeout.ringWithin(timeoutMillis);
+    return steps.applyToEither(late, gone -> gone).whenComplete((gone, thrown) -> timeout.cancel());
+  }
+
+  private CompletableFuture<Optional<JobView>> lookUpAndCancel(
+      @Nullable String queue, String id, @Nullable JobKey only, Caller caller) {
     return lookUp(queue, id, false, only)
         .thenCompose(found ->
             found
@@ -106,7 +121,7 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
         .thenCompose(gone ->
             gone.isPresent()
                 ? CompletableFuture.completedFuture(gone)
-                : cancel(queue, id, only, caller));
+                : lookUpAndCancel(queue, id, only, caller));
   }
 
   private CompletableFuture<Optional<JobView>> remove(

@@ -2,6 +2,7 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import java.util.Objects;
 
 /**
  * An operation on many jobs, taken through the shards in the order of their hashes. A split only
@@ -11,6 +12,11 @@ import io.tidewater.protocol.Selection;
  */
 public record Sweep(
     Operation operation, Selection selection, boolean dryRun, Caller caller, boolean isBounded) {
+  public Sweep {
+    Objects.requireNonNull(operation, "operation");
+    Objects.requireNonNull(selection, "selection").keys().forEach(Objects::requireNonNull);
+  }
+
   public Sweep(Operation operation, Selection selection, boolean dryRun, Caller caller) {
     this(operation, selection, dryRun, caller, false);
   }

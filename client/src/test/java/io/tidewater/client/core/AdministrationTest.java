@@ -123,6 +123,16 @@ final class AdministrationTest {
   }
 
   @Test
+  void oneTimeoutCoversAllTheStepsOfACancel() {
+    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel(null, "a");
+    var lookUp = cluster.expect(ShardRequest.Lookup.class, 10);
+    cluster.run(1_000);
+    found(lookUp, 1);
+    cluster.run(9_100);
+    assertThat(cancel).isCompletedExceptionally();
+  }
+
+  @Test
   void aLostCancelIsRepeatedOnlyForTheSameJob() {
     CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel(null, "a");
     found(cluster.expect(ShardRequest.Lookup.class, 10), 1);

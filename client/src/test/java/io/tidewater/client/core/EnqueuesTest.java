@@ -374,6 +374,20 @@ final class EnqueuesTest {
   }
 
   @Test
+  void aFlushEndsOnlyAfterEveryResultIsGiven() {
+    warmUp();
+    enqueue("refused", 10);
+    var refused = cluster.core.drained().thenApply(done -> results.containsKey("refused"));
+    answer(cluster.expect(Enqueue.class, 1), FULL);
+    enqueue("invalid", Limits.PAYLOAD_BYTES_MAX + 1);
+    var invalid = cluster.core.drained().thenApply(done -> results.containsKey("invalid"));
+    enqueue("late", 10);
+    var late = cluster.core.drained().thenApply(done -> results.containsKey("late"));
+    cluster.run(70_000);
+    assertThat(List.of(refused, invalid, late)).allMatch(wasGiven -> wasGiven.getNow(false));
+  }
+
+  @Test
   void closingAnswersEveryCall() {
     warmUp();
     enqueue("sent", 10);

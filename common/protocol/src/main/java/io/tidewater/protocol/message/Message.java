@@ -22,6 +22,9 @@ public interface Message {
           ControlRequest.class,
           ControlReply.class);
 
+  /** A node hangs up on a client that sends a larger frame. */
+  int REQUEST_BYTES_MAX = 4 << 20;
+
   /** Between two nodes each class has its own connection, so that none waits behind another. */
   enum Traffic {
     URGENT,

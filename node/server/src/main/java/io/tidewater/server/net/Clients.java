@@ -2,6 +2,7 @@ package io.tidewater.server.net;
 
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.relay.DrainMeter;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.runtime.DrainGovernor;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's clients and what they share. */
 public final class Clients {
-  private static final int FRAME_BYTES_MAX = 4 << 20;
-
   private static final long STALL_TICKS_AT_FIRST = 3_000 / Component.TICK_MILLIS;
   private static final long STALL_TICKS_AT_LEAST = 100 / Component.TICK_MILLIS;
 
@@ -51,7 +50,7 @@ public final class Clients {
     Seats.Seat seat = seats.take(connection::turnAway);
     int readBytes = limits.readBytesAmong(seats.taken());
     if (connection instanceof Connection socket) {
-      socket.limitFrames(FRAME_BYTES_MAX);
+      socket.limitFrames(Message.REQUEST_BYTES_MAX);
       socket.limitReads(readBytes);
     }
     ReadGate gate = new ReadGate(connection::setReading, readBytes, enqueues, partialFrames);
