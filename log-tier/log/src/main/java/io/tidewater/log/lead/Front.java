@@ -5,7 +5,6 @@ import io.tidewater.log.store.lines.Line;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class Front {
   private List<Runnable> waiters = List.of();
 
   private long readBelow;
-  private boolean hasAllHolders;
+
   private int reads;
 
   Front(Line line) {
@@ -54,15 +53,6 @@ final class Front {
 
   void remove(JobRef job) {
     jobs.remove(job.sequence());
-  }
-
-  /** Whether it is sure that none of the jobs that it lacks has had a turn. */
-  boolean hasAllHolders() {
-    return hasAllHolders;
-  }
-
-  void setHasAllHolders(boolean isSure) {
-    hasAllHolders = isSure;
   }
 
   /** Returns whether a read must be started for it. */
@@ -101,16 +91,13 @@ final class Front {
 
   /** Keeps only the cold jobs that follow on what it has read. */
   void forgetSpilled(long coldBelow) {
-    Map<Long, JobRef> spilled = jobs.subMap(readBelow, coldBelow);
-    hasAllHolders &= spilled.isEmpty();
-    spilled.clear();
+    jobs.subMap(readBelow, coldBelow).clear();
   }
 
   void forgetCold(long coldBelow) {
     jobs.headMap(coldBelow).clear();
     readBelow = 0;
     reads = 0;
-    hasAllHolders = false;
   }
 
   boolean isIdle() {

@@ -18,6 +18,7 @@ import org.agrona.collections.LongArrayList;
 final class FrontReads {
   private static final int BATCHES_MAX = 4;
   private static final int JOBS_PER_BATCH = 512;
+  private static final int JOBS_WAITING_MAX = 16;
 
   /** Finished jobs are listed too, and cost little to pass over. */
   private static final int PLACES_PER_JOB = 64;
@@ -60,8 +61,14 @@ final class FrontReads {
 
   /** The front must not be whole. It may still lack what is wanted when {@code done} runs. */
   void readOn(Front front, Runnable done) {
-    if (front.awaitRead(done)) {
-      waiting.add(front);
+    if (!front.awaitRead(done)) {
+      return;
+    }
+    // No budget frees a front that waits here, so those that hold many jobs must not.
+    if (front.jobs().size() > JOBS_WAITING_MAX && front.wasRead()) {
+      waiting.addFirst(front);
+    } else {
+      waiting.addLast(front);
     }
   }
 

@@ -154,7 +154,6 @@ final class Fronts {
       unsettle(line);
       return false;
     }
-    front.setHasAllHolders(false);
     return true;
   }
 

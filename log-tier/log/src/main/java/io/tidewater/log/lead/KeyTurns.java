@@ -127,32 +127,44 @@ final class KeyTurns {
   private boolean settle(Front front) {
     int turns = fronts.useConcurrencyOf(front.line());
     boolean isWhole = fronts.isWhole(front);
+    boolean hasAllHolders = isWhole;
     List<JobRef> idle = new ArrayList<>();
     int running = 0;
+    long lastRunning = 0;
     for (JobRef job : fronts.firstOf(front)) {
-      // Turns are given in order, so no job behind such a one has had its own.
-      if (job.isBlocked() && job.state() instanceof Blocked blocked && !blocked.hadTurn()) {
-        front.setHasAllHolders(true);
+      if (job.isBlocked() && !isOvertaken(job)) {
+        hasAllHolders = true;
         if (running + idle.size() >= turns) {
           break;
         }
       }
       if (job.fillsSlot()) {
         running++;
+        lastRunning = job.sequence();
       } else {
         idle.add(job);
       }
     }
-    if (!isWhole && !front.hasAllHolders()) {
+    if (!hasAllHolders) {
       return false;
     }
-    for (int i = 0; i < idle.size(); i++) {
-      JobRef job = idle.get(i);
-      boolean hasTurn = running + i < turns;
-      if (hasTurn == job.isBlocked()) {
-        transitions.apply(job, hasTurn ? new Unblock() : new Block());
+    int free = Math.clamp(turns - running, 0, idle.size());
+    for (JobRef job : idle.subList(0, free)) {
+      if (job.isBlocked()) {
+        transitions.apply(job, new Unblock());
+      }
+    }
+    // From the back, so that each mark is true even if the log ends among them.
+    for (JobRef job : idle.subList(free, idle.size()).reversed()) {
+      boolean isOvertaken = job.sequence() < lastRunning;
+      if (!job.isBlocked() || isOvertaken(job) != isOvertaken) {
+        transitions.apply(job, new Block(isOvertaken));
       }
     }
     return isWhole || running + idle.size() >= turns;
+  }
+
+  private static boolean isOvertaken(JobRef job) {
+    return job.state() instanceof Blocked blocked && blocked.isOvertaken();
   }
 }

@@ -56,8 +56,8 @@ public sealed interface JobEvent {
   /** Time has passed, and no dispatcher holds the job. */
   record TimeUp() implements JobEvent {}
 
-  /** Its order key has no turn for it after all. */
-  record Block() implements JobEvent {}
+  /** Its order key has no turn for it. See {@link JobState.Blocked#isOvertaken}. */
+  record Block(boolean isOvertaken) implements JobEvent {}
 
   /** It is the job's turn among those of its order key. */
   record Unblock() implements JobEvent {}

@@ -100,9 +100,10 @@ public sealed interface JobState {
    * Other jobs of its order key come first. It is in no lane, but it can expire.
    *
    * @param next how it waits once it has its turn
-   * @param hadTurn it had to give its turn up, because the key's concurrency was lowered
+   * @param isOvertaken a later job of its key may have a turn, from before the key's concurrency
+   *     was lowered
    */
-  record Blocked(Waiting next, boolean hadTurn) implements Unfinished {
+  record Blocked(Waiting next, boolean isOvertaken) implements Unfinished {
     @Override
     public Past past() {
       return next.past();
@@ -115,7 +116,7 @@ public sealed interface JobState {
 
     @Override
     public Blocked with(Payload changed) {
-      return new Blocked(next.with(changed), hadTurn);
+      return new Blocked(next.with(changed), isOvertaken);
     }
   }
 

@@ -94,7 +94,7 @@ public final class Lifecycle {
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case Block _ -> become(new Blocked(job, /* hadTurn= */ true));
+      case Block(var isOvertaken) -> become(new Blocked(job, isOvertaken));
       case Delete _, Redrive _, Unblock _ -> REFUSED;
     };
   }
@@ -103,6 +103,7 @@ public final class Lifecycle {
   private Decision whenBlocked(Blocked job, JobEvent event) {
     return switch (event) {
       case Unblock _ -> become(job.next());
+      case Block(var isOvertaken) -> become(new Blocked(job.next(), isOvertaken));
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
       case OfLease report -> leases.judge(job, report);
@@ -110,14 +111,14 @@ public final class Lifecycle {
       case RetryNow retry ->
           PayloadRules.endBackoff(job.next(), retry, nowMillis).change()
                   instanceof Become(Waiting due)
-              ? become(new Blocked(due, job.hadTurn()))
+              ? become(new Blocked(due, job.isOvertaken()))
               : REFUSED;
       case Cancel cancel -> cancel(job, cancel);
       case Displace(var error) -> die(job, Cause.DISPLACED, error);
       case Supersede _ -> exit(null, null, null);
       case Discard _ -> GONE;
       // A job with an order key has no later payloads.
-      case Replace _, Mend _, Delete _, Redrive _, Block _ -> REFUSED;
+      case Replace _, Mend _, Delete _, Redrive _ -> REFUSED;
     };
   }
 

@@ -136,7 +136,7 @@ final class Lives {
       case 14 -> new Supersede(either);
       case 15 ->
           new Mend(job(), ++lastNumber, state instanceof Whole own ? own : Waiting.of(job()));
-      case 16 -> new Block();
+      case 16 -> new Block(/* isOvertaken= */ true);
       case 17 -> new Unblock();
       default -> new Discard();
     };

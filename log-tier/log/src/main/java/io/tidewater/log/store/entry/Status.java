@@ -50,8 +50,8 @@ public record Status(
     @Extension(424) @Nullable Lease leaseOfDead,
     @Extension(830) @Nullable Place place) {
   /**
-   * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} has
-   * had a turn.
+   * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} is
+   * {@linkplain Blocked#isOvertaken overtaken}.
    */
   public enum Kind {
     WAITING,
@@ -87,7 +87,7 @@ public record Status(
   public static Status of(JobState state) {
     return switch (state) {
       case Waiting job -> of(job, Kind.WAITING);
-      case Blocked job -> of(job.next(), job.hadTurn() ? Kind.BLOCKED_AGAIN : Kind.BLOCKED);
+      case Blocked job -> of(job.next(), job.isOvertaken() ? Kind.BLOCKED_AGAIN : Kind.BLOCKED);
       case Leased job -> of(job, Kind.LEASED, job.lease().overAtMillis(), null);
       case Dead job -> of(job, Kind.DEAD, job.diedAtMillis(), job.dueAtMillis());
       case Ending job -> ofEnding(job);
