@@ -62,6 +62,10 @@ public final class ClusterClock implements Clock {
   private Reading anchor;
 
   private volatile boolean agreed;
+
+  /** Whether most clocks have ever shown this time. A guess gives way to them at once. */
+  private boolean confirmed;
+
   private boolean outvoted;
 
   private boolean warned;
@@ -258,6 +262,7 @@ public final class ClusterClock implements Clock {
     } else if (firstAskedAtMillis != NEVER) {
       firstTime(vote).ifPresent(this::adopt);
     }
+    confirmed |= agreed && vote.majority().filter(current()::agreesWith).isPresent();
   }
 
   private Optional<Reading> firstTime(TimeVote vote) {
@@ -290,7 +295,9 @@ public final class ClusterClock implements Clock {
       return;
     }
     doubtedAtMillis = Math.min(doubtedAtMillis, monotonicMillis());
-    if (vote.isKept(majority) || monotonicMillis() - doubtedAtMillis >= MAJORITY_WAIT_MILLIS) {
+    if (!confirmed
+        || vote.isKept(majority)
+        || monotonicMillis() - doubtedAtMillis >= MAJORITY_WAIT_MILLIS) {
       adopt(majority);
     }
   }

@@ -264,7 +264,7 @@ class ClusterTimeTest {
     five.host(1).jumpWallClock(-12_000);
     for (int node = 1; node <= 3; node++) {
       five.host(node).start();
-      five.world.runFor(1_500);
+      five.world.runFor(node < 3 ? 1_500 : 200);
     }
     assertTimeIsOffBy(five, 0, 1, 2, 3);
   }
