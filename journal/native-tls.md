@@ -36,3 +36,7 @@ A session resumes only at the node that made it. Keys shared by all nodes would 
 The JDK lets a TLS 1.3 client end its stream and still read. Netty's engine for BoringSSL ends both directions at once, so such a caller gets no reply. Its hang-up still stops its change, which `AbandonedRequestsTest` now checks in place of the reply.
 
 The library is unpacked as the certificates are read. So a node now opens its data directory first, since that finds a folder from which it can run where `/tmp` is `noexec`.
+
+## Taken out again
+
+It also broke certificates that had worked, so TLS is [back on the JDK](bugs/own-certificates-stop-working.md).

@@ -211,7 +211,7 @@ final class Certificates {
     write(file, new JcaPKCS8Generator(key, null));
   }
 
-  private static void write(Path file, Object... contents) throws IOException {
+  static void write(Path file, Object... contents) throws IOException {
     try (Writer text = Files.newBufferedWriter(file);
         JcaPEMWriter pem = new JcaPEMWriter(text)) {
       for (Object content : contents) {

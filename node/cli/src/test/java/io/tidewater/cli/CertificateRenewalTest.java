@@ -9,7 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.OpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -17,16 +16,21 @@ import io.netty.handler.ssl.SslProvider;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.security.Tls;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,13 +117,30 @@ class CertificateRenewalTest {
     assertThat(shakeHands(port, client).daysShown()).isEqualTo(100);
   }
 
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void handshakesRunInNativeCode() throws IOException {
-    Tls tls = Objects.requireNonNull(new Security(issue("ours", "a", 10), null).tls());
+  @ParameterizedTest
+  @CsvSource({"Ed25519, 255, Ed25519", "EC, 521, SHA512withECDSA", "RSA, 2048, SHA256withRSA"})
+  void nodesReachEachOtherWithAnyUsualKindOfKey(String kind, int bits, String signature)
+      throws Exception {
+    Path node = issue("ours", "localhost", 10);
+    var generator = KeyPairGenerator.getInstance(kind);
+    generator.initialize(bits);
+    var keys = generator.generateKeyPair();
+    var name = new X500Name("CN=localhost");
+    var certificate =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(Instant.EPOCH),
+                Date.from(Instant.now().plus(Duration.ofDays(7))),
+                name,
+                keys.getPublic())
+            .build(new JcaContentSignerBuilder(signature).build(keys.getPrivate()));
+    Certificates.write(node.resolve(Tls.KEY), new JcaPKCS8Generator(keys.getPrivate(), null));
+    Certificates.write(node.resolve(Tls.CERTIFICATE), certificate);
+    Certificates.write(node.resolve(Tls.AUTHORITY), certificate);
+    Tls tls = Objects.requireNonNull(new Security(node, null).tls());
 
-    assertThat(tls.httpPort().newEngine(ByteBufAllocator.DEFAULT))
-        .isInstanceOf(OpenSslEngine.class);
+    assertThat(shakeHands(tls.nativePort(), tls.dialling()).daysShown()).isEqualTo(7);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
-import io.tidewater.client.Tidewater;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -173,26 +172,23 @@ class AbandonedRequestsTest {
   void theEndOfATlsStreamIsAHangUpToo(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(oneNode(directory).secure(true));
         Socket plain = connect(cluster);
-        SSLSocket caller = secure(plain, Objects.requireNonNull(cluster.access().authority()));
-        Tidewater client = cluster.access().client(cluster.addresses()).connect()) {
-      String authorization = "Authorization: Bearer " + cluster.access().token();
-      String first = client.enqueue("t", "").id();
-      send(caller, http("DELETE /v1/jobs/" + first, authorization, ""));
+        SSLSocket caller = secure(plain, Objects.requireNonNull(cluster.access().authority()))) {
+      String purge =
+          http(
+              "POST /v1/purge",
+              "Authorization: Bearer " + cluster.access().token(),
+              "{'queue':'q','to_ms':1}");
+      send(caller, purge);
       assertThat(statusAt(caller)).isEqualTo(200);
-      assertThat(client.admin().lookUp(first)).isEmpty();
-      String second = client.enqueue("t", "").id();
       stop(cluster);
       try {
-        send(caller, http("DELETE /v1/jobs/" + second, authorization, ""));
+        send(caller, purge);
         caller.shutdownOutput();
       } finally {
         signal(cluster, "CONT");
       }
       assertThat(plain.isOutputShutdown()).isFalse();
-      assertThat(caller.getInputStream().read()).as("the node ends its stream too").isNegative();
-      // The node closes the socket once the request has ended.
-      plain.getInputStream().readAllBytes();
-      assertThat(client.admin().lookUp(second)).isPresent();
+      assertThat(statusAt(caller)).isEqualTo(503);
     }
   }
 

@@ -55,7 +55,6 @@ class DeployTest {
   @ValueSource(
       strings = {
         "META-INF/native/libnetty_transport_native_epoll_aarch_64.so",
-        "META-INF/native/libnetty_tcnative_linux_aarch_64.so",
         "librocksdbjni-linux-aarch64.so"
       })
   void theNativeLibrariesForArmAreShipped(String library) {

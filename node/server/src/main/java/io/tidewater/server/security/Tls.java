@@ -1,6 +1,5 @@
 package io.tidewater.server.security;
 
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,11 +34,6 @@ public final class Tls {
   Tls(Path folder) throws IOException {
     this.folder = folder;
     loaded = load(folder, TlsFiles.read(folder), false);
-    if (!OpenSsl.isAvailable()) {
-      LOG.warn(
-          "TLS runs on the JDK, whose handshakes cost at least twice as much, as BoringSSL does not load: {}",
-          OpenSsl.unavailabilityCause().toString());
-    }
   }
 
   /** It asks for a certificate, which peers have and clients do not. */

@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -113,13 +111,8 @@ record TlsFiles(String authority, String certificate, String key) {
     return bytes != null;
   }
 
-  /** Compressing a short chain saves no packet, and costs each handshake more than signing does. */
   private SslContextBuilder server() {
-    return SslContextBuilder.forServer(open(certificate), open(key))
-        .option(OpenSslContextOption.USE_TASKS, false)
-        .option(
-            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-            OpenSslCertificateCompressionConfig.newBuilder().build());
+    return SslContextBuilder.forServer(open(certificate), open(key));
   }
 
   private SslContextBuilder client() {
