@@ -6,13 +6,15 @@
 
 **Cause.** A search by ID held every record with one of its IDs, each with its error. Enqueues, look-ups, bulk operations, schedules, restores and the aging of dead letters all make that search.
 
-**Fix.** `Namesakes` holds records whole up to a budget. Past it, it keeps the letters that the caller names, and of the others a few for each ID and type that stand for the rest, such as the last one added and the last to die. The rest cost a bit each in a bitmap.
-If one that stands for others has gone or changed by the time the read ends, the search is made again without it.
+**Fix.** `Namesakes` holds records whole up to a budget. Past it, it keeps the letters that the caller names, and of the others a few for each ID and type that stand for the rest, the last one added and the last one enqueued. The rest cost a few bytes each in a bitmap, and their statuses are not read.
+If the store's bitmaps then show that one which stands for others is no dead letter, or that one which was left out is alive and not dead, the search is made again with that knowledge.
 A restore has to compare a job with every letter, so it takes only as many IDs at a time as fit, and at least one.
 
 **Not taken.** Leaving the errors out bounds nothing, and a status without its error could be written back.
 
-**Left.** The search still takes time for each letter.
+**A wrong first fix** read every letter's status in order to choose. No node died, but the redrive of 70,000 letters gave no count within a minute.
+
+**Left.** A search still reads each letter's entry in the tables of IDs. Past the budget, letters of one ID that were merged from two clusters and overlapped in time hold it from the death of the later job, which need not be the later death.
 
 **Also.** A damaged job was matched by its order key's hash, and so put the key's other IDs of the same batch in doubt. It is now matched by its own ID.
 

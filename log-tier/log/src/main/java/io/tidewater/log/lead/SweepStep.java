@@ -169,9 +169,10 @@ final class SweepStep {
   void findIdsOf(Map<Long, Job> loaded, BiConsumer<Map<Long, ScopedId>, IdMatches> done) {
     Map<Long, ScopedId> ids = new TreeMap<>();
     loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
+    var wanted = proposals.latestLetters().and(ids::containsKey);
     reads.findIds(
         ids.values().stream().distinct().toList(),
-        proposals.latestLetters().and(ids::containsKey).andFirstOf(selectedLetters()),
+        isDryRun() ? wanted.andFirstOf(selectedLetters()) : wanted,
         found -> done.accept(ids, found));
   }
 
@@ -180,8 +181,10 @@ final class SweepStep {
     Selection selection = request.selection();
     Set<Long> named = selection.keys().stream().map(JobKey::sequence).collect(Collectors.toSet());
     return row -> {
-      Status status = Objects.requireNonNull(row.status());
-      return (named.isEmpty() || named.contains(row.slot().sequence()))
+      Status status = row.status();
+      return status != null
+          && status.kind() == Status.Kind.DEAD
+          && (named.isEmpty() || named.contains(row.slot().sequence()))
           && (tenant == null || tenant == row.slot().tenant())
           && (selection.salvagedFromMillis() == null || status.isSalvaged())
           && status.atMillis() >= selection.earliestMillis()

@@ -51,7 +51,7 @@ public final class IdMatches {
 
   private IdMatches(ShardStore store, Wanted wanted) {
     this.store = store;
-    namesakes = new Namesakes(wanted, store.storage().fileBytesMax() / 32);
+    namesakes = new Namesakes(wanted, this::withStatus, store.storage().fileBytesMax() / 32);
     names = store.cold().lanes().names();
   }
 
@@ -90,7 +90,7 @@ public final class IdMatches {
     for (; count < ids.size() && !namesakes.isFull(); count++) {
       read(probesFor(tables, List.of(ids.get(count))).stream().filter(made::add).toList());
     }
-    readNames();
+    endRead();
     return count;
   }
 
@@ -130,7 +130,7 @@ public final class IdMatches {
             pool,
             () -> {
               read(probes.run());
-              readNames();
+              endRead();
               return namesakes;
             },
             read -> {
@@ -144,7 +144,8 @@ public final class IdMatches {
             });
   }
 
-  private void readNames() throws IOException {
+  private void endRead() throws IOException {
+    namesakes.endRead();
     names.read(damaged.stream().map(Unreadable::row).toList());
     names.read(namesakes.all().stream().map(Match::row).toList());
   }
@@ -179,7 +180,7 @@ public final class IdMatches {
         if (table.fingerprintOf(head) == table.fingerprintOf(key)) {
           IdEntries.Described job = run.describe(entry, table.sequenceOf(head), hash);
           if (job.id() != null) {
-            add(job.id(), hash, withStatus(new Rows.Stored(job.slot(), 0, null)));
+            add(job.id(), hash, new Rows.Stored(job.slot(), 0, null));
           } else {
             withoutId.put(job.slot().sequence(), probe);
             if (withoutId.size() == RECORDS_PER_READ) {
@@ -213,7 +214,7 @@ public final class IdMatches {
       long sequence = row.slot().sequence();
       byte[] id = ids.get(sequence);
       if (id != null) {
-        add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), withStatus(row));
+        add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), row);
       } else if (unreadable.contains(sequence)) {
         damaged.add(
             new Unreadable(Objects.requireNonNull(withoutId.get(sequence)), withStatus(row)));
@@ -227,7 +228,7 @@ public final class IdMatches {
     return changed != null ? changed : plain;
   }
 
-  private void add(String id, long hash, Rows.Stored row) {
+  private void add(String id, long hash, Rows.Stored row) throws IOException {
     namesakes.add(new Match(id, hash, row));
   }
 

@@ -3,12 +3,15 @@ package io.tidewater.log.store;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SpillFile;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -26,9 +29,9 @@ public final class Namesakes {
    * @param firstOf likewise. The first of each ID and type for which it is true
    */
   public record Wanted(
-      LongPredicate isChanging, LongPredicate isNamed, Predicate<Rows.Stored> firstOf) {
+      LongPredicate isChanging, LongPredicate isNamed, @Nullable Predicate<Rows.Stored> firstOf) {
     public static Wanted latest(LongPredicate isChanging) {
-      return new Wanted(isChanging, _ -> false, _ -> false);
+      return new Wanted(isChanging, _ -> false, null);
     }
 
     public Wanted and(LongPredicate sequences) {
@@ -46,32 +49,40 @@ public final class Namesakes {
     }
   }
 
+  /** Blocks. */
+  interface Statuses {
+    Rows.Stored addTo(Rows.Stored plain) throws IOException;
+  }
+
+  /** An ID has one unfinished job at a time, so the last to die is one of the first two. */
   private enum Role {
-    LAST_WITHOUT_STATUS,
     LAST_ADDED,
     LAST_ENQUEUED,
-    LAST_TO_DIE,
-    LAST_SALVAGED,
     FIRST_WANTED
   }
 
-  private record Seat(String id, int lane, Role role) {}
+  private record Seat(String id, int lane, boolean isForSalvaged, Role role) {}
 
-  private record Holder(Match match, long rank) {}
+  private record Holder(Match match, long rank, boolean standsForOthers) {}
 
   private final Wanted wanted;
+  private final Statuses statuses;
   private final long bytesMax;
-  private final List<Match> whole = new ArrayList<>();
+  private final List<Match> held = new ArrayList<>();
   private final Map<Seat, Holder> seats = new LinkedHashMap<>();
-  private final Roaring64NavigableMap candidates = new Roaring64NavigableMap();
 
-  // What earlier reads have shown the index to be behind on.
+  /** Those that are taken for dead letters without a read of their statuses. */
+  private final Roaring64NavigableMap presumed = new Roaring64NavigableMap();
+
+  // What the store has said of those after earlier reads.
   private final Roaring64NavigableMap gone = new Roaring64NavigableMap();
-  private final Roaring64NavigableMap changed = new Roaring64NavigableMap();
+  private final Roaring64NavigableMap needed = new Roaring64NavigableMap();
+  private final Roaring64NavigableMap salvaged = new Roaring64NavigableMap();
   private long bytes;
 
-  Namesakes(Wanted wanted, long bytesMax) {
+  Namesakes(Wanted wanted, Statuses statuses, long bytesMax) {
     this.wanted = wanted;
+    this.statuses = statuses;
     this.bytesMax = bytesMax;
   }
 
@@ -79,93 +90,110 @@ public final class Namesakes {
     return bytes >= bytesMax;
   }
 
-  void add(Match match) {
+  /** Takes one that has no status yet. Blocks. */
+  void add(Match match) throws IOException {
     long sequence = match.sequence();
-    Status status = match.row.status();
     if (gone.contains(sequence)) {
       return;
     }
-    if (!isFull()
-        || (status != null && status.kind() != Status.Kind.DEAD)
-        || changed.contains(sequence)
-        || wanted.isNamed.test(sequence)) {
-      whole.add(match);
-      bytes +=
-          BYTES_PER_MATCH + 2L * (match.id.length() + (status == null ? 0 : status.errorChars()));
+    if (!isFull() || needed.contains(sequence) || wanted.isNamed.test(sequence)) {
+      hold(match);
       return;
     }
-    candidates.addLong(sequence);
-    if (status == null) {
-      offer(match, Role.LAST_WITHOUT_STATUS, sequence);
-      return;
-    }
+    presumed.addLong(sequence);
     offer(match, Role.LAST_ADDED, sequence);
     offer(match, Role.LAST_ENQUEUED, match.row.slot().enqueuedAtMillis());
-    offer(match, status.isSalvaged() ? Role.LAST_SALVAGED : Role.LAST_TO_DIE, status.atMillis());
-    if (wanted.firstOf.test(match.row)) {
-      offer(match, Role.FIRST_WANTED, -sequence);
+    if (wanted.firstOf != null) {
+      Holder first = seats.get(seatOf(match, Role.FIRST_WANTED));
+      if ((first != null && first.match.sequence() < sequence)
+          || wanted.firstOf.test(statuses.addTo(match.row))) {
+        offer(match, Role.FIRST_WANTED, -sequence);
+      }
     }
+  }
+
+  private void hold(Match match) throws IOException {
+    Rows.Stored row = statuses.addTo(match.row);
+    Status status = row.status();
+    held.add(new Match(match.id, match.hash, row));
+    bytes +=
+        BYTES_PER_MATCH + 2L * (match.id.length() + (status == null ? 0 : status.errorChars()));
+  }
+
+  private Seat seatOf(Match match, Role role) {
+    return new Seat(match.id, match.row.slot().lane(), salvaged.contains(match.sequence()), role);
   }
 
   private void offer(Match match, Role role, long rank) {
     seats.merge(
-        new Seat(match.id, match.row.slot().lane(), role),
-        new Holder(match, rank),
-        (old, other) -> old.rank > other.rank ? old : other);
+        seatOf(match, role),
+        new Holder(match, rank, false),
+        (old, _) ->
+            new Holder(old.rank > rank ? old.match : match, Math.max(old.rank, rank), true));
+  }
+
+  /** Follows the last {@link #add}. Blocks. */
+  void endRead() throws IOException {
+    for (Match seated : seats.values().stream().map(Holder::match).distinct().toList()) {
+      hold(seated);
+    }
   }
 
   List<Match> all() {
-    if (seats.isEmpty()) {
-      return whole;
-    }
-    List<Match> all = new ArrayList<>(whole);
-    seats.values().stream().map(Holder::match).distinct().forEach(all::add);
-    return all;
+    return held;
   }
 
   /**
-   * On the store's thread, says whether those that are held still stand for the rest. If not, it is
+   * On the store's thread, says whether those that are held do stand for the rest. If not, it is
    * emptied for another read.
    */
   boolean confirm(ShardStore store) {
-    if (seats.isEmpty()
-        || (seats.values().stream().allMatch(holder -> stillStands(holder.match, store))
-            && leavesOutNoOther(store))) {
+    if (seats.isEmpty() || standForTheRest(store)) {
       return true;
     }
-    candidates.forEach(sequence -> {
+    presumed.forEach(sequence -> {
+      SpillFile file = store.cold().fileOf(sequence);
       if (!store.contains(sequence)) {
         gone.addLong(sequence);
-      } else if (needsOwnRow(sequence, store) || wanted.isChanging.test(sequence)) {
-        changed.addLong(sequence);
+      } else if (file == null || !isSettledLetter(sequence, store)) {
+        needed.addLong(sequence);
+      } else if (file.salvaged().contains(file.bit(sequence))) {
+        salvaged.addLong(sequence);
+      } else {
+        salvaged.removeLong(sequence);
       }
     });
-    whole.clear();
+    held.clear();
     seats.clear();
-    candidates.clear();
+    presumed.clear();
     bytes = 0;
     return false;
   }
 
-  private boolean stillStands(Match match, ShardStore store) {
-    long sequence = match.sequence();
-    return match.row.status() == null
-        || (store.contains(sequence)
-            && !needsOwnRow(sequence, store)
-            && !wanted.isChanging.test(sequence));
+  private boolean standForTheRest(ShardStore store) {
+    LongHashSet seated = new LongHashSet();
+    for (Holder holder : seats.values()) {
+      long sequence = holder.match.sequence();
+      seated.add(sequence);
+      SpillFile file = store.cold().fileOf(sequence);
+      if (holder.standsForOthers
+          && (file == null
+              || !isSettledLetter(sequence, store)
+              || file.salvaged().contains(file.bit(sequence)) != salvaged.contains(sequence))) {
+        return false;
+      }
+    }
+    return presumed.stream()
+        .allMatch(
+            each -> seated.contains(each) || !store.contains(each) || isColdLetter(each, store));
   }
 
-  private boolean leavesOutNoOther(ShardStore store) {
-    Roaring64NavigableMap seated = new Roaring64NavigableMap();
-    seats.values().forEach(holder -> seated.addLong(holder.match.sequence()));
-    return candidates.stream()
-        .noneMatch(each -> needsOwnRow(each, store) && !seated.contains(each));
+  private boolean isSettledLetter(long sequence, ShardStore store) {
+    return isColdLetter(sequence, store) && !wanted.isChanging.test(sequence);
   }
 
-  /** Whether it is cold, and anything but a dead letter that the index has as such. */
-  private static boolean needsOwnRow(long sequence, ShardStore store) {
+  private static boolean isColdLetter(long sequence, ShardStore store) {
     SpillFile file = store.cold().fileOf(sequence);
-    return file != null
-        && (!file.dead().contains(file.bit(sequence)) || store.resident(sequence) != null);
+    return file != null && file.dead().contains(file.bit(sequence));
   }
 }
