@@ -1,17 +1,16 @@
-# Thousands of leases under a concurrency stop other queues
+# Thousands of leases under a concurrency stopped other queues
 
-**Open. Found by** following a lead from a model's reading, on a real node.
+**Found by** following a lead from a model's reading, on a real node.
 
-**How it shows.** A dispatcher had 4 MB, and a queue a `concurrency` of 100,000. Pollers took about 15,000 of its jobs for an hour. No job of another queue was then offered, large or small. With no limit they took all 20,000, and the others ran at once.
+**How it showed.** A dispatcher had 4 MB, and a queue a `concurrency` of 100,000. Pollers took about 15,000 of its jobs for an hour. No job of another queue was then offered, large or small.
 
-**Cause.** A dispatcher [hands pollers' leases back](sqs-in-flight-stops-other-queues.md) when they crowd its memory, but not those that a limit counts there. Nothing else bounds them.
+**Cause.** A dispatcher [hands pollers' leases back](sqs-in-flight-stops-other-queues.md) when they crowd its memory, but kept those that a limit counts there. Nothing else bounded them.
 
-**Considered, not built.** Starting no limited job while leases take half of the memory. That frees the unlimited queues, but stops the other limited ones sooner.
-The whole fix is to hand these leases back too, and have the issuer count them, as it does after a dispatcher's loss.
+**Fix.** It hands these back too. They keep their slots until the issuer has counted them at their shards, as after a dispatcher's loss. The older half leaves at once, so counts are rare.
+A shard looks at only 1,024 leases for each answer, in turn, and takes the others to be open still.
 
-**Tried.** Handing back alone made nearly every new lease begin a new count. Each lease that left was watched as a dropped one, in the same memory, so all of them left.
-With that mended, the newest limited leases kept, and a shard looking at only 1,024 for each answer, the tests below passed, and so did the real node. It was left out, as the simulator had not been run to its end on it.
+**Cost.** With more than that on a shard, the slot of a lease that was handed back comes free some answers later.
 
-**Until then,** give a dispatcher 1 KB of `--dispatch-memory` for each job that the limits let run at once.
+**Not taken.** Starting no limited job while leases take half of the memory stops the other limited queues. Handing back one lease at a time made nearly every new lease begin a new count.
 
-**Tests.** `ManyLeasesTest.soDoThoseUnderAConcurrency` and `aConcurrencyCountsTheLeasesThatDoNotFitInTheDispatcher`, which are expected to fail.
+**Tests.** `ManyLeasesTest.soDoThoseUnderAConcurrency` and `aConcurrencyCountsTheLeasesThatDoNotFitInTheDispatcher`, which were expected to fail.

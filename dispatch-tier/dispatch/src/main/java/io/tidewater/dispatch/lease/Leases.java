@@ -67,6 +67,9 @@ public final class Leases {
   /** Pollers' leases that their shards could judge alone, oldest first. */
   private final SequencedSet<Lease> onRecord = new LinkedHashSet<>();
 
+  /** The same under a concurrency. Their issuer counts them once they have left. */
+  private final SequencedSet<Lease> limitedOnRecord = new LinkedHashSet<>();
+
   private final Clock clock;
   private final Histogram waits = new Histogram();
   private final Histogram runs = new Histogram();
@@ -233,14 +236,28 @@ public final class Leases {
   /** No slots bound what pollers hold, and it must not take the room of all other jobs. */
   private void leaveSurplusToShards(long now) {
     for (int left = onRecord.size(); left > 0 && memory.hasTooManyLeases(); left--) {
-      Lease lease = onRecord.removeFirst();
-      if (lease.extension() == null && lease.session().inRound()) {
-        drop(lease, now);
-        lease.session().giveBack(lease.key().sequence());
-      } else {
-        onRecord.add(lease);
+      leaveOldestToShard(onRecord, now);
+    }
+    // Each departure of these costs a new count, so many leave at once.
+    if (memory.isCrowdedBy((long) limitedOnRecord.size() * Lease.BYTES)) {
+      for (int left = limitedOnRecord.size() / 2; left > 0; left--) {
+        leaveOldestToShard(limitedOnRecord, now);
       }
     }
+  }
+
+  private void leaveOldestToShard(SequencedSet<Lease> recorded, long now) {
+    Lease lease = recorded.removeFirst();
+    if (lease.extension() == null && lease.session().inRound()) {
+      drop(lease, now);
+      lease.session().giveBack(lease.key().sequence());
+    } else {
+      recorded.add(lease);
+    }
+  }
+
+  private SequencedSet<Lease> recordedLike(Lease lease) {
+    return lease.token().slotEpoch() == null ? onRecord : limitedOnRecord;
   }
 
   private void reportLoss(Lease lease, boolean shared) {
@@ -370,8 +387,8 @@ public final class Leases {
     } else if (verdict.status() == Status.OK) {
       lease.markRecorded();
       lease.endStartClaim(true, now);
-      if (lease.running() && epoch == null && lease.taker().pool().key().polled()) {
-        onRecord.add(lease);
+      if (lease.running() && lease.taker().pool().key().polled()) {
+        recordedLike(lease).add(lease);
       }
     } else if (lease.running() && !lease.recorded() && lease.token().epoch() != null) {
       // Its epoch may be over, and then its worker will not start it. Only a count can be sure of
@@ -583,7 +600,7 @@ public final class Leases {
   private void stop(Lease lease, boolean completed, long now) {
     stopTiming(lease);
     if (lease.recorded()) {
-      onRecord.remove(lease);
+      recordedLike(lease).remove(lease);
     }
     lease.stop();
     lease.endStartClaim(!lease.awaitsStart() && lease.extension() != null, now);

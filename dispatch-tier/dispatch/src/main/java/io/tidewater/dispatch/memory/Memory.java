@@ -80,6 +80,11 @@ public final class Memory {
     return bytesOf(Use.LEASES) > limitBytes / 4;
   }
 
+  /** Whether there are too many leases, and these are half of their share or more. */
+  public boolean isCrowdedBy(long leaseBytes) {
+    return hasTooManyLeases() && leaseBytes > limitBytes / 8;
+  }
+
   public boolean tryRecord(Use use, long bytes) {
     return bytes <= recordRoomBytes(use) && tryTake(use, bytes);
   }

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -40,11 +41,14 @@ final class LeaseCounts {
   /** An epoch that is forgotten too soon costs a new count. */
   private static final long IDLE_MILLIS = 120_000;
 
+  /** One answer looks at so many leases, and takes the others to be open still. */
+  private static final int LEASES_PER_COUNT = 1_024;
+
   /** One with no lease is that of a removed job, which may have started. */
-  private record Slot(@Nullable Long leaseId) {
+  private record Slot(String type, @Nullable Long leaseId) {
     static Slot of(JobRef job) {
       Lease lease = job.state().lease();
-      return new Slot(lease == null ? null : lease.id());
+      return new Slot(job.name().type(), lease == null ? null : lease.id());
     }
 
     boolean isFilledBy(JobRef job) {
@@ -55,8 +59,10 @@ final class LeaseCounts {
   private static final class Watch {
     final Epoch epoch;
 
-    /** The jobs that filled slots when it was set, by number. */
-    final Map<Long, Slot> open = new LinkedHashMap<>();
+    /** The jobs that filled slots when it was set, by number. The next to look at come first. */
+    final SequencedMap<Long, Slot> open = new LinkedHashMap<>();
+
+    final Map<String, Integer> openByType = new TreeMap<>();
 
     boolean reading = true;
 
@@ -70,6 +76,12 @@ final class LeaseCounts {
 
     Watch(Epoch epoch) {
       this.epoch = epoch;
+    }
+
+    void add(JobRef job) {
+      if (open.put(job.sequence(), Slot.of(job)) == null) {
+        openByType.merge(job.name().type(), 1, Integer::sum);
+      }
     }
   }
 
@@ -160,7 +172,7 @@ final class LeaseCounts {
         () ->
             openLeases.list(
                 name -> name.queue().equals(queue) && isLimited(name),
-                job -> watch.open.put(job.sequence(), Slot.of(job)),
+                watch::add,
                 () -> count(issuer, queue, watch)));
   }
 
@@ -277,25 +289,29 @@ final class LeaseCounts {
 
   private void count(int issuer, String queue, Watch watch) {
     watch.reading = true;
-    long[] jobs = watch.open.keySet().stream().mapToLong(Long::longValue).toArray();
-    new StoreReads(store).promptly().find(jobs, found -> sendCount(issuer, queue, watch, found));
+    long[] jobs =
+        watch.open.keySet().stream().limit(LEASES_PER_COUNT).mapToLong(Long::longValue).toArray();
+    new StoreReads(store)
+        .promptly()
+        .find(jobs, found -> sendCount(issuer, queue, watch, jobs, found));
   }
 
-  private void sendCount(int issuer, String queue, Watch watch, Map<Long, JobRef> found) {
+  private void sendCount(
+      int issuer, String queue, Watch watch, long[] jobs, Map<Long, JobRef> found) {
     watch.reading = false;
     var range = Objects.requireNonNull(store.range());
-    Map<String, Integer> open = new TreeMap<>();
-    for (var slots = watch.open.entrySet().iterator(); slots.hasNext(); ) {
-      Map.Entry<Long, Slot> slot = slots.next();
-      JobRef job = found.get(slot.getKey());
-      if (job != null && range.contains(job.hash()) && slot.getValue().isFilledBy(job)) {
-        open.merge(job.name().type(), 1, Integer::sum);
+    for (long sequence : jobs) {
+      Slot slot = Objects.requireNonNull(watch.open.remove(sequence));
+      JobRef job = found.get(sequence);
+      if (job != null && range.contains(job.hash()) && slot.isFilledBy(job)) {
+        watch.open.put(sequence, slot);
         // The relay would come to it only after the backlog, which waits for its slot.
         expiry.endLeaseIfOver(job);
       } else {
-        slots.remove();
+        watch.openByType.computeIfPresent(slot.type, (_, count) -> count == 1 ? null : count - 1);
       }
     }
+    Map<String, Integer> open = new TreeMap<>(watch.openByType);
     formatFourSlots
         .limitedOf(queue)
         .forEach(leases -> open.merge(leases.type(), leases.size(), Integer::sum));

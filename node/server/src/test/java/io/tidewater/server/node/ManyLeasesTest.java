@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManyLeasesTest {
   private static final long LEASE_MILLIS = 120_000;
@@ -48,14 +47,12 @@ class ManyLeasesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "limited-leases-fill-dispatcher", withExceptions = AssertionError.class)
   void soDoThoseUnderAConcurrency() {
     setConcurrency(100_000);
     assertRoomIsLeftForALargeJob();
   }
 
   @Test
-  @ExpectedToFail(value = "limited-leases-fill-dispatcher", withExceptions = AssertionError.class)
   void aConcurrencyCountsTheLeasesThatDoNotFitInTheDispatcher() {
     setConcurrency(35_000);
     saveMany();
