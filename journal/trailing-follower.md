@@ -16,7 +16,7 @@ was mostly written for jobs that nobody would ever read.
 ## Why it is safe
 
 Entries are [blind writes](blind-write-log.md), so an entry without job n leads to the same state once "job n is gone" has been applied. The leader abridges only applied
-entries, against its applied state, so that later entry is committed. A follower with the abridged entry and without the later one cannot be elected, as a majority has a longer log.
+entries, against its applied state, so that later entry is committed. A follower with the abridged entry and without the later one cannot be elected, as a majority has a longer log. It can after `accept-risk`, which [was missed](bugs/survivors-edited-jobs-never-run.md).
 An abridged entry still uses up its jobs' numbers. The simulator catches both ways of getting this wrong: leaving out a live job (seed 0), and reusing the numbers (seed 1).
 
 One thing did break: an index and a term no longer name one string of bytes, so a read-back from the log now checks the entry's place as well.

@@ -41,7 +41,8 @@ public interface StateMachine {
   /**
    * A shorter form of an applied proposal, for a follower that lacks it. It may leave out whatever
    * the entries applied since have undone: those are committed, so that follower applies them too
-   * before it could lead.
+   * before it could lead. After an accepted loss it may not, so its state must be whole without
+   * them.
    */
   default byte[] abridge(byte[] data) {
     return data;

@@ -8,6 +8,7 @@ import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a shard's log entry: where its records end, the records, then its {@link Changes}. */
@@ -46,8 +47,23 @@ public final class EntryBuilder {
     return entry;
   }
 
-  /** The entry with only some of its jobs. The numbers of the others stay used. */
+  /**
+   * The entry without jobs that have gone since. Their numbers stay used. A record that an older
+   * job now rests on is kept, as the survivor of a loss may never get the entries that follow.
+   */
   public static byte[] abridge(byte[] entry, LongPredicate isKept) {
+    if (keepsAll(entry, isKept)) {
+      return entry;
+    }
+    Changes whole = changesOf(entry);
+    if (whole.notesOrNone().stream().anyMatch(Note.BulkCall.class::isInstance)) {
+      // A redrive's new jobs take the places of its dead letters.
+      return entry;
+    }
+    LongHashSet payloads = new LongHashSet();
+    whole.statuses().stream()
+        .filter(JobRef::isLaterPayload)
+        .forEach(each -> payloads.add(each.sequence()));
     IntArrayList kept = new IntArrayList();
     int keptEnd = RECORDS_AT;
     int end = recordsEnd(entry);
@@ -55,7 +71,7 @@ public final class EntryBuilder {
     for (int offset = RECORDS_AT, length; offset < end; offset += length) {
       length = JobRecords.lengthAt(entry, offset);
       nextSequence = JobRecords.sequenceAt(entry, offset) + 1;
-      if (isKept.test(nextSequence - 1)) {
+      if (isKept.test(nextSequence - 1) || payloads.contains(nextSequence - 1)) {
         kept.addInt(offset);
         keptEnd += length;
       }
@@ -63,10 +79,20 @@ public final class EntryBuilder {
     if (keptEnd == end) {
       return entry;
     }
-    byte[] changes = CHANGES.encode(changesOf(entry).usingUp(nextSequence));
+    byte[] changes = CHANGES.encode(whole.usingUp(nextSequence));
     ByteBuffer abridged = ByteBuffer.allocate(keptEnd + changes.length).putInt(keptEnd);
     kept.forEachOrderedInt(at -> abridged.put(entry, at, JobRecords.lengthAt(entry, at)));
     return abridged.put(changes).array();
+  }
+
+  private static boolean keepsAll(byte[] entry, LongPredicate isKept) {
+    int end = recordsEnd(entry);
+    for (int at = RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
+      if (!isKept.test(JobRecords.sequenceAt(entry, at))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static int recordsEnd(byte[] entry) {
