@@ -1,12 +1,21 @@
-# The only survivor's jobs become dead letters if it led while its disk lagged
+# The only survivor's jobs become dead letters if its disk lagged
 
-**Open.** Found by reading the code, and then reproduced in the simulated world.
+**Fixed in part.** Found by reading the code, and then reproduced in the simulated world.
 
 **How it shows.** A leader with a slow disk takes a burst of jobs and crashes, and the other two disks are lost. After `accept-risk`, a job that was saved well before the burst is a salvaged dead letter, and waits for a redrive.
-Of 48 mixes of lag, burst and moment of the crash, three showed it: disks of 20 or 100 ms, 700 or 1,500 jobs, and a crash 500 ms after the burst. None did with disks of 5 ms or less.
 
-**Cause.** A leader applies entries that its own log does not have yet, and a checkpoint taken then says so (`Rows.Lead`). After a loss, `Provenance` sets aside every replica that is [ahead of its log](survivor-ahead-of-its-log.md), as followers that are filled from that log would lack jobs.
+**Cause.** After a loss, `Provenance` sets aside every replica whose store is [ahead of its log](survivor-ahead-of-its-log.md), as followers that are filled from that log would lack jobs. A store got there in two ways.
 
-No fix has been tried. It needs the design that was not taken there, in which the survivor's store is the truth.
+1. A leader applies entries that its own log does not have yet, and a checkpoint stored them.
+2. A replica that the leader's log no longer reaches fetches state, and is ahead until it has all of it.
 
-**Test.** `SlowLeaderDiskTest.soTheyDoThoughItsDiskLagged` is expected to fail. The same steps pass with a fast disk.
+**Fix of the first.** `LogFirst` holds a checkpoint's write until the node's own log has what was applied. A leader whose log is short of room applies nothing ahead of it.
+Only if the log is then stuck for room, or the replica stops, does the write go ahead as before.
+
+**Cost.** Commits wait for the leader's own disk while its log is short of room, and a checkpoint may wait a tick. Neither was measured.
+
+**A wrong guess.** The first way was taken for the whole cause. With it closed, the original test still failed for two of its four disks. A trace showed that the slow node had passed on the lead, fallen behind, and crashed in mid catch-up.
+
+**Open: the second.** Such a store is a mix of several moments, which no log describes. It needs either the design in which the survivor's store is the truth, or a second store to fetch into, with room for both.
+
+**Tests.** `SlowLeaderDiskTest.theyStillWaitIfACheckpointFellDueWhileItsLogWasStalled`. `soTheyDoThoughItsDiskLagged` is expected to fail.

@@ -28,4 +28,10 @@ public interface WalReader {
 
   /** Checkpoints are falling behind, and proposals will soon wait for them. */
   boolean isFillingUp();
+
+  /** Whether an entry that is appended now may find no room. */
+  boolean isShortOfSpace();
+
+  /** Entries wait for room, which it may take a checkpoint to make. */
+  boolean isStuck();
 }

@@ -17,6 +17,7 @@ import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.checkpoint.Checkpointer;
+import io.tidewater.log.store.checkpoint.LogFirst;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.platform.Activity;
@@ -57,6 +58,7 @@ final class Replica implements StateMachine {
   private final ShardStore store;
   private final Context context;
   private final Platform platform;
+  private final LogFirst logFirst;
   private final Checkpointer checkpointer;
   private final Provenance provenance;
   private final CatchUp catchUp;
@@ -75,7 +77,8 @@ final class Replica implements StateMachine {
     this.store = store;
     this.context = context;
     platform = context.platform();
-    checkpointer = new Checkpointer(store, group);
+    logFirst = new LogFirst(group, store.storage().wal(), provenance::recordLead);
+    checkpointer = new Checkpointer(store, group, logFirst);
     catchUp =
         new CatchUp(
             shard,
@@ -116,7 +119,7 @@ final class Replica implements StateMachine {
 
   @Override
   public boolean appliesUnwritten() {
-    return true;
+    return !store.storage().wal().isShortOfSpace();
   }
 
   @Override
@@ -258,6 +261,7 @@ final class Replica implements StateMachine {
 
   void tick() {
     store.follow(topology().map());
+    logFirst.flush();
     checkpointer.tick();
     repair.tick();
     Changes.Range range = store.range();
@@ -309,6 +313,7 @@ final class Replica implements StateMachine {
   void stop(Runnable whenIdle) {
     stoppedLeading();
     pending.redirectAll();
+    logFirst.stop();
     checkpointer.stop(whenIdle);
   }
 

@@ -55,6 +55,24 @@ class SlowLeaderDiskTest {
     cluster.host(1).drive().setLatencyMicros(diskMicros);
     cluster.enqueueAtOnce(PREFIX, 1_500);
     cluster.world.runFor(500);
+    return firstJobAfterTheOtherDisksAreLost(cluster);
+  }
+
+  @Test
+  void theyStillWaitIfACheckpointFellDueWhileItsLogWasStalled() {
+    LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
+    cluster.enqueue("first");
+    cluster.enqueueBacklog(PREFIX, 1_000);
+    cluster.world.runFor(5_000);
+    cluster.cancel(PREFIX + 0);
+    cluster.host(1).drive().setLatencyMicros(200_000_000);
+    cluster.enqueue("last");
+    cluster.host(1).drive().setLatencyMicros(300);
+    cluster.world.runFor(4_000);
+    assertThat(firstJobAfterTheOtherDisksAreLost(cluster)).isEqualTo(JobView.State.WAITING);
+  }
+
+  private static JobView.State firstJobAfterTheOtherDisksAreLost(LogCluster cluster) {
     cluster.hosts.forEach(Host::crash);
     cluster.host(1).drive().setLatencyMicros(300);
     cluster.hosts.subList(1, 3).forEach(host -> host.drive().wipe());

@@ -67,6 +67,7 @@ public final class Ring implements WalReader, WalSegments {
   private int pinnedFiles;
   private int idleFiles;
   private volatile boolean fillingUp;
+  private boolean stuck;
 
   Ring(Disk disk, long bytesMax) {
     if (bytesMax < BYTES_MIN) {
@@ -378,6 +379,7 @@ public final class Ring implements WalReader, WalSegments {
   }
 
   /** What is left is for outcomes and for Raft's own records. */
+  @Override
   public boolean isShortOfSpace() {
     return freeSegments() <= Math.clamp(usableFiles / 4, 1, OUTCOME_FILES_MAX);
   }
@@ -447,5 +449,14 @@ public final class Ring implements WalReader, WalSegments {
 
   private int count(Predicate<Segment> test) {
     return (int) segments.values().stream().filter(test).count();
+  }
+
+  @Override
+  public boolean isStuck() {
+    return stuck;
+  }
+
+  void setStuck(boolean isStuck) {
+    stuck = isStuck;
   }
 }

@@ -52,6 +52,7 @@ public final class Wal {
   private int writesUnderWay;
   private boolean oneAtATime;
   private boolean starved;
+  private boolean retrying;
   private long backlogBytes;
   private long busySinceMillis;
   private long lastWriteMillis;
@@ -221,12 +222,14 @@ public final class Wal {
     mayHaveWork = false;
     if (!batcher.hasWork()) {
       starved = false;
+      ring.setStuck(false);
       return;
     }
     // A segment whose first write failed would be left with its last lap's header.
     Batch batch = batcher.next(Segment.sequenceOf(durableEnd) == Segment.sequenceOf(writtenEnd));
     boolean wasStarved = starved;
     starved = writesUnderWay == 0 && batch.records().isEmpty() && batcher.hasUnwritten();
+    ring.setStuck(starved || retrying);
     if (!batch.records().isEmpty()) {
       write(batch);
     } else if (starved && !wasStarved) {
@@ -358,6 +361,7 @@ public final class Wal {
   private void finished(int bytes, boolean failed) {
     writesUnderWay--;
     oneAtATime = failed;
+    retrying = failed;
     bytesUnderWay -= bytes;
     lastWriteMillis = time.millis() - busySinceMillis;
     busySinceMillis = time.millis();

@@ -81,6 +81,7 @@ public final class Provenance {
       return false;
     }
     runAheadTo(page.newestIndex());
+    recordLead();
     check();
     return !group.hasDiverged();
   }
@@ -92,6 +93,10 @@ public final class Provenance {
         before == null
             ? new Lead(group.epoch(), index)
             : new Lead(before.epoch(), Math.max(before.index(), index));
+  }
+
+  /** That state is going to disk without its log. */
+  public void recordLead() {
     store.setLead(lead);
   }
 

@@ -102,6 +102,14 @@ final class CheckpointWriter {
     return shardRow;
   }
 
+  /** The store may have got ahead of its log since the plan was made. */
+  void record(Rows.@Nullable Lead lead) {
+    if (lead != null && !lead.equals(shardRow.lead())) {
+      shardRow = shardRow.with(lead);
+      changes.add(index.put(shardRow));
+    }
+  }
+
   CheckpointWriter prepare() throws IOException {
     if (plan.links() != null && !plan.links().make()) {
       throw new CannotLinkException();

@@ -43,6 +43,7 @@ public final class Checkpointer {
 
   private final ShardStore store;
   private final Group group;
+  private final LogFirst logFirst;
   private final Platform platform;
   private final ReadGate deletions;
   private final Trimmer trimmer;
@@ -63,7 +64,8 @@ public final class Checkpointer {
   private @Nullable Runnable retry;
   private @Nullable Runnable afterStop;
 
-  public Checkpointer(ShardStore store, Group group) {
+  public Checkpointer(ShardStore store, Group group, LogFirst logFirst) {
+    this.logFirst = logFirst;
     this.store = store;
     this.group = group;
     platform = store.storage().platform();
@@ -304,8 +306,11 @@ public final class Checkpointer {
             written ->
                 store
                     .finished()
-                    .afterWritten(
-                        () -> commit(written, () -> adopt(adoption, written, installing))),
+                    .afterWritten(() ->
+                        logFirst.execute(() -> {
+                          written.record(store.lead());
+                          commit(written, () -> adopt(adoption, written, installing));
+                        })),
             failure -> {
               if (!(failure instanceof CheckpointWriter.CannotLinkException)) {
                 noteFull(failure);

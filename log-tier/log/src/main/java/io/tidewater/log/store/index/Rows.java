@@ -60,6 +60,23 @@ public final class Rows {
           notes);
     }
 
+    public Shard with(Lead ahead) {
+      return new Shard(
+          format,
+          checkpoint,
+          coldBelow,
+          nextFile,
+          nextLane,
+          range,
+          holders,
+          marks,
+          fileSum,
+          outcomes,
+          fences,
+          ahead,
+          notes);
+    }
+
     public Shard withFileSum(long sum) {
       return new Shard(
           format,
