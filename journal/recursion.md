@@ -16,7 +16,7 @@ So the stack grew with the number of such lanes. The first guess, one lane with 
 | Cycle | Depth |
 |---|---|
 | Listing a shard's open leases | One level for 4,096 in memory. It now goes on in a later turn |
-| A node that mends its index and starts again | One level for each damaged block, each of which reopens the index. Left as it is |
+| A node that mends its index and starts again | One level for each damaged block, each of which reopens the index. It is now a loop |
 | The chaos rig's search for an order of one ID's calls | One level a call. Left as it is |
 | Pipelined HTTP requests | Already a loop behind a flag |
 | The Java client's and the gateway's paging | Futures complete from a queue, never within the call |

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ public final class Server implements AutoCloseable {
     this.security = security;
     this.disk = disk;
     this.clocks = clocks;
-    this.life = recover();
+    this.life = recover(null, List.of());
   }
 
   /** Returns once the node has recovered its disk and listens. It may not be ready yet. */
@@ -46,7 +47,7 @@ public final class Server implements AutoCloseable {
   }
 
   static Server start(ServerConfig config, Supplier<Clock> clocks) throws IOException {
-    // This comes first, as it finds the folder from which the TLS library can run.
+    
     DataDirectory disk = DataDirectory.lock(config.data());
     try {
       Security security = new Security(config.tlsFolder(), config.tokensFile());
@@ -59,24 +60,29 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private Life recover() throws IOException {
-    try {
-      return new Life(config, disk, security, clocks.get(), List.of());
-    } catch (IOException | RuntimeException e) {
-      DamagedIndexException damage = DamagedIndexException.behind(e);
-      if (damage == null) {
-        throw e;
+  private Life recover(@Nullable DamagedIndexException found, List<Standing> standings)
+      throws IOException {
+    DamagedIndexException damage = found;
+    while (damage == null || mend(damage)) {
+      try {
+        return new Life(config, disk, security, clocks.get(), List.of());
+      } catch (IOException | RuntimeException e) {
+        damage = DamagedIndexException.behind(e);
+        if (damage == null) {
+          throw e;
+        }
       }
-      return startAfter(damage, List.of());
     }
+    return startEmpty(damage, standings);
   }
 
-  private Life startAfter(DamagedIndexException damage, List<Standing> standings)
-      throws IOException {
+  private boolean mend(DamagedIndexException damage) throws IOException {
     // A disk that does not keep what is mended would otherwise hold the node in a loop.
-    if (mended.add(String.valueOf(damage.getMessage())) && disk.mendIndex(damage)) {
-      return recover();
-    }
+    return mended.add(String.valueOf(damage.getMessage())) && disk.mendIndex(damage);
+  }
+
+  private Life startEmpty(DamagedIndexException damage, List<Standing> standings)
+      throws IOException {
     LOG.error(
         "Moving this node's replicas to {}, where they stay until their jobs are safe: {}",
         config.data().resolve(SetAside.ALL),
@@ -114,7 +120,7 @@ public final class Server implements AutoCloseable {
         throw e;
       }
       life.close();
-      life = startAfter(damage, DivergedException.standingsIn(e));
+      life = recover(damage, DivergedException.standingsIn(e));
       return false;
     }
   }
