@@ -84,8 +84,20 @@ final class Rounds implements IoHandler {
     }
   }
 
+  /** Netty would end the thread in silence, and leave its sockets and its guest unserved. */
   @Override
   public int run(IoHandlerContext tasks) {
+    try {
+      return round(tasks);
+    } catch (RuntimeException | Error e) {
+      WORKING.set(null);
+      Uncaught.report(e);
+      LockSupport.parkNanos(WAIT_NANOS_MAX);
+      return 0;
+    }
+  }
+
+  private int round(IoHandlerContext tasks) {
     wait.tasks = tasks;
     int events = 0;
     long earlyNanos = nextBeatNanos - System.nanoTime();

@@ -9,6 +9,7 @@ import io.tidewater.gateway.http.LoopsInUse;
 import io.tidewater.gateway.http.OriginGuard;
 import io.tidewater.gateway.metrics.Metrics;
 import io.tidewater.transport.Transport;
+import io.tidewater.transport.Uncaught;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP port. It starts without a cluster, and connects when first asked to. */
 public final class Gateway implements AutoCloseable {
@@ -63,17 +63,13 @@ public final class Gateway implements AutoCloseable {
       close();
       throw e;
     }
-    var _ =
-        transport
-            .group()
-            .scheduleWithFixedDelay(
-                () -> {
-                  clusters.closeClientsOfRemovedTokens();
-                  clusters.giveUpIfCutOff();
-                },
-                0,
-                CHECK_MILLIS,
-                TimeUnit.MILLISECONDS);
+    Uncaught.repeat(
+        transport.group(),
+        CHECK_MILLIS,
+        () -> {
+          clusters.closeClientsOfRemovedTokens();
+          clusters.giveUpIfCutOff();
+        });
   }
 
   /**

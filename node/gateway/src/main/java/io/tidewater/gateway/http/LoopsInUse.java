@@ -3,6 +3,7 @@ package io.tidewater.gateway.http;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.tidewater.transport.Transport;
+import io.tidewater.transport.Uncaught;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
@@ -43,13 +44,10 @@ public final class LoopsInUse {
   }
 
   public void startReviews() {
-    var _ =
-        transport
-            .threads()
-            .getFirst()
-            .loop()
-            .scheduleWithFixedDelay(
-                () -> review(System.nanoTime()), REVIEW_NANOS, REVIEW_NANOS, TimeUnit.NANOSECONDS);
+    Uncaught.repeat(
+        transport.threads().getFirst().loop(),
+        REVIEW_NANOS / 1_000_000,
+        () -> review(System.nanoTime()));
   }
 
   /** Its {@code next} is always one that is in use. */

@@ -3,6 +3,7 @@ package io.tidewater.gateway.http;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import io.tidewater.transport.Uncaught;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +40,7 @@ final class Stalls implements AutoCloseable {
   }
 
   void start() {
-    var _ = ticker.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    Uncaught.repeat(ticker, TICK_MILLIS, this::tick);
   }
 
   long nowNanos() {
