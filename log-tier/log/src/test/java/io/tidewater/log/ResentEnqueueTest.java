@@ -62,6 +62,19 @@ class ResentEnqueueTest {
   }
 
   @Test
+  void noSenderCanPassForTheShardsOwnRecords() {
+    long inAYear = cluster.host(1).wallMillis() + 365 * 86_400_000L;
+    for (long sender = Long.MIN_VALUE; sender <= Long.MIN_VALUE + 18; sender++) {
+      assertThat(passOn(20, new Origin(sender, inAYear, inAYear, NOTHING), 1))
+          .isEqualTo(EnqueueResult.Status.INVALID);
+      assertThat(passOn(sender, new Origin(9, 1, 1, NOTHING), 1))
+          .isEqualTo(EnqueueResult.Status.INVALID);
+    }
+    assertThat(requireNonNull(cluster.host(1).program().leader).store().notes().passedMillis())
+        .isZero();
+  }
+
+  @Test
   void aCrowdOfNewClientsIsServedInBoundedMemoryAndNoResendDoublesAJob() {
     assertThat(crowd(3_000, NOTHING)).containsOnly(EnqueueResult.Status.SAVED);
     assertThat(marks()).isLessThan(1_100);

@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.resend.FormatFourMarks;
 import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
@@ -29,6 +30,9 @@ final class Resends {
   private static final EnqueueResult GIVEN_UP =
       EnqueueResult.failed(Status.INVALID, "its sender has gone on past this serial");
 
+  private static final EnqueueResult RESERVED =
+      EnqueueResult.failed(Status.INVALID, "the sender's number must be random");
+
   private static final EnqueueResult DUPLICATE_OF_ITS_KIND = EnqueueResult.duplicateOf("", "");
 
   private static final EnqueueResult MAY_BE_UNMARKED =
@@ -56,6 +60,9 @@ final class Resends {
   @Nullable EnqueueResult recognise(Enqueue request, int i) {
     long serial = request.serials()[i];
     Origin origin = originOf(request, i);
+    if (isReserved(request.sender()) || (origin != null && isReserved(origin.sender()))) {
+      return RESERVED;
+    }
     EnqueueResult earlier = marks.answerTo(request.sender(), serial);
     if (earlier == null && origin != null) {
       earlier = marks.answerTo(origin.sender(), origin.serial());
@@ -114,6 +121,10 @@ final class Resends {
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
     }
+  }
+
+  private static boolean isReserved(long sender) {
+    return sender == UNMARKED || FormatFourMarks.standsForNotes(sender);
   }
 
   private boolean hasRoomFor(long sender, int timesTheCount) {

@@ -31,7 +31,11 @@ public final class FormatFourMarks {
   }
 
   static boolean standsForNotes(Mark mark) {
-    return mark.sender() >= FIRST_OF_RING && mark.sender() <= TIME_PASSED;
+    return standsForNotes(mark.sender());
+  }
+
+  public static boolean standsForNotes(long sender) {
+    return sender >= FIRST_OF_RING && sender <= TIME_PASSED;
   }
 
   List<Note> read(Mark mark, long nowMillis) {
