@@ -75,7 +75,8 @@ final class CronTicks implements Ticks {
     namesHours = !hours.equals("*") && !hours.equals("*/1") && !hours.equals("0-23");
     // The library reads SUN as 7, which can only end a range.
     String days = fields[fields.length - 1];
-    fields[fields.length - 1] = days.replaceAll("(?i)SUN-SUN", "0").replaceAll("(?i)SUN-", "0-");
+    fields[fields.length - 1] =
+        days.replaceAll("(?i)SUN-SUN(/[1-7])?", "0").replaceAll("(?i)SUN-", "0-");
     try {
       times =
           ExecutionTime.forCron(

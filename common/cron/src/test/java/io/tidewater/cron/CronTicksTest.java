@@ -62,6 +62,7 @@ final class CronTicksTest {
     assertTicksAre(
         "0 9 * * FRI,sun-tue", at -> at.getHour() == 9 && List.of(5, 7, 1, 2).contains(dayOf(at)));
     assertTicksAre("0 9 * * SUN-SUN", at -> at.getHour() == 9 && dayOf(at) == 7);
+    assertTicksAre("0 9 * * SUN-SUN/2", at -> at.getHour() == 9 && dayOf(at) == 7);
     assertTicksAre("@weekly", at -> at.getHour() == 0 && dayOf(at) == 7);
     assertTicksAre(
         "0 0 13 * 5", at -> at.getHour() == 0 && (at.getDayOfMonth() == 13 || dayOf(at) == 5));

@@ -62,6 +62,10 @@ public final class Units {
     if (spans.matches("p(?=.*[dhms]$)(\\d{1,9}d)?(t(\\d{1,9}h)?(\\d+m)?(\\d+(\\.\\d+)?s)?)?")) {
       return Duration.parse(spans);
     }
+    // Elsewhere that means months, and a time to keep jobs for must not be read too short.
+    if (text.matches(" *[\\d.]+ ?M *")) {
+      throw notDuration(text);
+    }
     BigDecimal millis = BigDecimal.ZERO;
     int end = 0;
     for (Matcher span = SPAN.matcher(spans); span.find(); end = span.end()) {

@@ -37,7 +37,18 @@ class UnitsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "30", "-5s", "1,5h", "1h30", "5 months", "p", "pt", "99999999999999999999d"})
+      strings = {
+        "",
+        "30",
+        "-5s",
+        "1,5h",
+        "1h30",
+        "5 months",
+        "6M",
+        "p",
+        "pt",
+        "99999999999999999999d"
+      })
   void refusesWhatItWouldHaveToGuess(String text) {
     assertThatThrownBy(() -> Units.duration(text)).hasMessageContaining("'" + text + "'");
   }
