@@ -21,22 +21,25 @@ class BullMqExportTest {
         { id: 'overdue', repeatJobKey: 'k', attemptsMade: 0, score: 4096 },
         { id: 'waiting', repeatJobKey: 'k', attemptsMade: 0, score: null },
       ];
-      class Queue { getJobs() { return jobs; } toKey() {} close() {} }
+      class Queue {  getJobs() { return jobs; } toKey() {} close() {} }
       class Redis { zscore(_, id) { return jobs.find((job) => job.id === id).score; } quit() {} }
       """;
 
   @Test
-  void onlyASchedulersNextTickIsLeftOut(@TempDir Path folder) throws Exception {
+  void idsNameTheirQueueAndOnlyASchedulersNextTickIsLeftOut(@TempDir Path folder) throws Exception {
     String page = Files.readString(Path.of("../../docs/migrating.md"));
     int start = page.indexOf("// node export.mjs");
     String script = page.substring(start, page.indexOf("```", start));
     Path file = folder.resolve("export.mjs");
     Files.writeString(file, BULLMQ + script.replaceAll("(?m)^import .*", ""));
 
-    Process node = new ProcessBuilder("node", file.toString()).redirectErrorStream(true).start();
+    Process node =
+        new ProcessBuilder("node", file.toString(), "slow", "mail")
+            .redirectErrorStream(true)
+            .start();
     try (var output = node.inputReader()) {
       List<String> ids =
-          output.lines().map(line -> line.replaceAll(".*bullmq-(\\w+).*", "$1")).toList();
+          output.lines().map(line -> line.replaceAll(".*bullmq:slow:(\\w+).*", "$1")).toList();
       assertThat(ids).containsExactly("plain", "retry", "snoozed", "overdue", "waiting");
     }
     assertThat(node.waitFor()).isZero();
