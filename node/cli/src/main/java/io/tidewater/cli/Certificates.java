@@ -1,14 +1,14 @@
 package io.tidewater.cli;
 
 import io.netty.util.NetUtil;
+import io.tidewater.server.security.SecretFiles;
 import io.tidewater.server.security.Tls;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -90,7 +90,8 @@ final class Certificates {
   }
 
   static Certificates openOrCreate(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve(Tls.AUTHORITY))) {
+    if (!Files.exists(folder.resolve(Tls.AUTHORITY))
+        && !Files.exists(folder.resolve(AUTHORITY_KEY))) {
       KeyPair keys = newKeys();
       X500Name name =
           new X500Name("CN=Tidewater authority " + Long.toHexString(new SecureRandom().nextLong()));
@@ -205,18 +206,20 @@ final class Certificates {
   }
 
   private static void writeKey(Path file, PrivateKey key) throws IOException {
-    Files.deleteIfExists(file);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    write(file, new JcaPKCS8Generator(key, null));
+    SecretFiles.write(file, pemOf(new JcaPKCS8Generator(key, null)));
   }
 
   static void write(Path file, Object... contents) throws IOException {
-    try (Writer text = Files.newBufferedWriter(file);
-        JcaPEMWriter pem = new JcaPEMWriter(text)) {
+    Files.writeString(file, pemOf(contents));
+  }
+
+  private static String pemOf(Object... contents) throws IOException {
+    var text = new StringWriter();
+    try (JcaPEMWriter pem = new JcaPEMWriter(text)) {
       for (Object content : contents) {
         pem.writeObject(content);
       }
     }
+    return text.toString();
   }
 }

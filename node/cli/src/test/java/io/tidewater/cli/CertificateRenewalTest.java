@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -141,6 +142,27 @@ class CertificateRenewalTest {
     Tls tls = Objects.requireNonNull(new Security(node, null).tls());
 
     assertThat(shakeHands(tls.nativePort(), tls.dialling()).daysShown()).isEqualTo(7);
+  }
+
+  @Test
+  void aRenewalKeepsWhoMayReadTheKey() throws IOException {
+    Path key = issue("ours", "a", 10).resolve(Tls.KEY);
+    var shared = PosixFilePermissions.fromString("rw-r-----");
+    Files.setPosixFilePermissions(key, shared);
+
+    issue("ours", "a", 100);
+    assertThat(Files.getPosixFilePermissions(key)).isEqualTo(shared);
+  }
+
+  @Test
+  void anAuthoritysKeyIsKeptThoughItsCertificateHasBeenMoved() throws IOException {
+    issue("ours", "a", 10);
+    Path key = folder.resolve("ours").resolve(Certificates.AUTHORITY_KEY);
+    String before = Files.readString(key);
+    Files.delete(key.resolveSibling(Tls.AUTHORITY));
+
+    assertThatThrownBy(() -> issue("ours", "b", 10)).hasMessageContaining(Tls.AUTHORITY);
+    assertThat(key).hasContent(before);
   }
 
   @Test

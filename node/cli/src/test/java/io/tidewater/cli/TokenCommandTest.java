@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.server.security.TokenFile;
@@ -32,6 +33,17 @@ class TokenCommandTest {
     runAtOnce(link, List.of("remove"), "a");
     assertThat(namesIn(file)).isEmpty();
     assertThat(link).isSymbolicLink();
+  }
+
+  @Test
+  void anEditKeepsWhoMayReadTheFile(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("tokens.json");
+    runAtOnce(file, List.of("add", "--work=mail"), "a");
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(fromString("rw-------"));
+    Files.setPosixFilePermissions(file, fromString("rw-r-----"));
+
+    runAtOnce(file, List.of("remove"), "a");
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(fromString("rw-r-----"));
   }
 
   private static List<String> namesIn(Path file) throws IOException {

@@ -47,7 +47,7 @@ public final class Server implements AutoCloseable {
   }
 
   static Server start(ServerConfig config, Supplier<Clock> clocks) throws IOException {
-    
+
     DataDirectory disk = DataDirectory.lock(config.data());
     try {
       Security security = new Security(config.tlsFolder(), config.tokensFile());

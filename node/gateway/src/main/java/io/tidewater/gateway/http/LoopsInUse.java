@@ -5,7 +5,6 @@ import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.tidewater.transport.Transport;
 import io.tidewater.transport.Uncaught;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.StreamSupport;
 

@@ -9,13 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -153,7 +151,7 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
   public static void edit(Path given, Edit edit) throws IOException {
     Path file = Files.isSymbolicLink(given) ? given.toRealPath() : given;
     // The file itself is replaced, and a lock on it would stay with the old one.
-    Path lock = createFolderOf(file).resolve("." + file.getFileName() + ".lock");
+    Path lock = SecretFiles.createFolderOf(file).resolve("." + file.getFileName() + ".lock");
     try (var channel =
             FileChannel.open(
                 lock,
@@ -166,20 +164,8 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
     }
   }
 
-  /** Replaces the file atomically and durably, readable by its owner alone. */
   public void write(Path file) throws IOException {
-    Path folder = createFolderOf(file);
-    Path draft = Files.createTempFile(folder, "tokens", null);
-    Files.writeString(draft, JSON.writeValueAsString(this) + "\n", StandardOpenOption.SYNC);
-    copyOwner(file, draft);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    try (var entries = FileChannel.open(folder)) {
-      entries.force(true);
-    }
-  }
-
-  private static Path createFolderOf(Path file) throws IOException {
-    return Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    SecretFiles.write(file, JSON.writeValueAsString(this) + "\n");
   }
 
   private static void copyOwner(Path from, Path to) throws IOException {
