@@ -9,6 +9,8 @@ import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.RestoreLimits;
+import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -100,9 +102,7 @@ public final class Backups {
 
     Summary all = export(Operation.EXPORT, new Summary(0, 0), out, progress);
     // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
-    if (map.hasFormat(5)) {
-      all = export(Operation.EXPORT_FINISHED, all, out, progress);
-    }
+    all = export(Operation.EXPORT_FINISHED, all, out, progress);
     BackupFile.write(out, new BackupFile.End(all.jobs()));
     return all;
   }
@@ -191,18 +191,14 @@ public final class Backups {
           jobs -> {
             settings.checkSpares(jobs);
             String digest = digestSoFar(in);
-            if (done.covers(digest)) {
-              long since = done.coveredSinceMillis();
-              engine.await(() -> engine.call(core -> restores.save(jobs, since)));
-            } else {
-
-              // Settings come first, so that no job runs outside its limits. A merge that goes on
-              // from a later part leaves them as they have been set since.
-              if (done.isAtStart()) {
-                settings.setLimitsAndPolicies();
-              }
-              engine.await(() -> engine.call(core -> restores.save(jobs, null)));
+            Long since = done.covers(digest) ? Long.valueOf(done.coveredSinceMillis()) : null;
+            // Settings come first, so that no job runs outside its limits. A merge that goes on
+            // from a later part leaves them as they have been set since.
+            if (since == null && done.isAtStart()) {
+              settings.setLimitsAndPolicies();
             }
+            var part = new ShardRequest.Restore.Part(done.nameOfPart(digest), merge);
+            engine.await(() -> engine.call(core -> restores.save(jobs, since, part)));
             done.reached(digest);
             restored[0] += jobs.size();
             progress.accept(restored[0]);
@@ -265,7 +261,14 @@ public final class Backups {
     long count = 0;
     BackupFile.Part part = BackupFile.read(in);
     for (; part instanceof BackupFile.Jobs jobs; part = BackupFile.read(in)) {
-      visitor.visit(jobs.jobs().stream().map(BackupFile.Kept::toView).toList());
+      List<JobView> views = jobs.jobs().stream().map(BackupFile.Kept::toView).toList();
+      for (JobView view : views) {
+        String problem = RestoreLimits.problemOf(view);
+        if (problem != null) {
+          throw refusal("a job of queue " + view.job().queue() + ": " + problem);
+        }
+      }
+      visitor.visit(views);
       count += jobs.jobs().size();
     }
     if (!part.equals(new BackupFile.End(count))) {

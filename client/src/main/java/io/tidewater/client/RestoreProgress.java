@@ -3,18 +3,26 @@ package io.tidewater.client;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far an unfinished restore has got, so that a merge can finish it without bringing back the
  * jobs that have run since. The cluster keeps that in the labels of a policy until the restore
- * ends. A place in a backup is known by the digest of all bytes before it.
+ * ends. A place in a backup is known by the digest of all bytes before it. The shards note what
+ * they have had of the parts after that place.
  */
 final class RestoreProgress {
   private static final String QUEUE = PolicyChange.RESTORE_QUEUE;
   private static final long SAVE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A shard keeps notes of only so many parts. */
+  private static final int SAVE_EVERY_PARTS = 16;
 
   /** Two backups of one cluster can begin alike, and that shows only after parts were skipped. */
   static final class OtherBackupException extends IOException {
@@ -29,6 +37,9 @@ final class RestoreProgress {
   private final String source;
   private final Map<String, String> earlier;
   private final long startedAtMillis;
+
+  /** Random, so that a shard's notes of one restore mean nothing to the next. */
+  private @Nullable String name;
 
   private long partsToSkip;
   private long parts;
@@ -45,6 +56,7 @@ final class RestoreProgress {
     }
 
     earlier = Objects.requireNonNullElse(admin.policy(QUEUE, source).own().labels(), Map.of());
+    name = earlier.get("name");
     startedAtMillis = admin.stats(false).timeMillis();
   }
 
@@ -65,6 +77,17 @@ final class RestoreProgress {
     return parts < partsToSkip;
   }
 
+  /** For the next part, which ends with this digest. */
+  long nameOfPart(String digest) {
+    String own = name;
+    if (own == null) {
+      own = Long.toString(new SecureRandom().nextLong());
+      name = own;
+      store(earlier);
+    }
+    return Long.parseLong(own) ^ HexFormat.fromHexDigitsToLong(digest, 0, 2 * Long.BYTES);
+  }
+
   boolean isAtStart() {
     return parts == 0;
   }
@@ -73,7 +96,7 @@ final class RestoreProgress {
   void reached(String digest) {
     firstDigest = parts++ == 0 ? digest : firstDigest;
     lastDigest = digest;
-    if (System.nanoTime() - savedAtNanos >= SAVE_EVERY_NANOS) {
+    if (parts % SAVE_EVERY_PARTS == 0 || System.nanoTime() - savedAtNanos >= SAVE_EVERY_NANOS) {
       save();
     }
   }
@@ -90,9 +113,15 @@ final class RestoreProgress {
               lastDigest,
               "since",
               Long.toString(startedAtMillis));
-      admin.changePolicy(QUEUE, source, PolicyChange.restoring(Policy.EMPTY.withLabels(labels)));
+      store(labels);
       savedAtNanos = System.nanoTime();
     }
+  }
+
+  private void store(Map<String, String> place) {
+    Map<String, String> labels = new HashMap<>(place);
+    labels.put("name", Objects.requireNonNull(name));
+    admin.changePolicy(QUEUE, source, PolicyChange.restoring(Policy.EMPTY.withLabels(labels)));
   }
 
   /** The backup has no more parts. */

@@ -3,6 +3,7 @@ package io.tidewater.client;
 import static io.tidewater.client.Backups.refusal;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
@@ -52,6 +53,7 @@ final class RestoredSettings {
   void check() {
     policies.forEach(this::checkValid);
     checkRoomForPolicies();
+    checkDefinitions();
     if (merge) {
       policies.keySet().forEach(this::checkSparesOwnJobs);
     }
@@ -82,6 +84,28 @@ final class RestoredSettings {
       throw refusal(
           "the cluster's policies and the backup's would take %d bytes of at most %d; delete some"
               .formatted(bytes, PolicyChange.POLICY_BYTES_MAX));
+    }
+  }
+
+  private void checkDefinitions() {
+    Map<String, Limit> limits = new HashMap<>(map.defined().limits());
+    limits.putAll(toSet(backup.limits(), limits));
+    Map<String, Schedule> schedules = new HashMap<>(admin.schedules());
+    toSet(backup.schedules(), schedules)
+        .forEach((name, schedule) -> {
+          String problem = schedule.check();
+          if (problem != null) {
+            throw refusal("the schedule " + name + ": " + problem);
+          }
+          schedules.put(name, schedule);
+        });
+    long now = admin.stats(false).timeMillis();
+    Map<String, Definitions.Scheduled> dated = new HashMap<>();
+    schedules.forEach(
+        (name, schedule) -> dated.put(name, new Definitions.Scheduled(schedule, now)));
+    String problem = new Definitions(limits, dated).checkSize();
+    if (problem != null) {
+      throw refusal("the cluster's schedules and limits do not fit with the backup's: " + problem);
     }
   }
 

@@ -2,9 +2,9 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.ShardRequest.Restore.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ public final class Restores {
 
   private record Numbered(long serial, JobView view) {}
 
-  private record Batch(long floor, @Nullable Long purgedSinceMillis) {}
+  private record Batch(long floor, @Nullable Long purgedSinceMillis, @Nullable Part part) {}
 
   private final ShardCalls shards;
   private final Supplier<CompletableFuture<Topology>> topology;
@@ -39,8 +39,9 @@ public final class Restores {
    *
    * @param purgedSinceMillis as in {@link ShardRequest.Restore}
    */
-  public CompletableFuture<Boolean> save(List<JobView> jobs, @Nullable Long purgedSinceMillis) {
-    Batch batch = new Batch(lastSerial + 1, purgedSinceMillis);
+  public CompletableFuture<Boolean> save(
+      List<JobView> jobs, @Nullable Long purgedSinceMillis, @Nullable Part part) {
+    Batch batch = new Batch(lastSerial + 1, purgedSinceMillis, part);
     List<Numbered> numbered = new ArrayList<>();
     jobs.forEach(job -> numbered.add(new Numbered(++lastSerial, job)));
     return send(numbered, batch)
@@ -59,10 +60,6 @@ public final class Restores {
     return topology
         .get()
         .thenCompose(map -> {
-          String lack = map.lacksFormat("order_key");
-          if (lack != null && jobs.stream().anyMatch(job -> OrderedId.isOne(job.view.job().id()))) {
-            return CompletableFuture.failedFuture(new Failure(Failure.INVALID, lack, false));
-          }
           Map<Integer, List<Numbered>> byShard = new HashMap<>();
           for (Numbered job : jobs) {
             ClusterMap.Shard owner = map.shardOf(job.view.key().hash());
@@ -93,7 +90,14 @@ public final class Restores {
             views.get(0).key().hash(),
             (request, shard) ->
                 new ShardRequest.Restore(
-                    request, shard, sender, batch.floor, serials, views, batch.purgedSinceMillis))
+                    request,
+                    shard,
+                    sender,
+                    batch.floor,
+                    serials,
+                    views,
+                    batch.purgedSinceMillis,
+                    batch.part))
         .thenCompose(page -> send(jobs.subList(page.count(), jobs.size()), batch));
   }
 }

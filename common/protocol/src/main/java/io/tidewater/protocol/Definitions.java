@@ -1,13 +1,23 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Codec;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The shared limits and the schedules, by name. */
 public record Definitions(Map<String, Limit> limits, Map<String, Scheduled> schedules) {
   public static final Definitions NONE = new Definitions(Map.of(), Map.of());
+
+  /** They travel in one frame with the policies. */
+  private static final int BYTES_MAX = 512 << 10;
+
+  /** A shard writes down how far it has got with each whenever one ticks. */
+  private static final int SCHEDULES_MAX = 2_000;
+
+  private static final Codec<Definitions> CODEC = Codec.of(Definitions.class);
 
   /** A schedule, whose ticks count from after {@code sinceMillis}. */
   public record Scheduled(Schedule schedule, long sinceMillis) {}
@@ -49,5 +59,16 @@ public record Definitions(Map<String, Limit> limits, Map<String, Scheduled> sche
 
   public Definitions withoutSchedules() {
     return new Definitions(limits, Map.of());
+  }
+
+  /** Why a cluster cannot have all of these, or null. */
+  public @Nullable String checkSize() {
+    return schedules.size() > SCHEDULES_MAX || CODEC.encode(this).length > BYTES_MAX
+        ? "there may be "
+            + SCHEDULES_MAX
+            + " schedules, and "
+            + BYTES_MAX
+            + " bytes of schedules and limits"
+        : null;
   }
 }

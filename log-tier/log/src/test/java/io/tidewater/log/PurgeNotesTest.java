@@ -28,7 +28,8 @@ class PurgeNotesTest {
       long[] own = {++serial};
       cluster.ask(
           job.job().id(),
-          shard -> new ShardRequest.Restore(1, shard, 9, own[0], own, List.of(job), sinceMillis));
+          shard ->
+              new ShardRequest.Restore(1, shard, 9, own[0], own, List.of(job), sinceMillis, null));
     }
   }
 

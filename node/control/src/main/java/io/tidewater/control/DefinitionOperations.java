@@ -14,21 +14,12 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest.PutLimit;
 import io.tidewater.protocol.message.ControlRequest.PutSchedule;
 import io.tidewater.protocol.message.Refusal.Rejected;
-import io.tidewater.protocol.wire.Codec;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the control group's leader makes of requests about shared limits and schedules. */
 final class DefinitionOperations {
-  /** They travel in one frame with the policies. */
-  private static final int BYTES_MAX = 512 << 10;
-
-  /** A shard writes down how far it has got with each whenever one ticks. */
-  private static final int SCHEDULES_MAX = 2_000;
-
-  private static final Codec<Definitions> CODEC = Codec.of(Definitions.class);
-
   private DefinitionOperations() {}
 
   static @Nullable String check(PutLimit request) {
@@ -114,15 +105,9 @@ final class DefinitionOperations {
       return null;
     }
 
-    if (after.schedules().size() > SCHEDULES_MAX || CODEC.encode(after).length > BYTES_MAX) {
-      return new Rejected(
-          requestId,
-          "too_many_definitions",
-          "there may be "
-              + SCHEDULES_MAX
-              + " schedules, and "
-              + BYTES_MAX
-              + " bytes of schedules and limits");
+    String problem = after.checkSize();
+    if (problem != null) {
+      return new Rejected(requestId, "too_many_definitions", problem);
     }
     draft.define(after);
     return null;

@@ -597,6 +597,49 @@ class BackupTest {
   }
 
   @Test
+  void aCheckRefusesSchedulesThatDoNotFitTogether() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[10_000]);
+      for (int i = 0; i < 30; i++) {
+        old.client().admin().putSchedule("old" + i, new Schedule("0 0 1 7 *", "UTC", 0, tick));
+        live.client().admin().putSchedule("new" + i, new Schedule("0 0 1 7 *", "UTC", 0, tick));
+      }
+      var backup = new ByteArrayInputStream(backUp(old));
+
+      assertThatThrownBy(() -> live.client().admin().backups().check(backup, true))
+          .hasMessageContaining("bytes of schedules");
+    }
+  }
+
+  @Test
+  void aMergeAfterAKilledRestoreRunsNoFinishedJobAgain() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      enqueue(old.client(), 6_000, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      // An error leaves the restore no chance to record its progress.
+      assertThatThrownBy(() ->
+              after
+                  .backups()
+                  .restore(
+                      new ByteArrayInputStream(whole),
+                      false,
+                      _ -> {
+                        throw new OutOfMemoryError("killed");
+                      }))
+          .hasMessage("killed");
+      long finished = completeAll(fresh);
+
+      restore(fresh, whole, true);
+
+      assertThat(finished).isPositive();
+      assertThat(after.purge(Selections.all()).run()).isEqualTo(6_000 - finished);
+    }
+  }
+
+  @Test
   void aCheckNamesTheLimitThatABackupLacks() throws Exception {
     Path file = Path.of("src/test/resources/formats/lacks-limit.backup");
     try (DatedNode fresh = start("fresh");

@@ -236,11 +236,20 @@ public sealed interface ShardRequest extends Request {
       long floor,
       long[] serials,
       List<JobView> jobs,
-      @Extension(261) @Nullable Long purgedSinceMillis)
+      @Extension(261) @Nullable Long purgedSinceMillis,
+      @Extension(value = 1200, advisory = true) @Nullable Part part)
       implements ShardRequest {
+    /**
+     * The part of a backup that the jobs are from.
+     *
+     * @param name the same in every run of one restore, in which a job also has the same serial
+     * @param isMerge the cluster may have jobs that did not come with this backup
+     */
+    public record Part(long name, boolean isMerge) {}
+
     public Restore(
         long requestId, int shard, long sender, long floor, long[] serials, List<JobView> jobs) {
-      this(requestId, shard, sender, floor, serials, jobs, null);
+      this(requestId, shard, sender, floor, serials, jobs, null, null);
     }
 
     public Restore {

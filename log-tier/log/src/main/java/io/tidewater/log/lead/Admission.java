@@ -72,7 +72,6 @@ final class Admission {
   private final SqsRetries sqsRetries;
   private final Counters counters;
   private final Supplier<ShardLeader.Listener> relay;
-  private final Supplier<Policies> policies;
   private final BooleanSupplier isOnlyCopy;
   private final Clock clock;
   private long refusingUntilMillis = Long.MIN_VALUE;
@@ -87,7 +86,6 @@ final class Admission {
       SqsRetries sqsRetries,
       Counters counters,
       Supplier<ShardLeader.Listener> relay,
-      Supplier<Policies> policies,
       BooleanSupplier isOnlyCopy,
       Clock clock) {
     this.group = group;
@@ -99,7 +97,6 @@ final class Admission {
     this.sqsRetries = sqsRetries;
     this.counters = counters;
     this.relay = relay;
-    this.policies = policies;
     this.isOnlyCopy = isOnlyCopy;
     this.clock = clock;
   }

@@ -167,8 +167,9 @@ public final class HashRange {
       range = range.withDamageIn(group.epoch());
       proposals.setRange(range);
     }
-    if (group.epoch() > (range.resumption() == null ? 0 : range.resumption().epoch())) {
-      range = range.with(new Changes.Resumption(group.epoch(), firstOfTerm));
+    if (!range.hasResumedIn(group.epoch())) {
+      range =
+          range.resuming(new Changes.Resumption(group.epoch(), firstOfTerm), clock.wallMillis());
       proposals.setRange(range);
     }
     followMap();

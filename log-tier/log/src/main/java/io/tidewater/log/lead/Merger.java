@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Merger {
   private final Transitions transitions;
-  private final Supplier<Policies> policies;
   private final Clock clock;
   private final IdHolders idHolders;
   private final Supplier<ShardLeader.Listener> relay;
@@ -38,14 +37,12 @@ final class Merger {
   Merger(
       Proposals proposals,
       Transitions transitions,
-      Supplier<Policies> policies,
       Clock clock,
       IdHolders idHolders,
       Supplier<ShardLeader.Listener> relay,
       boolean salvaged) {
     this.proposals = proposals;
     this.transitions = transitions;
-    this.policies = policies;
     this.clock = clock;
     this.idHolders = idHolders;
     this.relay = relay;
@@ -80,7 +77,7 @@ final class Merger {
   /** It changes no job here, and is left out only if one has its very payload. */
   private void takeLetter(JobView view, List<JobRef> sameId, Kin kin) {
     if (!needsNoLetterFor(view, sameId, kin)) {
-      proposals.restore(recordOf(view), JobViews.imported(view, clock.wallMillis()));
+      proposals.restore(view.job(), JobViews.imported(view, clock.wallMillis()));
     }
   }
 
@@ -89,16 +86,12 @@ final class Merger {
         && sameId.stream().anyMatch(record -> kin.holdsPayloadOf(record, view.job()));
   }
 
-  private Job recordOf(JobView view) {
-    return policies.get().topology().map().hasFormat(5) ? view.job() : view.job().with(null);
-  }
-
   void supersede(JobRef record) {
     transitions.apply(record, new Supersede(relay.get().mayBeDispatched(record.sequence())));
   }
 
   private void fitIn(JobView view, List<CurrentJob> here) {
-    Job job = recordOf(view);
+    Job job = view.job();
     JobState state = JobViews.imported(view, clock.wallMillis());
     long time = job.enqueuedAtMillis();
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());

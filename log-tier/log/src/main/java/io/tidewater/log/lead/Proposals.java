@@ -39,7 +39,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -125,7 +124,6 @@ public final class Proposals {
   private final SequenceSet finishing = new SequenceSet();
   private final Notes notes;
   private final RecentOutcomes outcomes;
-  private final Supplier<Policies> policies;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
@@ -143,12 +141,10 @@ public final class Proposals {
       Group group,
       ShardStore store,
       Platform platform,
-      Supplier<Policies> policies,
       int entryBytes,
       Watcher watcher,
       Fronts fronts) {
     this.fronts = fronts;
-    this.policies = policies;
     this.watcher = watcher;
     this.group = group;
     clock = platform.clock();
@@ -371,6 +367,19 @@ public final class Proposals {
     open().notes.add(note);
     open().statusBytes += SMALL_CHANGE_BYTES;
     notes.apply(note, clock.monotonicMillis());
+  }
+
+  /** One note serves all of an entry's jobs. */
+  void notePlace(Note.RestoredPart place) {
+    notes.apply(place, clock.monotonicMillis());
+    Note.RestoredPart span = notes.restoredParts().spanOf(place);
+    List<Note> logged = open().notes;
+    if (!logged.isEmpty()
+        && logged.getLast() instanceof Note.RestoredPart last
+        && notes.restoredParts().spanOf(last).equals(span)) {
+      logged.removeLast();
+    }
+    logged.add(span);
   }
 
   void recordOutcome(Changes.OutcomeBlock block) {

@@ -11,14 +11,12 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Clock;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.RestoreLimits;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
@@ -33,7 +31,6 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Takes requests with jobs from a backup or from salvaged files. */
 final class Restores {
@@ -82,7 +79,7 @@ final class Restores {
   void receive(Call call, Restore request) {
     String problem =
         request.jobs().stream()
-            .map(this::problemOf)
+            .map(RestoreLimits::problemOf)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
@@ -130,70 +127,6 @@ final class Restores {
     return unread;
   }
 
-  private @Nullable String problemOf(JobView view) {
-    Job job = view.job();
-
-    String problem =
-        Limits.check(
-            new NewJob(
-                job.id(),
-                job.queue(),
-                job.type(),
-                0,
-                0,
-                job.headers(),
-                job.payload(),
-                job.plainBytes(),
-                Objects.requireNonNullElse(job.expiresInMillis(), 0L),
-                false,
-                job.standing()));
-    if (problem == null) {
-      problem =
-          JobFeatures.lacksFormat(
-              policies, job.headers(), job.standing(), OrderedId.isOne(job.id()));
-    }
-    if (problem == null) {
-      problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);
-    }
-    if (problem == null) {
-      problem =
-          Limits.checkRange(
-              "the last error's length", view.lastError().length(), 0, Limits.ERROR_CHARS_MAX);
-    }
-    if (problem == null) {
-      problem = problemOfEnd(view);
-    }
-    for (long time : new long[] {job.enqueuedAtMillis(), job.dueAtMillis(), view.atMillis()}) {
-      problem = problem != null ? problem : Limits.checkRange("a time", time, 0, 1L << 48);
-    }
-    return problem;
-  }
-
-  private @Nullable String problemOfEnd(JobView view) {
-    JobView.End end = view.end();
-    if ((end != null)
-        != (view.state() == JobView.State.COMPLETED || view.state() == JobView.State.CANCELLED)) {
-      return "a finished job, and no other, must have an end";
-    }
-    if (end == null) {
-      return null;
-    }
-    return Stream.of(
-            policies.get().topology().lacksFormat("keep_finished_ms"),
-            Limits.checkRange("a time", end.keptUntilMillis(), 0, 1L << 48),
-            end.run() == null
-                ? null
-                : Limits.checkRange(
-                    "the length of a worker's name",
-                    end.run().worker().length(),
-                    0,
-                    Limits.NAME_BYTES_MAX),
-            end.result() == null ? null : Limits.checkResult(end.result().length))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
-  }
-
   private void decide(Call call, Restore request, List<ScopedId> ids, IdMatches matches) {
     Room room = group.majorityRoom();
     boolean hasRoom = room == Room.AVAILABLE && proposals.hasRoomForJobs();
@@ -232,18 +165,33 @@ final class Restores {
     }
   }
 
-  private boolean hasRunOrIsHere(Restore request, int i) {
-    return request.purgedSinceMillis() != null
-        && !Objects.requireNonNull(proposals.range())
-            .mayHavePurged(request.jobs().get(i).job(), request.purgedSinceMillis());
+  /**
+   * Whether an earlier run of this restore has saved the job, and nothing since has undone that.
+   */
+  private boolean hasRunOrIsHere(Restore request, int i, ScopedId id) {
+    Changes.Range range = Objects.requireNonNull(proposals.range());
+    Restore.Part part = request.part();
+    Stream<Long> noted =
+        part == null
+            ? Stream.of()
+            : proposals
+                .notes()
+                .restoredParts()
+                .timesOf(part.name(), request.serials()[i], id.hash());
+    return range.hasResumedIn(group.epoch())
+        && Stream.concat(Stream.ofNullable(request.purgedSinceMillis()), noted)
+            .anyMatch(since -> !range.mayHavePurged(request.jobs().get(i).job(), since));
   }
 
-  /** A node of 18101d19 sends the jobs that it salvages as they stood. */
-  private JobView asSentToday(JobView view) {
-    ClusterMap map = policies.get().topology().map();
-    return salvaged && map.copies() > 1 && !map.hasFormat(5)
-        ? JobViews.inDoubt(view, clock.wallMillis())
-        : view;
+  /** Follows the job, so as to commit with it. */
+  private void notePlace(Restore request, long serial) {
+    Restore.Part part = request.part();
+    if (part != null && policies.get().topology().map().hasFormat(6)) {
+      long lastHash = Objects.requireNonNull(proposals.range()).lastHash();
+      proposals.notePlace(
+          new Note.RestoredPart(
+              part.name(), request.sender(), lastHash, serial, serial, clock.wallMillis()));
+    }
   }
 
   /** False if the job must be sent again later, or to another shard. */
@@ -252,7 +200,7 @@ final class Restores {
     if (!owns.test(id.hash())) {
       return false;
     }
-    if (hasRunOrIsHere(request, i)
+    if ((hasRunOrIsHere(request, i, id) && damagedWith(id, matches).isEmpty())
         || proposals.marks().isSaved(request.sender(), serial)
         || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return true;
@@ -264,6 +212,7 @@ final class Restores {
     if (isTaken) {
       proposals.mark(
           new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
+      notePlace(request, serial);
     }
     return isTaken;
   }
@@ -277,16 +226,20 @@ final class Restores {
     return true;
   }
 
-  private boolean takeJob(JobView sent, ScopedId id, IdMatches matches, boolean hasRoom) {
+  private List<JobRef> damagedWith(ScopedId id, IdMatches matches) {
     List<JobRef> damaged = new ArrayList<>(matches.damagedWith(id));
     store.hot().withId(id).stream().filter(store::isDamaged).forEach(damaged::add);
+    return damaged;
+  }
+
+  private boolean takeJob(JobView view, ScopedId id, IdMatches matches, boolean hasRoom) {
+    List<JobRef> damaged = damagedWith(id, matches);
     if (proposals.addedWithId(id.queue(), id.id()) != null
         || store.hasHotPlaceholder()
         || !(damaged.isEmpty() || isOnlyCopy.getAsBoolean())) {
       return false;
     }
 
-    JobView view = asSentToday(sent);
     JobRef ruin =
         proposals.withId(id, damaged).stream()
             .filter(record -> store.isDamaged(record) && isCopyOf(view.job(), record))

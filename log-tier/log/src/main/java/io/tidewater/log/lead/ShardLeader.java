@@ -179,7 +179,7 @@ public final class ShardLeader implements Issuer.Host {
     var letterDeadlines = new DeadLetterDeadlines(policies);
     Deadlines deadlines = new Deadlines(policies, letterDeadlines);
     fronts = new Fronts(store, policies);
-    proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines, fronts);
+    proposals = new Proposals(group, store, platform, entryBytes, deadlines, fronts);
     fences = new Fences(store, proposals, policies, clock, platform.network());
     formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     endWaits = new EndWaits(reads, proposals, clock);
@@ -232,7 +232,6 @@ public final class ShardLeader implements Issuer.Host {
             sqsRetries,
             counters,
             this::relay,
-            policies,
             this::isOnlyCopy,
             clock);
     enqueues =
@@ -583,8 +582,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   private Restores newRestores(boolean salvaged) {
-    var merger =
-        new Merger(proposals, transitions, policies, clock, idHolders, this::relay, salvaged);
+    var merger = new Merger(proposals, transitions, clock, idHolders, this::relay, salvaged);
     return new Restores(
         group,
         store,

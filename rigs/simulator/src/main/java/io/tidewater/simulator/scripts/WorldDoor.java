@@ -187,6 +187,6 @@ public final class WorldDoor implements Door {
       done = done.thenCompose(_ -> nodes.call(core -> core.control(setting)));
     }
     return done.thenCompose(
-        _ -> nodes.call(core -> core.restore(world.random().nextLong()).save(jobs, null)));
+        _ -> nodes.call(core -> core.restore(world.random().nextLong()).save(jobs, null, null)));
   }
 }

@@ -197,7 +197,12 @@ public record Changes(
           resumption);
     }
 
-    public Range with(Resumption latest) {
+    public boolean hasResumedIn(long epoch) {
+      return epoch <= (resumption == null ? 0 : resumption.epoch());
+    }
+
+    /** The loss may have taken any job, and so counts as a purge of all. */
+    public Range resuming(Resumption latest, long nowMillis) {
       return new Range(
           firstHash,
           lastHash,
@@ -206,7 +211,7 @@ public record Changes(
           seal,
           survivals,
           calledOffChild,
-          purges,
+          Purge.ofAll(nowMillis),
           damagedInEpoch,
           latest);
     }

@@ -15,6 +15,7 @@ public sealed interface Note
         Note.CancelsDropped,
         Note.SqsSend,
         Note.Ended,
+        Note.RestoredPart,
         Note.TurnsShared,
         Note.Numbered {
   /**
@@ -73,6 +74,15 @@ public sealed interface Note
    */
   @Tag(880)
   record TurnsShared(long queueBits) implements Note {}
+
+  /**
+   * One run of a restore has saved a part's jobs whose serials are in this span, and whose hashes
+   * are no higher than {@code lastHash}. From cluster format 6.
+   */
+  @Tag(1200)
+  record RestoredPart(
+      long part, long sender, long lastHash, long firstSerial, long lastSerial, long sinceMillis)
+      implements Note {}
 
   /** The next records of finished jobs, in order. No later one has a number below {@code below}. */
   @Tag(851)

@@ -35,6 +35,10 @@ public record Purge(TypeName name, long firstMillis, long lastMillis, long atMil
     return List.copyOf(all);
   }
 
+  static List<Purge> ofAll(long nowMillis) {
+    return List.of(new Purge(new TypeName("", ""), 0, Long.MAX_VALUE, nowMillis));
+  }
+
   private Purge and(Purge other) {
     return new Purge(
         new TypeName(

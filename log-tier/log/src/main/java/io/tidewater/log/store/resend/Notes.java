@@ -18,6 +18,7 @@ public final class Notes {
   private final SenderMarks marks = new SenderMarks();
   private final FormatFourMarks formatFour = new FormatFourMarks(marks);
   private final RecentBulkCalls bulkCalls = new RecentBulkCalls();
+  private final RestoredParts restoredParts = new RestoredParts();
   private final Set<Note.Cancelled> cancelled = new LinkedHashSet<>();
   private final Map<String, Allowance> allowances = new LinkedHashMap<>();
   private long droppedBelowRound;
@@ -56,6 +57,7 @@ public final class Notes {
         cancelled.removeIf(job -> job.round() < round);
       }
       case Note.SqsSend _ -> {}
+      case Note.RestoredPart part -> restoredParts.apply(part);
       case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
       case Note.TurnsShared(long queueBits) -> turnsShared |= queueBits;
       case Note.Ended ended -> endedBelow = Math.max(endedBelow, ended.below());
@@ -82,6 +84,10 @@ public final class Notes {
   public Note.BulkCall bulkCall(long call) {
     Note.BulkCall known = bulkCalls.get(call);
     return known != null ? known : formatFour.bulkCall(call);
+  }
+
+  public RestoredParts restoredParts() {
+    return restoredParts;
   }
 
   public List<Note.Cancelled> cancelled() {
@@ -116,6 +122,7 @@ public final class Notes {
   public Stored stored() {
     List<Note> notes = new ArrayList<>(bulkCalls.all());
     notes.addAll(cancelled);
+    notes.addAll(restoredParts.all());
     notes.addAll(allowances.values());
     if (droppedBelowRound > 0) {
       notes.add(new Note.CancelsDropped(droppedBelowRound));
