@@ -11,12 +11,14 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Policy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -272,6 +274,56 @@ class MergeTest {
     target.run("doc", Action.COMPLETE);
 
     assertThat(target.enqueue("doc", "repeat")).isEqualTo(EnqueueResult.Status.DUPLICATE);
+  }
+
+  private void keepEnds(boolean asRecords) {
+    Policy policy =
+        asRecords ? Policy.EMPTY.withKeepFinished(HOUR) : Policy.EMPTY.withRemember(HOUR);
+    List.of(source, target).forEach(user -> user.cluster.setRarePolicy(policy));
+  }
+
+  private static List<JobView> allOf(ShardUser user) {
+    return Stream.of(Operation.EXPORT, Operation.EXPORT_FINISHED)
+        .flatMap(operation -> user.sweep(operation, ALL).stream())
+        .toList();
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, which comes first: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aJobThatIsKnownToHaveCompletedDoesNotRunAgain(boolean byRecord, boolean endFirst) {
+    keepEnds(byRecord);
+    source.enqueue("doc", "once");
+    List<JobView> first = allOf(source);
+    source.run("doc", Action.COMPLETE);
+
+    target.restore(endFirst ? allOf(source) : first);
+    target.restore(endFirst ? first : allOf(source));
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @Test
+  void aFinishedRecordIsKeptOnce() {
+    keepEnds(true);
+    source.enqueue("doc", "once");
+    source.run("doc", Action.COMPLETE);
+
+    target.restore(allOf(source));
+    target.restore(allOf(source));
+
+    assertThat(allOf(target)).hasSize(1);
+  }
+
+  @Test
+  void aPurgeOfTheOldClusterRemovesNoJob() {
+    keepEnds(true);
+    source.enqueue("doc", "moved");
+    target.restore(allOf(source));
+    source.sweep(Operation.PURGE, ALL);
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).containsExactly("moved WAITING");
   }
 
   @Test

@@ -77,6 +77,37 @@ final class Kin {
     return !record.isStandIn() && known(record).hasPayloadOf(Lineage.of(job));
   }
 
+  /** Whether what arrives shows that this job has completed with its newest payload, or a later. */
+  boolean isCompletedBy(CurrentJob here, JobView arrived) {
+    Known newest = known(here.newest());
+    if (arrived.end() != null) {
+      String type = here.job().name().type();
+      return KnownEnds.completes(arrived, type, here.enqueuedAtMillis()) && here.newest() != null;
+    }
+    // Only a completion's stand-in names a payload.
+    Lineage done = arrived.state() == JobView.State.REMEMBERED ? arrived.job().lineage() : null;
+    Lineage present = lineageOf(here);
+    return done != null
+        && (newest.hasPayloadOf(done) || (present != null && done.replaces(present)));
+  }
+
+  /** Whether the two differ in nothing but their states. */
+  boolean isTwin(CurrentJob here, Job arrived) {
+    return known(here.newest()).hasPayloadOf(Lineage.of(arrived))
+        && here.enqueuedAtMillis() == arrived.enqueuedAtMillis();
+  }
+
+  private @Nullable Lineage lineageOf(CurrentJob here) {
+    Lineage own = known(here.job()).lineage;
+    Lineage newest = known(here.newest()).lineage;
+    if (own == null || newest == null) {
+      return null;
+    }
+    return here.job().version() == null
+        ? own
+        : own.replacedBy(newest, policies.get().topology().map().clusterId());
+  }
+
   Relation relationOf(CurrentJob here, JobView arrived) {
     Job job = arrived.job();
     Lineage lineage = Lineage.of(job);
@@ -96,13 +127,10 @@ final class Kin {
     if (own.hasPayloadOf(lineage)) {
       return Relation.SAME_OR_LATER_STAGE;
     }
-    if (own.lineage == null || newest.lineage == null) {
+    Lineage present = lineageOf(here);
+    if (present == null) {
       return Relation.ANOTHER_JOB;
     }
-    Lineage present =
-        here.job().version() == null
-            ? own.lineage
-            : own.lineage.replacedBy(newest.lineage, policies.get().topology().map().clusterId());
     if (present.replaces(lineage)) {
       return Relation.SAME_OR_LATER_STAGE;
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Merger {
   private final Transitions transitions;
+  private final KeyTurns turns;
   private final Clock clock;
   private final IdHolders idHolders;
   private final Supplier<ShardLeader.Listener> relay;
@@ -37,12 +38,14 @@ final class Merger {
   Merger(
       Proposals proposals,
       Transitions transitions,
+      KeyTurns turns,
       Clock clock,
       IdHolders idHolders,
       Supplier<ShardLeader.Listener> relay,
       boolean salvaged) {
     this.proposals = proposals;
     this.transitions = transitions;
+    this.turns = turns;
     this.clock = clock;
     this.idHolders = idHolders;
     this.relay = relay;
@@ -72,6 +75,24 @@ final class Merger {
     }
     fitIn(view, others);
     earlierStages.forEach(this::supersede);
+  }
+
+  /** Removes the job here that has completed elsewhere. False if that must be asked again. */
+  boolean endCompletedBy(JobView view, List<JobRef> sameId, Kin kin) {
+    for (JobRef record : sameId) {
+      if (record.state() instanceof Whole
+          && kin.isCompletedBy(CurrentJob.among(proposals, record, sameId), view)) {
+        if (record.isBlocked() && !turns.settle(record, () -> {})) {
+          return false;
+        }
+        JobRef job = proposals.current(record);
+        // Behind a job that runs again, it must run again too.
+        if (job != null && !job.isBlocked()) {
+          supersede(job);
+        }
+      }
+    }
+    return true;
   }
 
   /** It changes no job here, and is left out only if one has its very payload. */

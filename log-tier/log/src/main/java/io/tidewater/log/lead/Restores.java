@@ -13,15 +13,18 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.finished.Search;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.RestoreLimits;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -49,6 +52,10 @@ final class Restores {
   private final Merger merger;
   private final boolean salvaged;
   private final Kin kin;
+  private final KnownEnds ends = new KnownEnds();
+
+  /** The IDs that had an unfinished job before {@link #ends} were read. */
+  private final Set<ScopedId> hadJob = new HashSet<>();
 
   Restores(
       Group group,
@@ -91,7 +98,37 @@ final class Restores {
         request.jobs().stream()
             .map(view -> ScopedId.of(view.job().queue(), view.job().id()))
             .toList();
-    readKin(request, ids, matches -> decide(call, request, ids, matches));
+    readEnds(ids, () -> readKin(request, ids, matches -> decide(call, request, ids, matches)));
+  }
+
+  private void readEnds(List<ScopedId> ids, Runnable done) {
+    if (proposals.nextFinished() == 0) {
+      done.run();
+      return;
+    }
+    reads.findIds(
+        ids,
+        matches -> {
+          ids.stream().filter(id -> hasJob(matches.of(id))).forEach(hadJob::add);
+          List<Search> searches =
+              ids.stream()
+                  .map(id ->
+                      new Search(
+                          id.id(), List.of(id.queue()), null, Long.MAX_VALUE, clock.wallMillis()))
+                  .toList();
+          store
+              .finished()
+              .findEnds(
+                  searches,
+                  found -> {
+                    found.forEach(ends::add);
+                    done.run();
+                  });
+        });
+  }
+
+  private static boolean hasJob(List<JobRef> sameId) {
+    return sameId.stream().anyMatch(JobRef::isUnfinished);
   }
 
   /** The reads also show damage, and a job that is left out may be the last whole copy. */
@@ -205,10 +242,10 @@ final class Restores {
         || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return true;
     }
+    JobView view = request.jobs().get(i);
     boolean isTaken =
-        request.jobs().get(i).end() != null
-            ? takeFinished(request.jobs().get(i))
-            : takeJob(request.jobs().get(i), id, matches, hasRoom);
+        endCompletedBy(view, request, id, matches)
+            && (view.end() != null ? takeFinished(view) : takeJob(view, id, matches, hasRoom));
     if (isTaken) {
       proposals.mark(
           new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
@@ -217,12 +254,24 @@ final class Restores {
     return isTaken;
   }
 
+  /**
+   * A backup has a key's jobs as they stood at one moment. If one of those runs again, so must all
+   * that follow it, whatever else that backup says of them.
+   */
+  private boolean endCompletedBy(JobView view, Restore request, ScopedId id, IdMatches matches) {
+    boolean isMerge = request.part() == null || request.part().isMerge();
+    return (!isMerge && OrderedId.isOne(id.id()))
+        || merger.endCompletedBy(view, proposals.withId(id, matches.of(id)), kin);
+  }
+
   /** It takes none of the jobs' room. */
   private boolean takeFinished(JobView view) {
     if (!proposals.hasRoomForJobs() || store.finished().isBehind()) {
       return false;
     }
-    proposals.restoreFinished(view);
+    if (ends.add(view)) {
+      proposals.restoreFinished(view);
+    }
     return true;
   }
 
@@ -246,6 +295,15 @@ final class Restores {
             .findFirst()
             .orElse(null);
     List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
+    if (!hasJob(sameId) && view.state() != JobView.State.REMEMBERED && hadJob.contains(id)) {
+      // It has finished since the ends were read.
+      return false;
+    }
+    if (!salvaged
+        && view.state() != JobView.State.REMEMBERED
+        && ends.showCompletionOf(view.job())) {
+      return true;
+    }
     if (!hasRoom) {
       // Otherwise the jobs that fill the shard would finish first, and then fill it as letters.
       return ruin == null && merger.needsNoLetterFor(view, sameId, kin);

@@ -349,7 +349,9 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
       case ShardRequest.Restore restore -> {
         clock.inheritJobs();
-        newRestores(client instanceof SalvagerLink).receive(call, restore);
+        boolean salvaged = client instanceof SalvagerLink;
+        newRestores(salvaged)
+            .receive(salvaged ? call : call.answeredThrough(relay::afterDrops), restore);
       }
       case ShardRequest.GetBound bound -> {
         // A queue's deletion begins here, and an earlier use must not seem to be later.
@@ -582,7 +584,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   private Restores newRestores(boolean salvaged) {
-    var merger = new Merger(proposals, transitions, clock, idHolders, this::relay, salvaged);
+    var merger = new Merger(proposals, transitions, turns, clock, idHolders, this::relay, salvaged);
     return new Restores(
         group,
         store,

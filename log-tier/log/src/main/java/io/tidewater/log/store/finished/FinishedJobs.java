@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -156,6 +157,30 @@ public final class FinishedJobs {
     } else {
       gate.run(Pool.PROMPT_READ, () -> search.run(stored, recent, cacheBytes), done);
     }
+  }
+
+  /** Gives what many searches find, without the results and errors, which take room. */
+  public void findEnds(List<Search> searches, Consumer<List<JobView>> done) {
+    List<FinishedTable> stored = tables;
+    List<List<Finished>> recent = List.copyOf(unwritten);
+    long cacheBytes = cacheBytes();
+    gate.run(
+        Pool.READ,
+        () -> {
+          Map<String, List<Finished>> byId =
+              recent.stream().flatMap(List::stream).collect(Collectors.groupingBy(Finished::id));
+          List<JobView> ends = new ArrayList<>();
+          for (Search search : searches) {
+            List<Finished> own = byId.getOrDefault(search.id(), List.of());
+            for (JobView end : search.run(stored, List.of(own), cacheBytes)) {
+              ends.add(
+                  new JobView(
+                      end.key(), end.job(), end.state(), end.attempts(), end.atMillis(), ""));
+            }
+          }
+          return ends;
+        },
+        done);
   }
 
   private long cacheBytes() {

@@ -54,6 +54,10 @@ public final class Search {
     return List.copyOf(best.values());
   }
 
+  String id() {
+    return id;
+  }
+
   private boolean isOver() {
     return !queues.isEmpty() && settled.size() == queues.size();
   }
