@@ -290,14 +290,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean mustGiveWay(Exchange exchange) {
-    if (!exchange.isInTheWay()) {
+    if (!exchange.isInTheWay() && !exchange.crowdsStrangersFile()) {
       return false;
     }
     if (exchange.sendersNanos() >= TimeUnit.MILLISECONDS.toNanos(Strangers.GRACE_MILLIS)) {
       server.traffic.strangers.noteStall();
       return true;
     }
-    return server.traffic.strangers.haveStalled();
+    return (exchange.isInTheWay() || server.traffic.strangersSpooled.hasWaiters())
+        && server.traffic.strangers.haveStalled();
   }
 
   private boolean mayTake(Exchange exchange) {

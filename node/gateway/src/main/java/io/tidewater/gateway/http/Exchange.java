@@ -100,7 +100,8 @@ final class Exchange {
     bodyClaim = bodies.new Claim();
     workClaim = server.traffic.workOf(kind()).new Claim();
     hugeClaim = server.traffic.hugeWork.new Claim();
-    spoolClaim = server.traffic.spooled.new Claim();
+    spoolClaim =
+        (isStrangers() ? server.traffic.strangersSpooled : server.traffic.spooled).new Claim();
     upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;
     // Its route may answer before the body has ended.
     keepAlive &= upload == null;
@@ -200,18 +201,27 @@ final class Exchange {
     if (tooLargeToWait && mayBeSpooled()) {
       spool();
     }
+    sendersNanos = sendersNanos();
+    askedAtNanos = System.nanoTime();
     if (goesToSpool()) {
-      return spoolClaim.growTo((long) request.length() + bytes, askAgain);
+      return hasFileRoomFor(bytes, askAgain);
     }
     // Each connection may hold one read, so a small request never waits for a slow sender.
     arrivesInPieces = capacity > HttpLimits.READ_BYTES_MIN && !(last && request.length() == 0);
-    sendersNanos = sendersNanos();
-    askedAtNanos = System.nanoTime();
     // With no file to wait in, it takes its turn to run before the rest is read.
     waitsForRoom =
         tooLargeToWait
             ? !hugeClaim.growTo(WHOLE_TURN, askAgain)
             : arrivesInPieces && !bodyClaim.growTo(capacity, askAgain);
+    // Anyone can hold the strangers' memory, so one that may be signed does not wait for it.
+    if (waitsForRoom && isStrangers() && !spoolFailed) {
+      spool();
+    }
+    return goesToSpool() ? hasFileRoomFor(bytes, askAgain) : !waitsForRoom;
+  }
+
+  private boolean hasFileRoomFor(int bytes, Runnable askAgain) {
+    waitsForRoom = !spoolClaim.growTo((long) request.length() + bytes, askAgain);
     return !waitsForRoom;
   }
 
@@ -257,11 +267,19 @@ final class Exchange {
     return arrivesInPieces && !whole && bodies.hasWaiters();
   }
 
-  boolean usedStrangersMemory() {
-    return arrivesInPieces && isStrangers();
+  /** From half full, so that those who stall are gone before anyone has to wait. */
+  boolean crowdsStrangersFile() {
+    return isStrangers()
+        && goesToSpool()
+        && !whole
+        && server.traffic.strangersSpooled.usedBytes() > HttpLimits.SPOOL_BYTES / 2;
   }
 
-  /** Whether its unfinished body could leave memory. A stranger gets no disk space. */
+  boolean usedStrangersMemory() {
+    return (arrivesInPieces || goesToSpool()) && isStrangers();
+  }
+
+  /** Whether its unfinished body could leave memory. A stranger's does only to grow. */
   boolean mayBeSpooled() {
     return arrivesInPieces && !whole && !spoolFailed && !isStrangers();
   }

@@ -17,7 +17,10 @@ public record HttpLimits(int connections, long bufferBytes, Duration patience, D
   public static final int HEADER_BYTES_MAX = 16 << 10;
   public static final int PROGRESS_BYTES = 16 << 10;
 
-  /** For the bodies of slow senders in the temporary file, and as much again for replies. */
+  /**
+   * For the bodies of slow senders in the temporary file, and as much again for strangers' bodies,
+   * and for replies.
+   */
   static final long SPOOL_BYTES = 256 << 20;
 
   /** A sender that has taken this long over a body gives up its memory to those that wait. */

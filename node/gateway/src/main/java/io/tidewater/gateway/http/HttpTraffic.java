@@ -29,6 +29,7 @@ public final class HttpTraffic {
   final BodyBudget hugeWork;
 
   final BodyBudget spooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
+  final BodyBudget strangersSpooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
 
   /** When the cluster last failed to answer a listing. */
   final AtomicLong listingFailedAtNanos = new AtomicLong(System.nanoTime());

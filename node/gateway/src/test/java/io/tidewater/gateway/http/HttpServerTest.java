@@ -324,6 +324,18 @@ class HttpServerTest {
   }
 
   @Test
+  void notEvenASignedRequestOnANewConnection() throws Exception {
+    needsTokens = true;
+    start();
+    stall("/echo", "Signed: yes\r\n", 8);
+    String body = "x".repeat(BUFFER_BYTES);
+    String signed = post("/echo", body).replace("Host:", "Signed: valid\r\nHost:");
+    RawHttp.Reply reply = connect().send(signed).reply();
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.body().equals(body)).isTrue();
+  }
+
+  @Test
   void theyWaitAndAreNotRefusedWhileItIsTheNodeThatIsSlow() throws Exception {
     needsTokens = true;
     start();
