@@ -67,9 +67,14 @@ final class ControlMachine implements StateMachine {
     group.propose(DELTAS.encode(delta));
   }
 
-  void propose(ClusterMap whole) {
+  /** Gives the index of an entry that leaves the map and its version as they are. */
+  long proposeNothing() {
+    return propose(ClusterMap.NONE);
+  }
+
+  long propose(ClusterMap whole) {
     byte[] bytes = MAPS.encode(whole);
-    group.propose(ByteBuffer.allocate(1 + bytes.length).put(WHOLE_MAP).put(bytes).array());
+    return group.propose(ByteBuffer.allocate(1 + bytes.length).put(WHOLE_MAP).put(bytes).array());
   }
 
   /** The replica is gone. Its file may still be written until {@link #isWriting} turns false. */

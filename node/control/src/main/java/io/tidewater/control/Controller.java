@@ -56,6 +56,7 @@ final class Controller {
   private final LinkedHashMap<Long, @Nullable Answer> remembered = new LinkedHashMap<>();
 
   private long proposedVersion;
+  private long readIndex;
   private long plannedAtMillis;
   private long announcedAtMillis;
 
@@ -159,7 +160,8 @@ final class Controller {
     if (roster.isUrgent() || roster.isAnyoneBehind(cache.map())) {
       tick();
     }
-    if (!decided.isEmpty() && cache.version() >= proposedVersion) {
+    if (!decided.isEmpty() && cache.version() >= proposedVersion && isReadConfirmed()) {
+      readIndex = 0;
       decided.forEach(this::answer);
       decided.clear();
       confirmWhatIsInForce();
@@ -189,10 +191,20 @@ final class Controller {
               .anyMatch(each -> Operations.writes(each.asked().forward().request()))) {
         // Even a write that changes nothing goes through the log, in case this leader is deposed.
         proposeEvenIfEmpty(draft);
+      } else if (decided.stream()
+          .anyMatch(
+              each -> !(each.asked().forward().request() instanceof ControlRequest.ListNodes))) {
+        readIndex = machine.proposeNothing();
       } else {
         flush();
       }
     }
+  }
+
+  /** A deposed leader must not answer reads, as it may have missed a confirmed change. */
+  private boolean isReadConfirmed() {
+    return readIndex == 0
+        || (machine.leadingTerm() == term && machine.group().applied().index() >= readIndex);
   }
 
   private void confirmWhatIsInForce() {

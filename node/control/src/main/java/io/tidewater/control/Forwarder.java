@@ -2,7 +2,6 @@ package io.tidewater.control;
 
 import io.tidewater.control.ControlMessage.Answer;
 import io.tidewater.platform.Platform;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
@@ -132,8 +131,6 @@ final class Forwarder {
   }
 
   private Reply unanswered(ControlRequest.ForLeader request) {
-    return request instanceof ControlRequest.GetPolicy(long id, TypeName name)
-        ? Operations.policyState(id, cache.topology(), name)
-        : new Refusal.Redirect(request.requestId(), 0, cache.version());
+    return new Refusal.Redirect(request.requestId(), 0, cache.version());
   }
 }

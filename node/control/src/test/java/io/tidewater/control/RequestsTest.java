@@ -188,20 +188,30 @@ class RequestsTest {
   }
 
   @Test
-  void withoutTheControlGroupPoliciesCanBeReadButNotChanged() {
+  void withoutTheControlGroupPoliciesCanBeNeitherReadNorChanged() {
     TestCluster cluster = TestCluster.founded(1, 3);
     cluster.ask(3, id -> new ChangePolicy(id, MAIL, set(policy(5_000L, null))));
     cluster.machine(1).crash();
     cluster.machine(2).crash();
     assertThat(cluster.ask(3, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE)))
         .isInstanceOf(Refusal.Redirect.class);
-    assertThat(
-            ((ControlReply.PolicyFound)
-                    cluster.ask(3, id -> new ControlRequest.GetPolicy(id, MAIL)))
-                .state()
-                .inForce()
-                .leaseMillis())
-        .isEqualTo(5_000);
+    assertThat(cluster.ask(3, id -> new ControlRequest.GetPolicy(id, MAIL)))
+        .isInstanceOf(Refusal.Redirect.class);
+  }
+
+  @Test
+  void notEvenALeaderGivesAPolicyThatTheOthersMayHaveChanged() {
+    for (int alone = 1; alone <= 3; alone++) {
+      TestCluster cluster = TestCluster.founded(1, 3);
+      long version = cluster.map().version();
+      assertThat(cluster.ask(alone, id -> new ControlRequest.GetPolicy(id, MAIL)))
+          .isInstanceOf(ControlReply.PolicyFound.class);
+      assertThat(cluster.map().version()).isEqualTo(version);
+      cluster.machine(alone % 3 + 1).crash();
+      cluster.machine((alone + 1) % 3 + 1).crash();
+      assertThat(cluster.ask(alone, id -> new ControlRequest.GetPolicy(id, MAIL)))
+          .isInstanceOf(Refusal.Redirect.class);
+    }
   }
 
   @Test

@@ -81,8 +81,8 @@ public sealed interface ControlRequest extends Request {
   }
 
   /**
-   * Answered by {@link ControlReply.PolicyFound}, from the node's cache if the control group is
-   * down. The map lists every policy.
+   * Answered by {@link ControlReply.PolicyFound}, and only while the control group has a majority.
+   * The map lists every policy.
    */
   @Tag(53)
   record GetPolicy(long requestId, TypeName name) implements ForLeader {}

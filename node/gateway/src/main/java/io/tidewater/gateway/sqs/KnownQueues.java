@@ -27,14 +27,38 @@ public final class KnownQueues {
   private final Map<String, CompletableFuture<Boolean>> markings = new ConcurrentHashMap<>();
 
   CompletableFuture<Boolean> has(SqsCall call, String queue) {
-    return isOnRecord(call, queue, 0)
-        .thenCompose(
-            known -> known || Fifo.is(queue) ? completedFuture(known) : findByItsJobs(call, queue));
+    CompletableFuture<Boolean> found =
+        isOnRecord(call, queue, 0)
+            .thenCompose(known ->
+                known || Fifo.is(queue) ? completedFuture(known) : findByItsJobs(call, queue));
+    // Some callers ask before each send, which must go on without the control group. The send has
+    // the last word.
+    AFTER_A_PAUSE.execute(() -> {
+      if (!found.isDone()) {
+        var _ =
+            call.cluster()
+                .admin()
+                .cachedTopology()
+                .thenAccept(topology -> {
+                  if (isOn(topology.map(), queue)) {
+                    found.complete(true);
+                  }
+                });
+      }
+    });
+    return found;
+  }
+
+  private static boolean isOn(ClusterMap map, String queue) {
+    QueueSettings settings = QueueSettings.of(queue, map);
+    return Fifo.is(queue)
+        ? settings.isCreated()
+        : settings.provesQueue() || (!settings.isDeleted() && mayHaveBeenUsed(queue, map));
   }
 
   /** Nothing waits for the mark, so sends and receives do not need the control group. */
   void noteUse(SqsCall call, String queue, QueueSettings cached) {
-    if (cached.provesQueue() || markings.size() >= MARKINGS_MAX) {
+    if (Fifo.is(queue) || cached.provesQueue() || markings.size() >= MARKINGS_MAX) {
       return;
     }
     CompletableFuture<Boolean> marking = new CompletableFuture<>();
