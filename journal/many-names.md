@@ -61,5 +61,5 @@ Three nodes on one machine of 32 cores, which others kept busy throughout, so ti
 ## Not solved
 
 - Stats list some 50,000 types and sum the rest, and SQS's `ListQueues` then lacks the queues that have jobs but no policy. One queue's figures are asked for by name, and are exact.
-- A dispatcher pays about 350 bytes for each name in each distinct list. Thousands of workers that each name their own long list are refused, with the reason.
+- A dispatcher paid about 350 bytes for each name in each distinct list, so thousands of workers with long lists of their own were refused. That was [solved later](different-lists.md).
 - Purging one queue walks all jobs by number, and reads a row for each type that is not cached.

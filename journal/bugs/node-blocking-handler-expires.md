@@ -19,5 +19,9 @@ It no longer counts as a turn (`ConformanceTest.soDoShortOnesWhoseJobsCanExpire`
 
 **Tests.** `ConformanceTest.aNodeHandlerThatBlocksAtOnceHasToldOfItsStart` and `norDoesOneWhoseProcessDiesAsItsHandlerBegins`.
 
-**Open: the connections.** `aNodeWorkerTellsOfManyStartsOverAFewConnections` and `soDoesAPythonWorker` are expected to fail: 50 starts take 51 connections.
-Keeping fewer idle ones was not tried. A busy worker would then dial, and perhaps shake hands, before many of its starts.
+**The connections.** These renewals now have eight senders in place of 64, and a client keeps 16 idle connections at most (`aBurstOfStartsIsToldInAFewRequests`).
+While all eight await answers, a start waits for the first of them. What that costs in speed was not measured.
+
+**Open: a node that answers no renewal.** A batch that has waited half a second makes way for another, on another connection, so that a stopped shard holds up no other shard's leases.
+So `aNodeWorkerTellsOfManyStartsOverAFewConnections` and `soDoesAPythonWorker` are still expected to fail. Two ways were rejected on paper. A hard limit would let a stopped shard take every connection.
+A node reads a pipelined renewal only once it has answered the one before, so a crash would lose it.

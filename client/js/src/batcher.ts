@@ -2,6 +2,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { NotDone, TidewaterError, Unknown } from './errors.js';
 import { Fence, RESEND_MS_MAX } from './fence.js';
 import { mayPass, type Nodes, pauseMs, type Result } from './nodes.js';
+import { timer } from './timer.js';
 import { outsideTraces } from './trace.js';
 
 const BATCH_ITEMS_MAX = 1000;
@@ -12,8 +13,8 @@ const BATCH_BYTES_MAX = 1 << 20;
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };
 
-/** For an outcome that someone waits to see written. */
-const HURRIED_BATCHES_MAX = 64;
+/** For an outcome that someone waits to see written. Each takes one of a node's connections. */
+const HURRIED_BATCHES_MAX = 8;
 
 /** A batch of outcomes that takes longer no longer counts, so that it holds up no renewal. */
 const STRAGGLER_MS = 500;
@@ -23,8 +24,6 @@ interface Item {
   serial: number;
   deadline: number;
   mayBeDone: boolean;
-  /** What became of its last try. */
-  trouble?: string;
   /** By the calendar, which also counts the time for which the machine was suspended. */
   resendUntil: number;
   written: (() => void) | undefined;
@@ -36,8 +35,11 @@ interface Item {
 export class Batcher {
   readonly #waiting: Item[] = [];
   readonly #senders = new Set<Promise<void>>();
-  readonly #open = new Set<Promise<Result>>();
+  readonly #open = new Map<Item, Promise<Result>>();
   readonly #fence: Fence | undefined;
+  #expiry: NodeJS.Timeout | undefined;
+  /** What became of the last try, if it failed. */
+  #trouble: TidewaterError | undefined;
   #taken = 0;
   #lastSerial = 0;
 
@@ -51,21 +53,35 @@ export class Batcher {
 
   /** With `written`, an outcome waits for no other batch, and that is called once a socket has it. */
   send(value: object, written?: () => void): Promise<Result> {
+    const json = JSON.stringify(value);
+    const deadline = performance.now() + this.timeoutMs;
+    let item!: Item;
     const result = new Promise<Result>((resolve, reject) => {
-      const json = JSON.stringify(value);
-      const deadline = performance.now() + this.timeoutMs;
-      this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, written, resolve, reject });
-      if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) outsideTraces(() => this.#startSender());
+      item = { json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, written, resolve, reject };
     });
-    this.#open.add(result);
-    const forget = () => this.#open.delete(result);
+    this.#waiting.push(item);
+    this.#open.set(item, result);
+    if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) outsideTraces(() => this.#startSender());
+    if (this.#fence && !this.#expiry) outsideTraces(() => this.#expire());
+    const forget = () => this.#open.delete(item);
     result.then(forget, forget);
     return result;
   }
 
   /** Waits only for the items sent so far, since other workers may never stop sending. */
   async flush(): Promise<void> {
-    await Promise.allSettled(this.#open);
+    await Promise.allSettled(this.#open.values());
+  }
+
+  /** Ends each job at its deadline, even amid a try. Nobody waits for an outcome, so those get a whole one. */
+  #expire(): void {
+    this.#expiry = undefined;
+    for (const item of this.#open.keys()) {
+      if (this.#giveUpIfLate(item)) continue;
+      // Timers run before sockets are read, so a process that was busy first looks for the reply.
+      this.#expiry = timer(() => setImmediate(() => this.#expire()), item.deadline - performance.now()).unref();
+      return;
+    }
   }
 
   #startSender(): void {
@@ -103,8 +119,9 @@ export class Batcher {
 
   /** The process may have stood still for so long that the shards have forgotten the earlier try. */
   #giveUpIfLate(item: Item): boolean {
-    const late = item.mayBeDone && (performance.now() >= item.deadline || Date.now() >= item.resendUntil);
-    if (late) item.reject(new Unknown('unavailable', `no try had a definite answer in time: ${item.trouble}`));
+    const late = performance.now() >= item.deadline || Date.now() >= item.resendUntil;
+    if (late)
+      item.reject(new Unknown('unavailable', `no try had a definite answer in time${this.#trouble ? `: ${this.#trouble.message}` : ''}`));
     return late;
   }
 
@@ -145,6 +162,7 @@ export class Batcher {
     const now = performance.now();
     const open = batch.filter((item, i) => !this.#conclude(item, verdicts[i] as Result | TidewaterError, sentAt, now));
     const trouble = verdicts.find(mayPass) as TidewaterError | undefined;
+    this.#trouble = trouble;
     // Each would otherwise get a try of its own, long after its time.
     for (let item = this.#waiting[this.#taken]; trouble && item && item.deadline <= now; item = this.#waiting[++this.#taken]) {
       item.reject(new Unknown('unavailable', trouble.message));
@@ -173,7 +191,6 @@ export class Batcher {
       item.resolve(verdict);
       return true;
     }
-    item.trouble = verdict.message;
     if (verdict instanceof Unknown) {
       item.mayBeDone = true;
       if (this.#fence) this.#fence.inDoubt = true;

@@ -50,11 +50,13 @@ export class Tidewater {
   readonly #outcomes: Batcher;
   readonly #removals: Removals;
   readonly #workers = new Set<Worker>();
+  #closing = false;
   #closed = false;
 
   /** `servers` are the HTTP addresses of several nodes, in an array or separated by commas. */
   constructor(servers: string | readonly string[], options: ClientOptions = {}) {
-    const timeoutMs = options.timeoutMs ?? 60_000;
+    const timeoutMs = Number(options.timeoutMs ?? 60_000);
+    if (!(timeoutMs > 0)) throw new NotDone('invalid', `timeoutMs must be above 0, got ${timeoutMs}`);
     this.#nodes = new Nodes(typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : servers, options);
     this.#jobs = new Batcher(this.#nodes, 'jobs', timeoutMs);
     this.#outcomes = new Batcher(this.#nodes, 'outcomes', timeoutMs);
@@ -77,7 +79,7 @@ export class Tidewater {
 
   /** Starts a worker, with a handler for each of its types or one for every type. */
   work(handlers: Handler | Record<string, Handler>, options: WorkerOptions = {}): Worker {
-    this.#checkOpen();
+    if (this.#closing) throw new NotDone('closed', 'the client is closed');
     const worker: Worker = new Worker(this.#nodes, this.#outcomes, handlers, options, () => this.#workers.delete(worker));
     this.#workers.add(worker);
     return worker;
@@ -87,20 +89,17 @@ export class Tidewater {
    * The queue's unfinished job with this ID, or else its latest that is dead or has finished under `keep_finished_ms`.
    * It waits up to `waitMs` for an unfinished one to finish or die.
    */
-  async lookUp(
-    id: string,
-    { queue = 'default', orderKey, waitMs = 0, ...unknown }: Scope & { waitMs?: number } = {},
-  ): Promise<StoredJob | undefined> {
+  async lookUp(id: string, { queue, orderKey, waitMs = 0, ...unknown }: Scope & { waitMs?: number } = {}): Promise<StoredJob | undefined> {
     this.#checkOpen();
     refuseUnknown(unknown);
     return await this.#removals.awaitEnd(id, scopeOf(queue, orderKey), waitMs);
   }
 
   /** Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none. */
-  async cancel(id: string, { queue = 'default', orderKey, key, ...unknown }: Scope & { key?: string } = {}): Promise<boolean> {
+  async cancel(id: string, { queue, orderKey, key, ...unknown }: Scope & { key?: string } = {}): Promise<boolean> {
     this.#checkOpen();
     refuseUnknown(unknown);
-    return await this.#removals.cancel(id, scopeOf(queue, orderKey), key);
+    return await this.#removals.cancel(id, scopeOf(queue, orderKey), key ?? undefined);
   }
 
   /** Removes the unfinished jobs that are there now, and gives their number. */
@@ -117,6 +116,7 @@ export class Tidewater {
 
   /** Closes the workers, and waits for the results of all enqueues. */
   async close(): Promise<void> {
+    this.#closing = true;
     await Promise.allSettled([...this.#workers].map((worker) => worker.close()));
     this.#closed = true;
     await this.#jobs.flush();
@@ -129,8 +129,10 @@ export class Tidewater {
   }
 }
 
-const scopeOf = (queue: string, orderKey?: string): Record<string, string> =>
-  orderKey === undefined ? { queue } : { queue, order_key: orderKey };
+/** Null is absent, as it is in an enqueue. */
+function scopeOf(queue?: string | null, orderKey?: string | null): Record<string, string> {
+  return { queue: queue ?? 'default', ...(orderKey !== undefined && orderKey !== null && { order_key: orderKey }) };
+}
 
 function formOf(id: string, job: NewJob): object {
   const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, orderKey, tenant, priority, headers, ...unknown } = job;

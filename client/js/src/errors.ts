@@ -1,3 +1,8 @@
+import { inspect } from 'node:util';
+
+/** A node refuses an outcome with a longer wait. */
+const WAIT_MS_MAX = 10 * 366 * 86_400_000;
+
 export class TidewaterError extends Error {
   /** The ID of the job that was being enqueued, if one was. */
   jobId: string | undefined;
@@ -46,16 +51,25 @@ export class JobFailure extends Error {
 
   /** The job is retried after this wait, if it has an attempt left. */
   static retryIn(ms: number, error: string): JobFailure {
-    return new JobFailure({ action: 'fail', error, retry_in_ms: Math.max(0, Math.ceil(ms)) });
+    return new JobFailure({ action: 'fail', error: textOf(error), retry_in_ms: waitOf(ms) });
   }
 
   /** The job becomes a dead letter. */
   static permanent(error: string): JobFailure {
-    return new JobFailure({ action: 'fail', error, permanent: true });
+    return new JobFailure({ action: 'fail', error: textOf(error), permanent: true });
   }
 
   /** The job waits this long, and is charged no attempt. */
   static snooze(ms: number): JobFailure {
-    return new JobFailure({ action: 'release', retry_in_ms: Math.max(0, Math.ceil(ms)) });
+    return new JobFailure({ action: 'release', retry_in_ms: waitOf(ms) });
   }
+}
+
+const textOf = (error: unknown): string => (typeof error === 'string' ? error : error === undefined ? '' : inspect(error));
+
+function waitOf(ms: number): number {
+  const wait = Math.min(Math.max(0, Math.ceil(ms ?? NaN)), WAIT_MS_MAX);
+  // JSON would write it as null, which is no wait at all.
+  if (Number.isNaN(wait)) throw new NotDone('invalid', `the wait must be a number, got ${ms}`);
+  return wait;
 }

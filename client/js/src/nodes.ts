@@ -1,12 +1,16 @@
 import http from 'node:http';
 import https from 'node:https';
 import { BoundRequired, NotDone, Unknown } from './errors.js';
+import { timer } from './timer.js';
 
 const PROBE_MS = 1000;
 const POLL_PROBE_MS = 5000;
 
 /** A node answers everything but a poll within 15 s, and a poll's wait is as long. */
 const REPLY_MS_MAX = 30_000;
+
+/** A burst must not leave a client with many of a node's connections. */
+const POOL = { keepAlive: true, maxFreeSockets: 16 };
 
 export interface Reply {
   results?: Result[];
@@ -35,6 +39,8 @@ interface Extras {
   headers?: Record<string, string>;
   heard?: (headers: http.IncomingHttpHeaders) => void;
   written?: () => void;
+  /** When the try is given up, by `performance.now()`. */
+  deadline?: number;
 }
 
 /** Sends each request to one node, and turns to the next node when that one fails. */
@@ -47,7 +53,7 @@ export class Nodes {
   constructor(servers: readonly string[], { token, ca }: Access) {
     this.#urls = servers.map((server) => urlOf(server, ca !== undefined && ca !== null));
     if (this.#urls.length === 0) throw new NotDone('invalid', 'servers must name a node');
-    this.#agents = { http: new http.Agent({ keepAlive: true }), https: new https.Agent({ keepAlive: true, ca }) };
+    this.#agents = { http: new http.Agent(POOL), https: new https.Agent({ ...POOL, ca }) };
     if (token && /[^ -~]/.test(token)) throw new NotDone('invalid', 'token must be printable ASCII');
     this.#headers = token ? { authorization: `Bearer ${token}` } : {};
     this.#turn = Math.floor(Math.random() * this.#urls.length);
@@ -58,7 +64,7 @@ export class Nodes {
    * `endWait` asks a poll to reply now: hanging up instead could lose jobs that are already on their way.
    */
   async post(path: string, body: string, endWait?: AbortSignal, extras: Extras = {}): Promise<Reply> {
-    const { method = 'POST', isAnswer, headers, heard, written } = extras;
+    const { method = 'POST', isAnswer, headers, heard, written, deadline } = extras;
     const turn = this.#turn;
     const node = this.#urls[turn % this.#urls.length] as URL;
     const request = this.#open(new URL(path, node), method, REPLY_MS_MAX, headers);
@@ -69,8 +75,13 @@ export class Nodes {
     // The probe's own error would pass for this request's, and could say that nothing was sent.
     const giveUp = ({ message }: Error) => request.destroy(new Error(message));
     const probing = setInterval(() => this.#probe(node).catch(giveUp), endWait ? POLL_PROBE_MS : PROBE_MS);
+    const limit = deadline === undefined ? undefined : timer(() => request.emit('timeout'), deadline - performance.now());
     try {
-      const [response, text] = await exchange(request, body);
+      const [response, text] = await exchange(request, body).catch((cause) => {
+        // What broke this connection may have broken the idle ones unseen, and each would cost a try.
+        this.#closeIdle();
+        throw cause;
+      });
       const status = response.statusCode ?? 0;
       heard?.(response.headers);
       const reply: Reply | null = JSON.parse(text);
@@ -89,12 +100,19 @@ export class Nodes {
       throw unsent ? new NotDone('unreachable', `${node.host}: ${message}`) : new Unknown('unavailable', `${node.host}: ${message}`);
     } finally {
       clearInterval(probing);
+      clearTimeout(limit);
       endWait?.removeEventListener('abort', halfClose);
     }
   }
 
   close(): void {
     for (const agent of Object.values(this.#agents)) agent.destroy();
+  }
+
+  #closeIdle(): void {
+    for (const agent of Object.values(this.#agents)) {
+      for (const socket of Object.values(agent.freeSockets).flat()) socket?.destroy();
+    }
   }
 
   #probe(node: URL): Promise<unknown> {

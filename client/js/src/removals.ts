@@ -1,3 +1,4 @@
+import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BoundRequired, NotDone, Unknown } from './errors.js';
 import { mayPass, type Nodes, pauseMs } from './nodes.js';
@@ -5,6 +6,8 @@ import { mayPass, type Nodes, pauseMs } from './nodes.js';
 /** Well within the time for which a reply is awaited. */
 const RUN_MS = 2000;
 const WAIT_MS = 10_000;
+
+const TRIES_MAX = 9999;
 
 /** A job as `GET /v1/jobs/{id}` gives it. */
 export interface StoredJob {
@@ -28,6 +31,15 @@ export interface Selection {
   before?: Date;
 }
 
+interface Asking {
+  deadline: number;
+  changes?: boolean;
+  /** Whether an earlier request of the call has changed something. */
+  begun?: boolean;
+  /** Names the request, so that its count includes the tries whose replies were lost. */
+  step?: string;
+}
+
 /** Every try names the jobs that the call first saw, so one that arrives late removes no others. */
 export class Removals {
   readonly #nodes: Nodes;
@@ -38,47 +50,48 @@ export class Removals {
     this.#timeoutMs = timeoutMs;
   }
 
-  lookUp(id: string, scope: Record<string, string>): Promise<StoredJob | undefined> {
-    return this.#ask<StoredJob>('GET', pathOf(id, scope), undefined, 'key', false).catch(ifNotFound);
-  }
-
   async awaitEnd(id: string, scope: Record<string, string>, waitMs: number): Promise<StoredJob | undefined> {
     if (!(waitMs >= 0)) throw new NotDone('invalid', `waitMs must be a number from 0, got ${waitMs}`);
     const deadline = performance.now() + waitMs;
-    let job = await this.lookUp(id, scope);
+    let job = await this.#askAbout('GET', id, scope, this.#deadline());
     for (let left = waitMs; job && !hasEnded(job) && left > 0; left = deadline - performance.now()) {
-      job = await this.lookUp(id, { ...scope, key: job.key, wait_ms: `${Math.ceil(Math.min(left, WAIT_MS))}` });
+      const part = Math.ceil(Math.min(left, WAIT_MS));
+      job = await this.#askAbout('GET', id, { ...scope, key: job.key, wait_ms: `${part}` }, this.#deadline() + part);
     }
     return job;
   }
 
   async cancel(id: string, scope: Record<string, string>, key: string | undefined): Promise<boolean> {
-    if (key !== undefined)
-      return Boolean(await this.#ask('DELETE', pathOf(id, { ...scope, key }), undefined, 'key', true).catch(ifNotFound));
+    const deadline = this.#deadline();
+    if (key !== undefined) return Boolean(await this.#askAbout('DELETE', id, { ...scope, key }, deadline));
     for (;;) {
-      const job = await this.lookUp(id, scope);
+      const job = await this.#askAbout('GET', id, scope, deadline);
       if (!job || hasEnded(job) || job.key === key) return false;
       ({ key } = job);
-      if (await this.cancel(id, scope, key)) return true;
+      if (await this.#askAbout('DELETE', id, { ...scope, key }, deadline)) return true;
     }
   }
 
   async removeAll(path: string, counted: 'purged' | 'deleted', selection: Selection): Promise<number> {
-    const { queue, type, tenant, since = new Date(0), before, ...unknown } = selection;
+    const { queue, type, tenant, since, before, ...unknown } = selection;
+    const fromMs = since?.getTime() ?? 0;
     refuseUnknown(unknown);
-    if (Number.isNaN(since.getTime() + (before?.getTime() ?? 0))) throw new NotDone('invalid', 'since and before must be valid dates');
+    if (Number.isNaN(fromMs + (before?.getTime() ?? 0))) throw new NotDone('invalid', 'since and before must be valid dates');
     const bound = await this.#bound(path, counted, { queue, type });
-    const jobs = { queue, type, tenant, from_ms: since.getTime(), to_ms: Math.min(bound, before?.getTime() ?? bound), run_ms: RUN_MS };
+    const runMs = Math.ceil(Math.min(RUN_MS, this.#timeoutMs / 4));
+    const jobs = { queue, type, tenant, from_ms: fromMs, to_ms: Math.min(bound, before?.getTime() ?? bound), run_ms: runMs };
+    const name = randomBytes(8).toString('hex');
+    let steps = 0;
     let count = 0;
     let cursor: string | undefined;
     do {
+      const options = { deadline: this.#deadline(), changes: true, begun: count > 0, step: `${name},${++steps}` };
       const reply: Record<typeof counted, number> & { cursor?: string } = await this.#ask(
         'POST',
         path,
         { ...jobs, cursor },
         counted,
-        true,
-        count > 0,
+        options,
       );
       count += reply[counted];
       ({ cursor } = reply);
@@ -89,7 +102,7 @@ export class Removals {
   /** No job is as late as this `from_ms`, so a node that asks for no bound removes nothing. */
   async #bound(path: string, counted: string, names: object): Promise<number> {
     try {
-      await this.#ask('POST', path, { ...names, from_ms: Number.MAX_SAFE_INTEGER, run_ms: 1 }, counted, false);
+      await this.#ask('POST', path, { ...names, from_ms: Number.MAX_SAFE_INTEGER, run_ms: 1 }, counted, { deadline: this.#deadline() });
     } catch (error) {
       if (error instanceof BoundRequired) return error.toMs;
       throw error;
@@ -97,19 +110,35 @@ export class Removals {
     throw new NotDone('unsupported', 'the node runs a release before 0.3.0');
   }
 
-  async #ask<T>(method: string, path: string, body: object | undefined, field: string, changes: boolean, begun = false): Promise<T> {
-    const deadline = performance.now() + this.#timeoutMs;
+  #deadline(): number {
+    return performance.now() + this.#timeoutMs;
+  }
+
+  #askAbout(method: string, id: string, query: Record<string, string>, deadline: number): Promise<StoredJob | undefined> {
+    return this.#ask<StoredJob>(method, pathOf(id, query), undefined, 'key', { deadline, changes: method !== 'GET' }).catch(ifNotFound);
+  }
+
+  async #ask<T>(method: string, path: string, body: object | undefined, field: string, asking: Asking): Promise<T> {
+    const { deadline, changes = false, begun = false, step } = asking;
     let mayBeDone = begun;
     for (let failures = 0; ; failures++) {
+      const headers = step ? { 'tidewater-step': `${step},${Math.min(failures + 1, TRIES_MAX)}` } : undefined;
       try {
-        return (await this.#nodes.post(path, JSON.stringify(body) ?? '', undefined, { method, isAnswer: (reply) => field in reply })) as T;
+        return (await this.#nodes.post(path, JSON.stringify(body) ?? '', undefined, {
+          method,
+          deadline,
+          headers,
+          isAnswer: (reply) => field in reply,
+        })) as T;
       } catch (error) {
         mayBeDone ||= changes && error instanceof Unknown;
-        if (!mayPass(error) || performance.now() > deadline) {
+        const pause = pauseMs(failures);
+        const left = deadline - performance.now();
+        if (mayPass(error)) await sleep(Math.max(0, Math.min(pause, left)));
+        if (!mayPass(error) || pause >= left) {
           throw mayBeDone && error instanceof NotDone ? new Unknown(error.code, error.message) : error;
         }
       }
-      await sleep(pauseMs(failures));
     }
   }
 }
@@ -129,5 +158,6 @@ function ifNotFound(error: unknown): undefined {
 
 /** A URL would resolve an ID that is only dots. */
 function pathOf(id: string, query: Record<string, string>): string {
+  if (id === undefined || id === null) throw new NotDone('invalid', 'id is required');
   return `/v1/jobs/${/^\.\.?$/.test(id) ? `=${id}` : encodeURIComponent(id)}?${new URLSearchParams(query)}`;
 }

@@ -3,8 +3,7 @@ import type { Batcher } from './batcher.js';
 import { JobFailure, type Outcome } from './errors.js';
 import { FRESH_MS, Freshness } from './freshness.js';
 import { admit, endTurn } from './suspects.js';
-
-export const TIMER_MS_MAX = 2 ** 31 - 1;
+import { timer } from './timer.js';
 
 /** A policy may grant more at first than an extension can. */
 const EXTENSION_MS_MAX = 12 * 3_600_000;
@@ -234,8 +233,6 @@ export class Run {
     }
   }
 }
-
-const timer = (action: () => void, ms: number) => setTimeout(action, Math.min(Math.max(ms, 1), TIMER_MS_MAX));
 
 function completionWith(result: string | Uint8Array): Outcome {
   const isText = typeof result === 'string';

@@ -3,7 +3,8 @@ import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promi
 import type { Batcher } from './batcher.js';
 import { NotDone } from './errors.js';
 import { mayPass, type Nodes, pauseMs } from './nodes.js';
-import { type Delivery, type Handler, Run, TIMER_MS_MAX } from './run.js';
+import { type Delivery, type Handler, Run } from './run.js';
+import { timer } from './timer.js';
 
 const WAIT_MS = 15_000;
 const BLOCKED_MS_MAX = 100;
@@ -28,6 +29,17 @@ export interface WorkerOptions {
   onWarning?: (error: Error) => void;
 }
 
+const log = (error: Error) => console.warn(`tidewater: ${error.message}`);
+
+/** A listener that fails must not end the task that had the trouble. */
+async function tell(listener: (error: Error) => unknown, error: Error): Promise<void> {
+  try {
+    await listener(error);
+  } catch (thrown) {
+    console.warn(`tidewater: ${error.message}, and onWarning threw`, thrown);
+  }
+}
+
 /** Takes jobs while it has free slots, and runs their handlers. */
 export class Worker {
   /** Resolves once the worker has closed, and rejects if the cluster turned it away. */
@@ -50,7 +62,7 @@ export class Worker {
     this.#slots = options.slots ?? 16;
     if (!(this.#slots >= 1)) throw new NotDone('invalid', `slots must be at least 1, got ${this.#slots}`);
     queues.add(options.queue ?? 'default');
-    this.#warn = options.onWarning ?? ((error) => console.warn(`tidewater: ${error.message}`));
+    this.#warn = (error) => void tell(options.onWarning ?? log, error);
     this.closed = this.#takeJobs()
       .finally(() => this.#finishJobs())
       .finally(forget);
@@ -157,12 +169,9 @@ export class Worker {
   }
 
   async #finishJobs(): Promise<void> {
-    const grace = setTimeout(
-      () => {
-        for (const run of this.#runs) run.release();
-      },
-      Math.min(this.options.graceMs ?? 30_000, TIMER_MS_MAX),
-    );
+    const grace = timer(() => {
+      for (const run of this.#runs) run.release();
+    }, this.options.graceMs ?? 30_000);
     while (this.#runs.size > 0) await this.#change();
     clearTimeout(grace);
     await this.outcomes.flush();

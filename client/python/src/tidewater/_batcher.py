@@ -1,6 +1,7 @@
 from __future__ import annotations
 
 import json
+import logging
 import math
 import threading
 import time
@@ -8,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import takewhile
 
 from ._errors import Json, NotDone, TidewaterError, Unknown
 from ._fence import RESEND_S_MAX, Fence
@@ -29,8 +31,10 @@ SENDERS = {"jobs": 1, "outcomes": 2}
 # A batch of outcomes that takes longer no longer counts, so that it holds up no renewal.
 STRAGGLER_S = 0.5
 
-# More senders, for items that someone waits to see written.
-HURRIED_SENDERS = 64
+EXPIRY_GRID_S = 0.01
+
+# More senders, for items that someone waits to see written. Each takes one of a node's connections.
+HURRIED_SENDERS = 6
 
 Verdict = Json | TidewaterError
 
@@ -43,8 +47,7 @@ class _Item:
     done: Callable[[Verdict], None]
     written: threading.Event | None
     may_be_done: bool = False
-    # What became of its last try.
-    trouble: str = ""
+    has_ended: bool = False
     # By the calendar, which also counts the time for which the machine was suspended.
     resend_until: float = math.inf
 
@@ -66,12 +69,17 @@ class Batcher:
         self._settled = threading.Condition(lock)
         self._waiting: deque[_Item] = deque()
         self._last_serial = 0
-        self._open_serials: set[int] = set()
+        self._open: dict[int, _Item] = {}
+        # What became of the last try, if it failed.
+        self._trouble = ""
         self._open_bytes = 0
         self._closed = False
+        self._drained = threading.Event()
         self._hurried = threading.Semaphore(HURRIED_SENDERS)
         for _ in range(SENDERS[field]):
             self._start(self._send)
+        if self._fence:
+            self._start(self._expire)
 
     def send(self, value: Json, done: Callable[[Verdict], None], written: threading.Event | None = None) -> None:
         """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait.
@@ -90,8 +98,9 @@ class Batcher:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
             self._last_serial += 1
-            self._open_serials.add(self._last_serial)
-            self._waiting.append(_Item(text, self._last_serial, time.monotonic() + self._timeout, done, written))
+            item = _Item(text, self._last_serial, time.monotonic() + self._timeout, done, written)
+            self._open[item.serial] = item
+            self._waiting.append(item)
             self._added.notify()
         if written and self._hurried.acquire(blocking=False):
             try:
@@ -102,8 +111,8 @@ class Batcher:
     def flush(self) -> None:
         """Waits only for the items sent so far, since other workers may never stop sending."""
         with self._settled:
-            for serial in list(self._open_serials):
-                while serial in self._open_serials:
+            for serial in list(self._open):
+                while serial in self._open:
                     self._settled.wait()
 
     def close(self) -> None:
@@ -111,6 +120,7 @@ class Batcher:
             self._closed = True
             self._added.notify_all()
         self.flush()
+        self._drained.set()
 
     def _start(self, task: Callable[[], None]) -> _Sender:
         sender = _Sender(target=task, name=f"tidewater-{self._field}", daemon=True)
@@ -126,6 +136,22 @@ class Batcher:
                 self._start(partial(self._settle, batch)).join(STRAGGLER_S)
             except RuntimeError:  # No thread can be had, as when the interpreter is exiting.
                 self._settle(batch)
+
+    def _expire(self) -> None:
+        """Ends each job at its deadline, even amid a try. Nobody waits for an outcome, so those get a whole one."""
+        wake_at = 0.0
+        while not self._drained.wait(min(max(wake_at - time.monotonic(), EXPIRY_GRID_S), threading.TIMEOUT_MAX)):
+            with self._added:
+                now = time.monotonic()
+                late = list(takewhile(lambda item: item.deadline <= now, self._open.values()))
+                wake_at = next((i.deadline for i in self._open.values() if i.deadline > now), now + self._timeout)
+                while self._waiting and self._waiting[0].deadline <= now:
+                    self._waiting.popleft()
+            self._give_up(late)
+
+    def _give_up(self, items: list[_Item]) -> None:
+        message = "no try had a definite answer in time" + (self._trouble and f": {self._trouble}")
+        self._end([(item, Unknown("unavailable", message)) for item in items])
 
     def _hurry(self) -> None:
         try:
@@ -146,12 +172,8 @@ class Batcher:
     def _without_late(self, batch: list[_Item]) -> list[_Item]:
         """The process may have stood still for so long that the shards have forgotten the earlier try."""
         now, today = time.monotonic(), time.time()
-        is_late = [item.may_be_done and (now >= item.deadline or today >= item.resend_until) for item in batch]
-        message = "no try had a definite answer in time: "
-        self._end(
-            [(item, Unknown("unavailable", message + item.trouble)) for item, late in zip(batch, is_late) if late]
-        )
-        return [item for item, late in zip(batch, is_late) if not late]
+        self._give_up([item for item in batch if now >= item.deadline or today >= item.resend_until])
+        return [item for item in batch if not item.has_ended]
 
     def _fill(self, batch: list[_Item], wait: bool = True) -> list[_Item]:
         """Adds waiting items as far as they fit. With `wait`, it stays empty only once the client is closed."""
@@ -185,7 +207,9 @@ class Batcher:
         now = time.monotonic()
         words = [(item, self._last_word(item, verdict, sent_at, now)) for item, verdict in zip(batch, verdicts)]
         ended = [(item, word) for item, word in words if word is not None]
-        if trouble := next((v for v in verdicts if isinstance(v, TidewaterError) and v.may_pass()), None):
+        trouble = next((v for v in verdicts if isinstance(v, TidewaterError) and v.may_pass()), None)
+        self._trouble = trouble.message if trouble else ""
+        if trouble:
             # Each would otherwise get a try of its own, long after its time.
             with self._added:
                 while self._waiting and self._waiting[0].deadline <= now:
@@ -194,11 +218,19 @@ class Batcher:
         return [item for item, word in words if word is None]
 
     def _end(self, ended: list[tuple[_Item, Verdict]]) -> None:
-        for item, word in ended:
-            item.done(word)
         with self._settled:
-            self._open_bytes -= sum(len(item.text) for item, _ in ended)
-            self._open_serials.difference_update(item.serial for item, _ in ended)
+            ended = [(item, word) for item, word in ended if not item.has_ended]
+            for item, _ in ended:
+                item.has_ended = True
+        for item, word in ended:
+            try:
+                item.done(word)
+            except Exception:
+                logging.getLogger("tidewater").exception("a result could not be given")
+        with self._settled:
+            for item, _ in ended:
+                self._open_bytes -= len(item.text)
+                del self._open[item.serial]
             self._settled.notify_all()
 
     def _post(self, batch: list[_Item]) -> list[Verdict]:
@@ -217,7 +249,6 @@ class Batcher:
         """None if the item is to be sent again."""
         if not isinstance(verdict, TidewaterError):
             return verdict
-        item.trouble = verdict.message
         if isinstance(verdict, Unknown):
             item.may_be_done = True
             if self._fence:

@@ -30,8 +30,10 @@ class Receipt:
     status: Literal["saved", "duplicate"]
 
 
-def _scope(queue: str, order_key: str | None) -> dict[str, str]:
-    return {"queue": queue} if order_key is None else {"queue": queue, "order_key": order_key}
+def _scope(queue: str | None, order_key: str | None) -> dict[str, str]:
+    """None is absent, as it is in an enqueue."""
+    scope = {"queue": "default" if queue is None else queue}
+    return scope if order_key is None else {**scope, "order_key": order_key}
 
 
 class _Parts:
@@ -45,6 +47,10 @@ class _Parts:
         self.removals = Removals(nodes, timeout)
         self.callbacks = Callbacks()
         self.workers: list[Worker] = []
+        # Reentrant, as a signal's handler may close the client.
+        self.lock = threading.RLock()
+        self.closing = False
+        self.closed = False
 
 
 class Tidewater:
@@ -59,6 +65,8 @@ class Tidewater:
         timeout: float = 60,
     ) -> None:
         """`servers` are the HTTP addresses of several nodes. `timeout` is how many seconds a call is tried."""
+        if not timeout > 0:
+            raise NotDone("invalid", f"timeout must be above 0, got {timeout}")
         addresses = servers.replace(",", " ").split() if isinstance(servers, str) else list(servers)
         self._new_parts: Callable[[], _Parts] = lambda: _Parts(Nodes(addresses, token, tls), timeout)
         self._parts = self._new_parts()
@@ -164,8 +172,11 @@ class Tidewater:
         own_name = f"{os.getpid()}@{socket.gethostname()}"[:64]
         demand = {"queue": queue, "worker": name or own_name, "lease_ms": millis(lease)}
         parts = self._own_parts()
-        worker = Worker(parts.nodes, parts.outcomes, handlers, demand, slots, grace)
-        parts.workers.append(worker)
+        with parts.lock:
+            if parts.closing:
+                raise NotDone("closed", "the client is closed")
+            worker = Worker(parts.nodes, parts.outcomes, handlers, demand, slots, grace)
+            parts.workers.append(worker)
         return worker
 
     def look_up(self, id: str, *, queue: str = "default", order_key: str | None = None, wait: float = 0) -> Json | None:
@@ -173,11 +184,11 @@ class Tidewater:
 
         It waits up to `wait` seconds for the job to finish or die. A finished one needs `keep_finished_ms`.
         """
-        return self._own_parts().removals.await_end(id, _scope(queue, order_key), wait)
+        return self._removals().await_end(id, _scope(queue, order_key), wait)
 
     def cancel(self, id: str, *, queue: str = "default", order_key: str | None = None, key: str | None = None) -> bool:
         """Removes the unfinished job with this ID, if it has the `key` or none is given. False if there is none."""
-        return self._own_parts().removals.cancel(id, _scope(queue, order_key), key)
+        return self._removals().cancel(id, _scope(queue, order_key), key)
 
     def purge(
         self,
@@ -190,7 +201,7 @@ class Tidewater:
     ) -> int:
         """Removes the unfinished jobs that are there now, and gives their number. The times are those of enqueue."""
         names = {"queue": queue, "type": type, "tenant": tenant}
-        return self._own_parts().removals.remove_all("/v1/purge", "purged", names, since, before)
+        return self._removals().remove_all("/v1/purge", "purged", names, since, before)
 
     def delete_dead(
         self,
@@ -203,19 +214,28 @@ class Tidewater:
     ) -> int:
         """Likewise, for dead letters, by their times of death."""
         names = {"queue": queue, "type": type, "tenant": tenant}
-        return self._own_parts().removals.remove_all("/v1/dead/delete", "deleted", names, since, before)
+        return self._removals().remove_all("/v1/dead/delete", "deleted", names, since, before)
 
     def close(self) -> None:
         """Closes the workers, and waits for the results of all enqueues."""
         parts = self._own_parts()
+        with parts.lock:
+            parts.closing = True
         for worker in parts.workers:
             worker.stop()
         for worker in parts.workers:
             worker.close()
         parts.jobs.close()
         parts.outcomes.close()
-        parts.nodes.close()
         parts.callbacks.close()
+        parts.closed = True
+        parts.nodes.close()
+
+    def _removals(self) -> Removals:
+        parts = self._own_parts()
+        if parts.closed:
+            raise NotDone("closed", "the client is closed")
+        return parts.removals
 
     def _own_parts(self) -> _Parts:
         pid = os.getpid()

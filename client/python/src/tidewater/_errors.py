@@ -5,6 +5,9 @@ from typing import Any
 
 Json = dict[str, Any]
 
+# A node refuses an outcome with a longer wait.
+WAIT_S_MAX = 10 * 366 * 86_400
+
 
 class TidewaterError(Exception):
     """`job_id` is the ID of the job that was being enqueued, if one was."""
@@ -48,7 +51,7 @@ class JobFailure(Exception):
     @classmethod
     def retry_in(cls, seconds: float, error: str) -> JobFailure:
         """The job is retried after this wait, if it has an attempt left."""
-        return cls({"action": "fail", "error": error, "retry_in_ms": millis(max(0, seconds))})
+        return cls({"action": "fail", "error": error, "retry_in_ms": _wait_ms(seconds)})
 
     @classmethod
     def permanent(cls, error: str) -> JobFailure:
@@ -58,7 +61,13 @@ class JobFailure(Exception):
     @classmethod
     def snooze(cls, seconds: float) -> JobFailure:
         """The job waits this long, and is charged no attempt."""
-        return cls({"action": "release", "retry_in_ms": millis(max(0, seconds))})
+        return cls({"action": "release", "retry_in_ms": _wait_ms(seconds)})
+
+
+def _wait_ms(seconds: float) -> int | None:
+    if math.isnan(seconds):
+        raise NotDone("invalid", "the wait must be a number, got nan")
+    return millis(min(max(0, seconds), WAIT_S_MAX))
 
 
 def millis(seconds: float | None) -> int | None:

@@ -2,6 +2,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import math
 import random
 import socket
 import ssl
@@ -25,6 +26,9 @@ REPLY_S_MAX = 30.0
 # Well within the time for which a node keeps an idle connection.
 IDLE_S_MAX = 60.0
 
+# A burst must not leave a client with many of a node's connections.
+IDLE_CONNECTIONS_MAX = 16
+
 
 @dataclass(eq=False)
 class _Exchange:
@@ -32,6 +36,7 @@ class _Exchange:
     sock: socket.socket
     end_wait: threading.Event | None
     heard_at: float
+    deadline: float
 
     def shut(self, how: int) -> None:
         # The TLS socket's own method would drop its session, and the reply with it.
@@ -68,19 +73,23 @@ class Nodes:
         headers: Mapping[str, str] | None = None,
         heard: Callable[[Message], None] | None = None,
         written: Callable[[], None] | None = None,
+        deadline: float = math.inf,
     ) -> Json:
-        """Makes one try. Raises `NotDone` with the code `unreachable` if nothing was sent."""
+        """Makes one try, until the deadline. Raises `NotDone` with the code `unreachable` if nothing was sent."""
         turn = self._turn
         node = self._nodes[turn % len(self._nodes)]
         try:
-            connection = self._take_idle(node) or self._connect(node, CONNECT_S)
+            connection = self._take_idle(node) or self._connect(node, _within(deadline, CONNECT_S))
         except (OSError, HTTPException, ValueError) as cause:
             self._turn = turn + 1
             raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
+        exchange = _Exchange(node, connection.sock, end_wait, time.monotonic(), deadline)
         try:
-            response, reply = self._exchange(node, connection, (method, path), body, headers or {}, end_wait, written)
+            response, reply = self._exchange(exchange, connection, (method, path), body, headers or {}, written)
         except (OSError, HTTPException, ValueError) as cause:
             connection.close()
+            # What broke this one may have broken the others unseen, and each would cost a try.
+            self._close_idle(node)
             self._turn = turn + 1
             raise Unknown("unavailable", f"{node.netloc}: {cause!r}") from cause
         if heard:
@@ -110,21 +119,23 @@ class Nodes:
     def close(self) -> None:
         self._closed.set()
         for node in self._nodes:
-            while connection := self._take_idle(node):
-                connection.close()
+            self._close_idle(node)
+
+    def _close_idle(self, node: SplitResult) -> None:
+        while connection := self._take_idle(node):
+            connection.close()
 
     def _exchange(
         self,
-        node: SplitResult,
+        exchange: _Exchange,
         connection: HTTPConnection,
         target: tuple[str, str],
         body: bytes,
         headers: Mapping[str, str],
-        end_wait: threading.Event | None,
         written: Callable[[], None] | None,
     ) -> tuple[HTTPResponse, object]:
-        exchange = _Exchange(node, connection.sock, end_wait, time.monotonic())
-        exchange.sock.settimeout(REPLY_S_MAX)
+        end_wait = exchange.end_wait
+        exchange.sock.settimeout(_within(exchange.deadline, REPLY_S_MAX))
         with self._lock:
             self._open.add(exchange)
         try:
@@ -142,14 +153,17 @@ class Nodes:
             connection.close()
         else:
             with self._lock:
-                self._idle[node].append((connection, time.monotonic()))
+                idle = self._idle[exchange.node]
+                idle.append((connection, time.monotonic()))
+                if len(idle) > IDLE_CONNECTIONS_MAX:
+                    idle.pop(0)[0].close()
         return response, reply
 
     def _take_idle(self, node: SplitResult) -> HTTPConnection | None:
         with self._lock:
             while self._idle[node]:
                 connection, since = self._idle[node].pop()
-                if time.monotonic() - since < IDLE_S_MAX:
+                if time.monotonic() - since < IDLE_S_MAX and _is_quiet(connection.sock):
                     return connection
                 connection.close()
         return None
@@ -169,6 +183,9 @@ class Nodes:
             now = time.monotonic()
             with self._lock:
                 quiet = {e.node for e in self._open if now - e.heard_at > (POLL_PROBE_S if e.end_wait else PROBE_S)}
+                # A socket's timeout does not end a reply that trickles.
+                for exchange in (e for e in self._open if now >= e.deadline):
+                    exchange.shut(socket.SHUT_RDWR)
             for node in quiet:
                 alive = self._probe(node)
                 with self._lock:
@@ -183,8 +200,23 @@ class Nodes:
                 connection.request("GET", "/healthz")
                 connection.getresponse().read()
             return True
-        except (OSError, HTTPException):
+        except Exception:
             return False
+
+
+def _within(deadline: float, seconds: float) -> float:
+    return max(0.001, min(seconds, deadline - time.monotonic()))
+
+
+def _is_quiet(sock: socket.socket) -> bool:
+    """An idle connection has something to read only once the node has closed it."""
+    try:
+        sock.settimeout(0)
+        # The TLS socket's own method cannot peek.
+        socket.socket.recv(sock, 1, socket.MSG_PEEK)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def _url_of(server: str, secure: bool) -> SplitResult:

@@ -1,6 +1,7 @@
 from __future__ import annotations
 
 import json
+import secrets
 import time
 from datetime import datetime
 from urllib.parse import quote, urlencode
@@ -9,8 +10,10 @@ from ._errors import BoundRequired, Json, NotDone, TidewaterError, Unknown, mill
 from ._nodes import Nodes, pause_s
 
 # Well within the time for which a reply is awaited.
-RUN_MS = 2000
+RUN_S = 2
 WAIT_S = 10
+
+TRIES_MAX = 9999
 
 ENDED = ("dead", "completed", "cancelled")
 
@@ -24,34 +27,39 @@ class Removals:
         self._nodes = nodes
         self._timeout = timeout
 
-    def look_up(self, job_id: str, scope: dict[str, str]) -> Json | None:
-        return self._ask_about("GET", job_id, scope)
-
     def await_end(self, job_id: str, scope: dict[str, str], wait: float) -> Json | None:
         if not wait >= 0:
             raise NotDone("invalid", f"wait must be a number from 0, got {wait}")
         deadline, left = time.monotonic() + wait, wait
-        job = self.look_up(job_id, scope)
+        job = self._ask_about("GET", job_id, scope, self._deadline())
         while job and job["state"] not in ENDED and left > 0:
-            job = self.look_up(job_id, {**scope, "key": job["key"], "wait_ms": str(millis(min(left, WAIT_S)))})
+            part = min(left, WAIT_S)
+            query = {**scope, "key": job["key"], "wait_ms": str(millis(part))}
+            job = self._ask_about("GET", job_id, query, self._deadline() + part)
             left = deadline - time.monotonic()
         return job
 
     def cancel(self, job_id: str, scope: dict[str, str], key: str | None) -> bool:
+        deadline = self._deadline()
         if key is not None:
-            return self._ask_about("DELETE", job_id, {**scope, "key": key}) is not None
-        while (job := self.look_up(job_id, scope)) and job["state"] not in ENDED and job["key"] != key:
+            return self._ask_about("DELETE", job_id, {**scope, "key": key}, deadline) is not None
+        while job := self._ask_about("GET", job_id, scope, deadline):
+            if job["state"] in ENDED or job["key"] == key:
+                break
             key = job["key"]
-            if self.cancel(job_id, scope, key):
+            if self._ask_about("DELETE", job_id, {**scope, "key": job["key"]}, deadline):
                 return True
         return False
 
     def remove_all(self, path: str, counted: str, names: Json, since: datetime | None, before: datetime | None) -> int:
         from_ms, to_ms = _time_ms("since", since, 0), _time_ms("before", before, AFTER_EVERY_JOB_MS)
-        jobs = {**names, "from_ms": from_ms, "to_ms": min(to_ms, self._bound(path, counted, names)), "run_ms": RUN_MS}
-        count = 0
+        to_ms = min(to_ms, self._bound(path, counted, names))
+        jobs = {**names, "from_ms": from_ms, "to_ms": to_ms, "run_ms": millis(min(RUN_S, self._timeout / 4))}
+        name, steps, count = secrets.token_hex(8), 0, 0
         while True:
-            reply = self._ask("POST", path, jobs, counted, changes=True, begun=count > 0)
+            steps += 1
+            step = f"{name},{steps}"
+            reply = self._ask("POST", path, jobs, counted, self._deadline(), changes=True, begun=count > 0, step=step)
             count += reply[counted]
             if "cursor" not in reply:
                 return count
@@ -59,37 +67,52 @@ class Removals:
 
     def _bound(self, path: str, counted: str, names: Json) -> int:
         """No job is as late as this `from_ms`, so a node that asks for no bound removes nothing."""
+        no_jobs = {**names, "from_ms": AFTER_EVERY_JOB_MS, "run_ms": 1}
         try:
-            self._ask("POST", path, {**names, "from_ms": AFTER_EVERY_JOB_MS, "run_ms": 1}, counted, changes=False)
+            self._ask("POST", path, no_jobs, counted, self._deadline(), changes=False)
         except BoundRequired as refusal:
             return refusal.to_ms
         raise NotDone("unsupported", "the node runs a release before 0.3.0")
 
-    def _ask_about(self, method: str, job_id: str, query: dict[str, str]) -> Json | None:
+    def _deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _ask_about(self, method: str, job_id: str, query: dict[str, str], deadline: float) -> Json | None:
         path = f"/v1/jobs/{quote(job_id, safe='')}?{urlencode(query)}"
         try:
-            return self._ask(method, path, None, "key", changes=method != "GET")
+            return self._ask(method, path, None, "key", deadline, changes=method != "GET")
         except NotDone as error:
             if error.code == "not_found":
                 return None
             raise
 
     def _ask(
-        self, method: str, path: str, body: Json | None, field: str, *, changes: bool, begun: bool = False
+        self,
+        method: str,
+        path: str,
+        body: Json | None,
+        field: str,
+        deadline: float,
+        *,
+        changes: bool,
+        begun: bool = False,
+        step: str = "",
     ) -> Json:
-        deadline = time.monotonic() + self._timeout
+        """With a `step`, the count includes the tries whose replies were lost."""
         text = b"" if body is None else json.dumps(body).encode()
         may_be_done, failures = begun, 0
         while True:
+            headers = {"Tidewater-Step": f"{step},{min(failures + 1, TRIES_MAX)}"} if step else None
             try:
-                return self._nodes.post(path, text, method=method, answer_has=field)
+                return self._nodes.post(path, text, method=method, answer_has=field, headers=headers, deadline=deadline)
             except TidewaterError as error:
                 may_be_done |= changes and isinstance(error, Unknown)
-                if not error.may_pass() or time.monotonic() > deadline:
+                if error.may_pass():
+                    time.sleep(max(0, min(pause_s(failures), deadline - time.monotonic())))
+                if not error.may_pass() or time.monotonic() >= deadline:
                     if may_be_done and isinstance(error, NotDone):
                         raise Unknown(error.code, error.message) from error
                     raise
-            time.sleep(pause_s(failures))
             failures += 1
 
 

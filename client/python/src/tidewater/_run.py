@@ -204,9 +204,10 @@ class Run:
 
     def _end(self, outcome: Json) -> None:
         if self._has_outcome.acquire(blocking=False):
-            with contextlib.suppress(NotDone):
+            try:
                 self._outcomes.send({"lease": self._lease, **outcome}, self._reported)
-            self._ended(self)
+            finally:
+                self._ended(self)
 
     def _reported(self, result: Json | TidewaterError) -> None:
         if isinstance(result, TidewaterError):
@@ -214,11 +215,15 @@ class Run:
 
 
 def _outcome_of(raised: BaseException) -> Json:
-    if isinstance(raised, JobFailure):
-        outcome = dict(raised.outcome)
-    else:
-        outcome = {"action": "fail", "error": "".join(traceback.format_exception(raised))}
-    error = str(outcome.get("error", ""))
+    outcome: Json = {"action": "fail"}
+    try:
+        if isinstance(raised, JobFailure):
+            outcome = dict(raised.outcome)
+            error = str(outcome.get("error", ""))
+        else:
+            error = "".join(traceback.format_exception(raised))
+    except BaseException:
+        error = "the handler raised something that cannot be shown"
     outcome["error"] = (
         error if len(error) <= 2 * ERROR_END_CHARS else error[:ERROR_END_CHARS] + error[-ERROR_END_CHARS:]
     )

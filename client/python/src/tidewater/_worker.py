@@ -4,7 +4,7 @@ import json
 import math
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from email.message import Message
 from queue import SimpleQueue
 
@@ -38,14 +38,14 @@ class Worker:
         _queues.add(demand["queue"])
         self._nodes = nodes
         self._outcomes = outcomes
-        self._handlers = handlers
+        self._handlers = dict(handlers) if isinstance(handlers, Mapping) else handlers
         self._demand = {
             **demand,
             "types": list(handlers) if isinstance(handlers, Mapping) else None,
             "wait_ms": WAIT_MS,
         }
         self._slots = slots
-        self._grace = grace
+        self._grace = min(grace, threading.TIMEOUT_MAX)
         self._free_slots = slots
         self._runs: set[Run] = set()
         self._ready: SimpleQueue[Run | None] = SimpleQueue()
@@ -55,10 +55,15 @@ class Worker:
         self._tick_at = math.inf
         self._stopping = threading.Event()
         self._closed = threading.Event()
-        self._refusal: TidewaterError | None = None
-        # Daemons, so that a handler that never returns cannot keep the process alive.
-        for task in [self._live, self._renew, *[self._handle] * slots]:
-            threading.Thread(target=task, name="tidewater-worker", daemon=True).start()
+        self._failure: BaseException | None = None
+        try:
+            # Jobs are taken last, once all that they need is running.
+            for task in [*[self._handle] * slots, self._renew, self._live]:
+                # Daemons, so that a handler that never returns cannot keep the process alive.
+                threading.Thread(target=self._or_fail, args=[task], name="tidewater-worker", daemon=True).start()
+        except RuntimeError:  # No thread can be had.
+            self._end_threads()
+            raise
 
     def stop(self) -> None:
         """Takes no more jobs, and returns at once."""
@@ -73,10 +78,10 @@ class Worker:
         self._await_closed()
 
     def join(self) -> None:
-        """Waits until the worker has closed, and raises if the cluster turned it away."""
+        """Waits until the worker has closed, and raises if the cluster turned it away, or it broke down."""
         self._await_closed()
-        if self._refusal:
-            raise self._refusal
+        if self._failure:
+            raise self._failure
 
     def run_until_signalled(self) -> None:
         """For the main thread: joins, and lets SIGTERM and SIGINT stop the worker."""
@@ -88,14 +93,22 @@ class Worker:
         while not self._closed.wait(0.1):
             pass
 
+    def _or_fail(self, task: Callable[[], None]) -> None:
+        """A worker that has lost a thread cannot keep its leases, so it gives its jobs back and stops."""
+        try:
+            task()
+        except BaseException as failure:
+            self._failure = self._failure or failure
+            self.stop()
+            self._release_all()
+            LOG.exception("a worker has broken down")
+
     def _live(self) -> None:
         try:
-            self._take_jobs()
-        except TidewaterError as refusal:
-            LOG.error("a worker has stopped: %s", refusal)
-            self._refusal = refusal
-        finally:
+            self._or_fail(self._take_jobs)
             self._finish_jobs()
+        finally:
+            self._end_threads()
 
     def _take_jobs(self) -> None:
         failures = 0
@@ -110,7 +123,9 @@ class Worker:
                 failures = 0
             except TidewaterError as error:
                 if not error.may_pass():
-                    raise
+                    LOG.error("a worker has stopped: %s", error)
+                    self._failure = error
+                    return
                 failures += 1
                 if failures % 8 == 0:
                     LOG.warning("no node gives jobs: %s", error)
@@ -130,10 +145,10 @@ class Worker:
 
     def _start(self, delivery: Json, sent_at: float) -> None:
         run = Run(delivery, sent_at, self._outcomes, self._forget)
-        if self._stopping.is_set() or not admit(delivery):
-            run.release()
-            return
         with self._freed:
+            if self._stopping.is_set() or not admit(delivery):
+                run.release()
+                return
             self._free_slots -= 1
             self._runs.add(run)
         self._ready.put(run)
@@ -169,11 +184,17 @@ class Worker:
     def _finish_jobs(self) -> None:
         with self._freed:
             self._freed.wait_for(lambda: not self._runs, self._grace)
-            for run in list(self._runs):
-                run.release()
+            self._release_all()
             # A handler that ended just then may still be handing in its outcome.
             self._freed.wait_for(lambda: not self._runs)
         self._outcomes.flush()
+
+    def _release_all(self) -> None:
+        with self._freed:
+            for run in list(self._runs):
+                run.release()
+
+    def _end_threads(self) -> None:
         for _ in range(self._slots):
             self._ready.put(None)
         with self._sooner:

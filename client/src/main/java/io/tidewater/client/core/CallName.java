@@ -10,6 +10,8 @@ public final class CallName {
   /** More tries than one gateway makes at one call. */
   private static final int TRIES_BITS = 24;
 
+  private static final int CALLERS_TRIES_BITS = 14;
+
   private final long call;
   private final boolean isShared;
 
@@ -20,6 +22,7 @@ public final class CallName {
 
   private long tries;
   private long first;
+  private boolean isOneRequest;
 
   CallName(long call) {
     this.call = call;
@@ -37,8 +40,27 @@ public final class CallName {
     repeatNumber = timesBefore == 0 ? 0 : tries + (1 << TRIES_BITS) - 1;
   }
 
+  /**
+   * For a gateway whose caller numbers the steps of a call, and the tries at each, from 1. A step
+   * is one request to one shard, which counts what all the tries have done.
+   */
+  public static CallName ofStep(long call, int step, int tryNumber) {
+    CallName name = new CallName(call);
+    long start = (step - 1L) << (CALLERS_TRIES_BITS + TRIES_BITS);
+    name.isOneRequest = true;
+    name.first = start + 1;
+    name.tries = start + ((tryNumber - 1L) << TRIES_BITS);
+    return name;
+  }
+
+  boolean isOneRequest() {
+    return isOneRequest;
+  }
+
   void startRequest() {
-    first = tries + 1;
+    if (!isOneRequest) {
+      first = tries + 1;
+    }
   }
 
   ShardRequest.Attempt nextTry() {

@@ -144,11 +144,12 @@ final class Sweeps {
     }
 
     private CompletableFuture<JobPage> from(List<Position> left) {
-      if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= REQUESTS_PER_STEP_MAX) {
+      CallName given = sweep.caller().name();
+      int requestsMax = given != null && given.isOneRequest() ? 1 : REQUESTS_PER_STEP_MAX;
+      if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= requestsMax) {
         return page(print(left, boundMillis));
       }
       Position position = left.get(0);
-      CallName given = sweep.caller().name();
       CallName name = given != null ? given : freeName();
       name.startRequest();
       return shards

@@ -90,6 +90,18 @@ class CommandProcessesTest {
     assertThat(work("trace", "echo $TRACEPARENT,$TRACESTATE").ok()).isEqualTo("own,\n");
   }
 
+  @Test
+  void aWorkerUnderLoadMeetsNoErrorAndLeaksNoDescriptor() throws Exception {
+    String line = "{\"type\":\"t\",\"payload\":\"" + "x".repeat(5_000) + "\"}\n";
+    Run.on(cluster, line.repeat(1_000), "enqueue", "-q", "load").ok();
+    ProcessBuilder work =
+        Run.command(cluster, "work", "-q", "load", "-j", "8", "--count", "1000", "--", "wc", "-c");
+    work.command().addAll(0, List.of("sh", "-c", "ulimit -n 400; exec \"$@\"", "sh"));
+    Run run = Run.of(work, "");
+    assertThat(run.ok()).isEqualTo("5000\n".repeat(1_000));
+    assertThat(run.err()).doesNotContainIgnoringCase("error", "exception", "tidewater:");
+  }
+
   private static void enqueue(String queue, String fields) throws Exception {
     Run.on(cluster, "", "policy", "set", queue, "--keep-finished", "1h").ok();
     String line = "{\"type\":\"t\",\"id\":\"" + queue + "\"" + fields + "}";

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -154,6 +156,53 @@ class ConformanceTest {
       }
     } finally {
       Stream.concat(producers.values().stream(), workers.values().stream()).forEach(Program::close);
+    }
+  }
+
+  /** Jobs of every kind come in bursts, so that each worker is by turns full and idle. */
+  @Test
+  void workersUnderLoadMeetNoErrorAndRunNoJobAgain() throws Exception {
+    String queue = UUID.randomUUID().toString();
+    Map<Client, Program> workers = new EnumMap<>(Client.class);
+    List<String> starts = new ArrayList<>();
+    Random random = new Random(1);
+    try {
+      for (Client client : Client.values()) {
+        api.call("PUT", "/v1/policies/" + queue + client + "/t", "{'retry_ms':[1]}").ok();
+        workers.put(client, start(client, "work", queue + client, 16, 3_000, 60_000));
+      }
+      for (int burst = 0; burst < 40; burst++) {
+        List<Map<String, Object>> jobs = new ArrayList<>();
+        for (int i = random.nextInt(80); i >= 0; i--) {
+          String id = burst + "-" + i;
+          String usual = random.nextInt(50) == 0 ? "throw" : "sleep " + random.nextInt(20);
+          String payload = burst == 39 && i == 0 ? "sleep 4000" : usual;
+          jobs.add(new HashMap<>(Map.of("id", id, "type", "t", "payload", payload)));
+          if (random.nextBoolean()) {
+            jobs.getLast().put("expires_in_ms", 3_600_000);
+          }
+          starts.addAll(
+              payload.equals("throw") ? List.of(id + " 1", id + " 2") : List.of(id + " 1"));
+        }
+        for (Client client : Client.values()) {
+          jobs.forEach(job -> job.put("queue", queue + client));
+          api.post("/v1/jobs", "{'jobs':%s}", jobs).ok();
+        }
+        Thread.sleep(random.nextInt(300));
+      }
+      for (Client client : Client.values()) {
+        Api.eventually(() -> assertThat(unfinishedIn(queue + client)).isZero());
+      }
+      for (Program worker : workers.values()) {
+        worker.process().toHandle().destroy();
+        assertThat(worker.awaitExit()).isIn(0, 143);
+        assertThat(worker.text().lines())
+            .noneMatch(
+                line -> line.matches("(?i).*(error|exception|traceback|tidewater:|confirmed).*"));
+        assertThat(worker.said("start")).containsExactlyInAnyOrderElementsOf(starts);
+      }
+    } finally {
+      workers.values().forEach(Program::close);
     }
   }
 
@@ -419,6 +468,37 @@ class ConformanceTest {
     assertThat(connectionsToTellOfFiftyStarts(Client.PYTHON)).isLessThanOrEqualTo(16);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void aBurstOfStartsIsToldInAFewRequests(Client client) throws Exception {
+    String job =
+        """
+        {"id":"#","lease":"#","queue":"q","type":"t","payload":"sleep 600000",
+         "attempt":1,"lease_ms":600000,"max_run_ms":600000,"expires":true}\
+        """;
+    var jobs = IntStream.range(0, 60).mapToObj(n -> job.replace("#", "j" + n)).toList();
+    var open = new AtomicInteger();
+    var openMax = new AtomicInteger();
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.next(_ -> new FaultyProxy.Reply(200, "{\"jobs\":" + jobs + "}"));
+      node.always(post -> {
+        if (!post.body().contains("outcomes")) {
+          return post.deliver();
+        }
+        openMax.accumulateAndGet(open.incrementAndGet(), Math::max);
+        Thread.sleep(200);
+        open.decrementAndGet();
+        int count = Api.json(post.body()).get("outcomes").size();
+        var results = Collections.nCopies(count, "{\"status\":\"ok\"}");
+        return new FaultyProxy.Reply(200, "{\"results\":" + results + "}");
+      });
+      try (Program worker = startAt(node.address(), client, "work", "q", 60, 600_000, 0)) {
+        Api.eventually(() -> assertThat(worker.said("start")).hasSize(60));
+      }
+    }
+    assertThat(openMax.get()).isLessThanOrEqualTo(16);
+  }
+
   /** Each job comes while the renewals of all earlier ones await their answers. */
   private int connectionsToTellOfFiftyStarts(Client client) throws Exception {
     var jobs = new AtomicInteger();
@@ -433,7 +513,7 @@ class ConformanceTest {
         }
         boolean _ = turns.tryAcquire(1, TimeUnit.SECONDS);
         int job = jobs.incrementAndGet();
-        if (job <= 50) {
+        if (job <= 50 && node.connectionsSoFar() <= 16) {
           return new FaultyProxy.Reply(
               200,
               """

@@ -22,7 +22,6 @@ import tools.jackson.databind.node.ObjectNode;
  * end}.
  */
 final class DriverCalls implements RealDoor.Calls, AutoCloseable {
-  private final LossyLink link;
   private final RealDoor.Calls others;
   private final Process process;
   private final PrintStream requests;
@@ -30,7 +29,6 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
 
   DriverCalls(String interpreter, Path program, LossyLink link, RealDoor.Calls others)
       throws IOException {
-    this.link = link;
     this.others = others;
     process =
         new ProcessBuilder(interpreter, program.toString(), link.address())
@@ -75,11 +73,8 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
     };
   }
 
-  /** If a reply is lost, the number leaves out the jobs of that reply. */
   private Answer count(String verb, ObjectNode form) throws IOException {
-    int cuts = link.cuts();
-    long count = ask(verb, form).asLong();
-    return cuts == link.cuts() ? new Answer.Count(count) : new Answer.Ok();
+    return new Answer.Count(ask(verb, form).asLong());
   }
 
   private JsonNode ask(String verb, ObjectNode form) throws IOException {

@@ -51,17 +51,29 @@ final class FaultyProxy implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Set<InetSocketAddress> callers = ConcurrentHashMap.newKeySet();
-  private final HttpServer server;
   private final String node;
+  private HttpServer server;
   private volatile Fault otherwise = Post::deliver;
   private volatile long aheadMillis;
 
   FaultyProxy(String node) throws IOException {
     this.node = node;
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/", this::serve);
-    server.start();
+    server = listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  /** Closes every connection, and goes on at the same address. */
+  void restart() throws IOException {
+    InetSocketAddress address = server.getAddress();
+    server.stop(0);
+    server = listen(address);
+  }
+
+  private HttpServer listen(InetSocketAddress address) throws IOException {
+    HttpServer started = HttpServer.create(address, 0);
+    started.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    started.createContext("/", this::serve);
+    started.start();
+    return started;
   }
 
   String address() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -71,6 +72,22 @@ class HttpRemovalsTest {
   @CsvSource({"node, remover.mjs", "python3, remover.py"})
   void aCancelWithAKeyTakesOnlyThatJob(String interpreter, String driver) throws Exception {
     assertThat(run(interpreter, driver, node, "cancel")).containsExactly("1", "0", "1", "0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node, remover.mjs", "python3, remover.py"})
+  void aCountIncludesTheJobsOfLostReplies(String interpreter, String driver) throws Exception {
+    for (int i = 0; i < 5; i++) {
+      api.enqueue(queue, "t", 900);
+    }
+    try (var proxy = new FaultyProxy(node)) {
+      AtomicInteger replies = new AtomicInteger();
+      proxy.always(post -> {
+        FaultyProxy.Reply reply = post.deliver();
+        return replies.incrementAndGet() % 2 == 0 ? null : reply;
+      });
+      assertThat(run(interpreter, driver, proxy.address(), "purge")).containsExactly("4500");
+    }
   }
 
   private List<String> run(String interpreter, String driver, String server, String action)

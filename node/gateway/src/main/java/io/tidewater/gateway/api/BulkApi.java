@@ -66,7 +66,13 @@ enum BulkApi {
               .thenCompose(now -> carryOut(call, order, bulk.boundedAt(now)));
     }
     AsyncAdmin admin = call.cluster().adminUntilHangUp(call.request());
-    BulkOperation removal = admin.bulk(operation, selection);
+    StepCaller stepping = StepCaller.of(call.request());
+    BulkOperation removal =
+        (stepping == null ? admin : admin.onBehalfOf(stepping)).bulk(operation, selection);
+    if (stepping != null) {
+      // It then ends after its first step.
+      removal.stop();
+    }
     if (!selection.keys().isEmpty()) {
       return carryOut(call, order, removal);
     }

@@ -307,12 +307,15 @@ paths:
     post:
       operationId: deleteDead
       summary: Delete dead letters; the count is `deleted`
+      parameters: &step
+        - {name: Tidewater-Step, in: header, description: "A random name for the removal, its step and the try at that, separated by commas. The count then includes the step's earlier tries", schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bulk"}
       responses: *bulk
   /v1/purge:
     post:
       operationId: purge
       summary: Cancel unfinished jobs; the count is `purged`
+      parameters: *step
       requestBody: {$ref: "#/components/requestBodies/Bulk"}
       responses: *bulk
   /v1/retry-now:

@@ -1,0 +1,53 @@
+// The Node.js client's part in HttpMishapsTest, which describes the cases.
+import { text } from 'node:stream/consumers';
+import { JobFailure, Tidewater } from '@tidewater/client';
+
+const [name, servers, queue] = process.argv.slice(2);
+const client = new Tidewater(servers, { timeoutMs: name === 'timeout' ? 500 : 60_000 });
+
+async function tell(call) {
+  try {
+    console.log('result', String(await call()));
+  } catch (error) {
+    console.log('result', error.name);
+  }
+}
+
+function failOddly(job) {
+  throw job.id === 'object' ? JobFailure.permanent(new Error('no text')) : JobFailure.snooze(Number(job.id));
+}
+
+const cases = {
+  async timeout() {
+    await tell(() => client.enqueue({ type: 't', queue }));
+    await tell(() => client.purge({ queue }));
+  },
+  async nulls() {
+    const scope = { queue: null, orderKey: null };
+    await client.enqueue({ type: 't', id: queue, delayMs: 3_600_000, ...scope });
+    await tell(() => client.cancel(queue, { key: null, ...scope }));
+  },
+  async closed() {
+    const closed = client.close();
+    await tell(() => client.work(console.log, { queue }));
+    await closed;
+    await tell(() => client.cancel('j', { queue }));
+  },
+  async failures() {
+    client.work(failOddly, { queue, slots: 1, graceMs: Infinity });
+    await text(process.stdin);
+  },
+  async restart() {
+    await Promise.all(Array.from({ length: 40 }, () => client.purge({ queue })));
+    await tell(() => 'idle');
+    await text(process.stdin);
+    await tell(async () => (await client.enqueue({ type: 't', queue })).status);
+  },
+  async listener() {
+    process.on('uncaughtException', console.error);
+    client.work(() => new Promise(() => {}), { queue, onWarning: () => JSON.parse('') });
+    await text(process.stdin);
+  },
+};
+await cases[name]();
+await client.close();

@@ -1,0 +1,56 @@
+"""The Python client's part in HttpMishapsTest, which describes the cases."""
+
+import math
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
+
+from tidewater import Job, JobFailure, Tidewater
+
+case, servers, queue = sys.argv[1:]
+client = Tidewater(servers, timeout=0.5 if case == "timeout" else 60)
+
+
+def tell(call: Callable[[], object]) -> None:
+    try:
+        print("result", str(call()).lower(), flush=True)
+    except Exception as error:
+        print("result", type(error).__name__, flush=True)
+
+
+class Unprintable:
+    def __str__(self) -> str:
+        raise ValueError
+
+
+def fail_oddly(job: Job) -> None:
+    raise JobFailure.permanent(Unprintable()) if job.id == "object" else JobFailure.snooze(float(job.id))
+
+
+match case:
+    case "timeout":
+        tell(lambda: client.enqueue("t", queue=queue))
+        tell(lambda: client.purge(queue))
+    case "nulls":
+        scope = {"queue": None, "order_key": None}
+        client.enqueue("t", id=queue, delay=3600, **scope)
+        tell(lambda: client.cancel(queue, key=None, **scope))
+    case "closed":
+        client.close()
+        tell(lambda: client.work(print, queue=queue))
+        tell(lambda: client.cancel("j", queue=queue))
+    case "failures":
+        client.work(fail_oddly, queue=queue, slots=1, grace=math.inf)
+        sys.stdin.read()
+    case "restart":
+        list(ThreadPoolExecutor(40).map(client.purge, [queue] * 40))
+        tell(lambda: "idle")
+        sys.stdin.read()
+        tell(lambda: client.enqueue("t", queue=queue).status)
+    case "breakdown":
+        client.enqueue("t", queue=queue)
+        with patch("tidewater._run.Run.tick", side_effect=MemoryError):
+            tell(client.work(lambda _: threading.Event().wait(), queue=queue, lease=3).join)
+client.close()

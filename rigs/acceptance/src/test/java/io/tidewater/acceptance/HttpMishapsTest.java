@@ -1,0 +1,144 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** No odd argument or dead connection hangs or misleads the Node.js or Python client. */
+@ExtendWith(SharedCluster.class)
+class HttpMishapsTest {
+  private static final Path INSTALLED =
+      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
+
+  enum Client {
+    NODE,
+    PYTHON
+  }
+
+  private final String queue = UUID.randomUUID().toString();
+  private final String node;
+  private final Api api;
+
+  HttpMishapsTest(LocalCluster cluster) {
+    node = cluster.nodes().getFirst().http();
+    api = new Api(cluster);
+  }
+
+  @BeforeAll
+  static void install() throws Exception {
+    ClientPackages.install(INSTALLED, "mishaps.mjs", "mishaps.py");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallEndsAtItsTimeoutThoughTheNodeAnswersProbes(Client client) throws Exception {
+    CountDownLatch over = new CountDownLatch(1);
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(_ -> {
+        over.await();
+        return null;
+      });
+      assertThat(resultsOf(start(client, "timeout", proxy.address())))
+          .containsExactly("Unknown", "Unknown");
+    } finally {
+      over.countDown();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nullMeansTheSameToACancelAsToAnEnqueue(Client client) throws Exception {
+    assertThat(resultsOf(start(client, "nulls", node))).containsExactly("true");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClosedClientStartsNoWorkerAndMakesNoCall(Client client) throws Exception {
+    assertThat(resultsOf(start(client, "closed", node))).containsExactly("NotDone", "NotDone");
+  }
+
+  /** A job's ID says how it fails. The worker's grace is endless. */
+  @ParameterizedTest
+  @EnumSource
+  void aFailureWithAnOddWaitOrTextStillSettlesItsJob(Client client) throws Exception {
+    api.call("PUT", "/v1/policies/" + queue + "/t", "{'retry_ms':[]}").ok();
+    for (String id : List.of("NaN", "Infinity", "object")) {
+      api.post("/v1/jobs", "{'jobs':[{'id':%s,'queue':%s,'type':'t'}]}", id, queue).ok();
+    }
+    try (Program worker = start(client, "failures", node)) {
+      Api.eventually(() -> {
+        assertThat(job("NaN").path("error").asString("")).contains("the wait must be a number");
+        assertThat(job("Infinity").get("state").asString()).isEqualTo("delayed");
+        assertThat(job("object").path("error").asString("")).containsAnyOf("no text", "be shown");
+      });
+      assertThat(resultsOf(worker)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void connectionsThatARestartHasClosedCostNoTries(Client client) throws Exception {
+    CountDownLatch allOpen = new CountDownLatch(40);
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        allOpen.countDown();
+        allOpen.await();
+        return post.deliver();
+      });
+      try (Program program = start(client, "restart", proxy.address())) {
+        Api.eventually(() -> assertThat(program.said("result")).isNotEmpty());
+        proxy.restart();
+        assertThat(resultsOf(program)).containsExactly("idle", "saved");
+      }
+    }
+  }
+
+  @Test
+  void aPythonWorkerThatLosesAThreadStopsAndGivesItsJobsBack() throws Exception {
+    assertThat(resultsOf(start(Client.PYTHON, "breakdown", node))).containsExactly("MemoryError");
+    assertThat(api.lease(queue, 1).getFirst().get("attempt").asInt()).isOne();
+  }
+
+  @Test
+  void aNodeWorkerOutlastsAListenerThatThrows() throws Exception {
+    api.call("PUT", "/v1/policies/" + queue + "/t", "{'retry_ms':[],'max_run_ms':50}").ok();
+    api.post("/v1/jobs", "{'jobs':[{'id':'j','queue':%s,'type':'t'}]}", queue).ok();
+    try (var _ = start(Client.NODE, "listener", node)) {
+      Api.eventually(() -> assertThat(job("j").path("error").asString("")).contains("max_run_ms"));
+    }
+  }
+
+  private Program start(Client client, String mishap, String server) throws IOException {
+    boolean isNode = client == Client.NODE;
+    String script = isNode ? "mishaps.mjs" : "mishaps.py";
+    return Program.start(
+        INSTALLED, Map.of(), List.of(isNode ? "node" : "python3", script, mishap, server, queue));
+  }
+
+  /** Lets it go on to its end, which must come sooner than one unanswered try would end. */
+  private static List<String> resultsOf(Program program) throws Exception {
+    try (program) {
+      program.process().getOutputStream().close();
+      assertThat(program.process().waitFor(25, TimeUnit.SECONDS)).as(program::text).isTrue();
+      assertThat(program.awaitExit()).as(program::text).isZero();
+      return program.said("result");
+    }
+  }
+
+  private JsonNode job(String id) {
+    return api.get("/v1/jobs/" + id + "?queue=" + queue).ok();
+  }
+}
