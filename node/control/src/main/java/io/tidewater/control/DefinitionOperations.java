@@ -14,6 +14,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest.PutLimit;
 import io.tidewater.protocol.message.ControlRequest.PutSchedule;
 import io.tidewater.protocol.message.Refusal.Rejected;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,9 @@ final class DefinitionOperations {
   static @Nullable Rejected put(PutLimit request, Draft draft) {
     String name = request.name();
     TypeName user =
-        request.limit() == null ? draft.findPolicy(any -> name.equals(any.limit())) : null;
+        request.limit() == null
+            ? draft.policiesThat(any -> name.equals(any.limit())).findFirst().orElse(null)
+            : null;
     if (user != null) {
       return new Rejected(
           request.requestId(),
@@ -86,6 +89,21 @@ final class DefinitionOperations {
             requestId,
             "invalid",
             "limit names " + policy.limit() + ", which must be defined first");
+  }
+
+  /** Each queue counts a limit by itself, so a second one would double it. */
+  static @Nullable Rejected objectionToJoining(
+      long requestId, String queue, String limit, Draft draft) {
+    List<String> queues =
+        draft.policiesThat(any -> limit.equals(any.limit())).map(TypeName::queue).toList();
+    return queues.isEmpty() || queues.contains(queue)
+        ? null
+        : new Rejected(
+            requestId,
+            "invalid",
+            ("queue %s already names the limit %s, which holds within one queue only;"
+                    + " move these types to that queue, or give each queue a limit of its own")
+                .formatted(queues.getFirst(), limit));
   }
 
   /** Those with the name, or all if it is empty. */

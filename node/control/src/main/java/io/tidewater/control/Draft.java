@@ -254,12 +254,10 @@ final class Draft {
     changedUses.put(queue, atMillis);
   }
 
-  /** The name of any policy that passes the test. */
-  @Nullable TypeName findPolicy(Predicate<Policy> test) {
+  /** The names of those that pass the test. */
+  Stream<TypeName> policiesThat(Predicate<Policy> test) {
     return Stream.concat(changedPolicies.keySet().stream(), base.policies().keySet().stream())
-        .filter(name -> test.test(policy(name)))
-        .findFirst()
-        .orElse(null);
+        .filter(name -> test.test(policy(name)));
   }
 
   Definitions definitions() {

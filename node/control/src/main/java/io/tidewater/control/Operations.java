@@ -208,7 +208,10 @@ final class Operations {
               + POLICY_HEAP_BYTES_MAX
               + " in memory; delete some, or set a queue's default");
     }
-    return null;
+    return restored || after.limit() == null || after.limit().equals(before.limit())
+        ? null
+        : DefinitionOperations.objectionToJoining(
+            request.requestId(), request.name().queue(), after.limit(), draft);
   }
 
   private long roomFor(TypeName name) {

@@ -55,6 +55,16 @@ class HttpDefinitionsTest {
   }
 
   @Test
+  void aSecondQueueCannotNameALimit() {
+    api.call("PUT", limit, "{'concurrency':3}").ok();
+    api.call("PUT", policy, "{'limit':%s}", name).ok();
+    api.call("PUT", "/v1/policies/" + name + "/t", "{'limit':%s}", name).ok();
+
+    assertThat(api.call("PUT", "/v1/policies/" + name + "2/t", "{'limit':%s}", name).error(400))
+        .contains("one queue");
+  }
+
+  @Test
   void aScheduleMakesAJobForEachTick() {
     api.call("PUT", schedule, "{'every_ms':200,'job':{'queue':%s,'type':'t','payload':'p'}}", name)
         .ok();

@@ -70,7 +70,7 @@ public sealed interface Call {
       String queue, String type, Field field, @Nullable List<Long> value, String sharedLimit)
       implements Call {}
 
-  /** Defines the one shared limit. Answered by {@link Answer.Ok}. */
+  /** Defines the shared limit of the queue with that name. Answered by {@link Answer.Ok}. */
   record SetLimit(String name, int concurrency) implements Call {}
 
   /** Answered by {@link Answer.Ok} once the cluster is whole again. */

@@ -60,9 +60,11 @@ final class Policies {
         .noneMatch(period -> period.value.equals(defaultOf(field)));
   }
 
-  Stream<Long> sharedConcurrency(Span when) {
+  Stream<Long> sharedConcurrency(String queue, Span when) {
     List<Exchange> changes =
-        history.stream().filter(each -> each.call() instanceof Call.SetLimit).toList();
+        history.stream()
+            .filter(each -> each.call() instanceof Call.SetLimit set && set.name().equals(queue))
+            .toList();
     return over(
             always(List.of(0L)),
             changes,

@@ -161,7 +161,7 @@ final class Slots {
     return (own > 0 && (mayKeepPollForOthers(asker, type, when) || mayBeBackedOff(queue, when)))
         || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
         || (mayShare(queue, type, when)
-            && policies.sharedConcurrency(when).anyMatch(n -> sharing >= n))
+            && policies.sharedConcurrency(queue, when).anyMatch(n -> sharing >= n))
         || (policies.numbers(queue, type, Field.RATE, when).anyMatch(n -> n > 0)
             && mayAwaitTurn(queue, type, when));
   }
@@ -237,7 +237,11 @@ final class Slots {
           numbers(slot, Field.KEY_CONCURRENCY, slot.granted),
           other -> other.offer.name().sharesKeyWith(slot.offer.name()) && isOpenAt(slot, other));
       if (shares.test(slot)) {
-        require(slot, "shared limit", policies.sharedConcurrency(slot.granted), shares.and(open));
+        require(
+            slot,
+            "shared limit",
+            policies.sharedConcurrency(slot.offer.name().queue(), slot.granted),
+            shares.and(open));
       }
       Span second = new Span(slot.granted.to() - 999, slot.granted.to());
       if (!timeline.has(Upset.RESTORE::equals, second)) {

@@ -70,10 +70,16 @@ public final class Player {
 
   /** Completes once every step has its answer. */
   public CompletableFuture<?> play() {
-    CompletableFuture<?> done =
-        script.steps().stream().anyMatch(step -> step.verb().equals("set-limit"))
-            ? defineLimit(-1)
-            : DONE;
+    CompletableFuture<?> done = DONE;
+    List<String> limited =
+        script.steps().stream()
+            .filter(step -> step.verb().equals("set-limit"))
+            .map(this::queueOf)
+            .distinct()
+            .toList();
+    for (String queue : limited) {
+      done = done.thenCompose(_ -> defineLimit(queue, -1 - 100_000 * limited.indexOf(queue)));
+    }
     for (int number : IntStream.range(0, script.steps().size()).toArray()) {
       Step step = script.steps().get(number);
       done =
@@ -129,7 +135,7 @@ public final class Player {
   /** Null if the step calls nothing, as when it needs a lease or a key and there is none. */
   private synchronized @Nullable Call callOf(Step step, int number) {
     String verb = step.verb();
-    String queue = prefix + step.text("queue", "q") + door.queueSuffix();
+    String queue = queueOf(step);
     Name name = new Name(queue, nameOf(queue, step.text("id", "a")).id(), step.text("order"));
     return switch (verb) {
       case "enqueue" ->
@@ -185,7 +191,7 @@ public final class Player {
           new Call.Statistic(
               queue, step.text("type", "t"), named(Call.Figure.class, verb.substring(6)));
       case "find-queue" -> new Call.FindQueue(queue);
-      case "resize-limit" -> new Call.SetLimit(prefix + "limit", (int) step.number("to", 1));
+      case "resize-limit" -> new Call.SetLimit(queue, (int) step.number("to", 1));
       case "slow-reads" -> new Call.SlowReads(step.number("by", 30));
       case String _ when verb.startsWith("set-") ->
           new Call.SetPolicy(
@@ -193,7 +199,7 @@ public final class Player {
               step.text("type", "*"),
               named(Call.Field.class, verb.substring(4)),
               step.has("clear") ? null : numbers(step.text("to")),
-              prefix + "limit");
+              queue);
       default -> new Call.Disturb(named(Call.Upset.class, verb));
     };
   }
@@ -253,6 +259,10 @@ public final class Player {
         .toList();
   }
 
+  private String queueOf(Step step) {
+    return prefix + step.text("queue", "q") + door.queueSuffix();
+  }
+
   private static boolean needsBound(Step step) {
     return List.of("purge", "delete-dead").contains(step.verb())
         && !step.has("keys")
@@ -260,11 +270,11 @@ public final class Player {
   }
 
   /** A policy may name it only once it is sure to exist. Retries' numbers stay below upsets'. */
-  private CompletableFuture<Answer> defineLimit(int number) {
-    return send(number, new Call.SetLimit(prefix + "limit", 1))
+  private CompletableFuture<Answer> defineLimit(String queue, int number) {
+    return send(number, new Call.SetLimit(queue, 1))
         .thenCompose(answer ->
             answer instanceof Answer.Unknown
-                ? defineLimit(number - 1_000)
+                ? defineLimit(queue, number - 1_000)
                 : CompletableFuture.completedFuture(answer));
   }
 

@@ -67,7 +67,10 @@ public final class Load {
     for (Kind kind : Kind.values()) {
       for (String queue : kind == Kind.BEACON ? List.of(Mix.BEACONS) : queues()) {
         Policy policy = kind == Kind.BACKLOG ? paused(true).over(kind.policy()) : kind.policy();
-        console.call(change(queue, kind, policy));
+        // Only policies from a backup may name one limit in several queues.
+        console.call(
+            new ControlRequest.ChangePolicy(
+                1, new TypeName(queue, kind.name()), PolicyChange.restoring(policy)));
       }
     }
     console.call(change(Mix.UNSERVED, Kind.PERISHABLE, Kind.PERISHABLE.policy()));
