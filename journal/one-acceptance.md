@@ -28,7 +28,7 @@ Only the last was built.
 A replica remembers which nodes were silent when the risk was accepted, and tells the peers that poll it. If its floor is out of reach once all others have answered, it goes on again. Hearing of a leader ends that, so a later loss waits for an operator.
 At first only followers forgot it, and the leader let the next loss pass in silence. `LostMajorityTest.anAcceptedRiskDoesNotCoverTheNextLoss` found that.
 A review then found that a replica which was cut off before it heard of the leader kept the acceptance for good, and passed it to the victims of the next loss. The test after that one failed in all 8 seeds.
-A plain time limit would cut short a slow set-aside, so a replica forgets only after a minute without word from a majority. A second loss within that minute still counts as the first.
+A plain time limit would cut short a slow set-aside, so a replica forgets only after a minute without word from a majority. A second loss within that minute counted as the first, [until a new run ended it too](bugs/acceptance-covers-next-loss.md).
 Five seconds was tried first. In 1 of 72 runs of `SplitAndLossTest` the empty nodes opened their replicas later than that, and the shard waited for a second acceptance.
 
 A node that sets its replicas aside hands each one's term and floor to its next life, in memory (`Standing`). The process knows what it had acknowledged, so it need not ask. A shard that had a leader then may go on at a risk by itself, as all that it can lack is in the files.

@@ -7,6 +7,8 @@
  * flight. Any step may be put off for ever, which covers loss, partitions and nodes that are down.
  * Node 0 is the one whose disk is rolled back, unawares. Any node may reboot, stop gracefully, or
  * return with a disk that it knows to be empty.
+ *
+ * With GHOST, the process that node 0 was before its loss lives on, and votes and acknowledges.
  */
 
 #ifndef N
@@ -126,6 +128,10 @@ byte losses, reboots, farewells, wipes;
 bool led[TERMS + 1];
 byte chosen[ENTRIES + 1], chosenIn[ENTRIES + 1];
 
+/* The replaced process, and who knows of its successor. */
+bool ghost, knows[N];
+byte ghostTerm, ghostVote, ghostEnd;
+
 byte a, b;
 hidden byte i, j, set, calmFloor[N], electable;
 
@@ -137,6 +143,20 @@ inline stepDown(n) {
   }
   skip
 }
+
+inline learnOfSuccessor(n, told) {
+#if defined(GHOST) && !defined(NO_FENCE)
+  if :: ghost && (told) && !knows[n] -> knows[n] = true; votes[n] = votes[n] & ~BIT(0) :: else fi
+#else
+  skip
+#endif
+}
+
+#ifdef NO_WORD_OF_RUNS
+#define TELLS(n) ((n) == 0)
+#else
+#define TELLS(n) knows[n]
+#endif
 
 inline enterTerm(n, t) {
 #ifndef FAREWELL_OUTLIVES_TERM
@@ -298,6 +318,9 @@ inline act() {
   :: a == 0 && losses < LOSSES -> /* Cheaper: the old disk has any prefix, and no later vote. */
      select(b : 0 .. length[0]); skip;
      d_step {
+#ifdef GHOST
+       ghost = true; knows[0] = true; ghostTerm = term[0]; ghostVote = vote[0]; ghostEnd = END(0);
+#endif
        losses++; restart(0); length[0] = b; term[0] = TERM_AT(0, b); vote[0] = UNCAST; floorOf[0] = 0;
        for (i : b + 1 .. ENTRIES) { AT(0, i) = 0 }
        skip
@@ -309,14 +332,28 @@ inline act() {
 /* Node a hears from node b. */
 inline hear() {
   if
+#ifdef GHOST
+  :: d_step {
+       a == 0 && ghost && !knows[b] && role[b] == CANDIDATE && END(b) >= ghostEnd &&
+       (term[b] > ghostTerm || (term[b] == ghostTerm && ghostVote == UNCAST)) ->
+       ghostTerm = term[b]; ghostVote = b + 1; votes[b] = votes[b] | BIT(0)
+     }
+  :: d_step {
+       a == 0 && ghost && !knows[b] && role[b] == LEADER && term[b] >= ghostTerm ->
+       ghostVote = (term[b] > ghostTerm -> UNCAST : ghostVote);
+       ghostTerm = term[b]; ghostEnd = END(b); acked[b * N] = length[b]
+     }
+#endif
   :: d_step { /* Vote. */
        role[b] == CANDIDATE && MAY_VOTE(a) && END(b) >= END(a) && END(b) >= floorOf[a] &&
        (term[b] > term[a] || (term[b] == term[a] && vote[a] == UNCAST)) ->
+       learnOfSuccessor(b, TELLS(a));
        observe(a, term[b]); vote[a] = b + 1; votes[b] = votes[b] | BIT(a)
      }
   :: d_step { /* Take the leader's log. A leaving node is not sent the entry that closes it out. */
        role[b] == LEADER && term[b] >= term[a] && MAY_ACK(a) && acked[b * N + a] < length[b] &&
        (STAGE(b) != CLOSING && STAGE(b) != NEW || (TO & BIT(a))) ->
+       learnOfSuccessor(a, TELLS(b) && readmitter[0] == b + 1 && readmitAt[0] <= length[b]);
        observe(a, term[b]); stepDown(a); length[a] = length[b]; acked[b * N + a] = length[b];
        for (i : 1 .. ENTRIES) { AT(a, i) = AT(b, i) }
        lost[a] = (lost[a] && END(a) < floorOf[a])
@@ -331,6 +368,7 @@ inline hear() {
      }
   :: d_step { /* An answer to a's poll, which is repeated while a is below its floor. */
        (!settled[a] || END(a) < floorOf[a]) && !(answered[a] & BIT(b)) && MAY_ANSWER(b) ->
+       learnOfSuccessor(b, a == 0);
        answered[a] = answered[a] | BIT(b);
        heardLost[a * N + b] = LOST_THROUGH(b);
        heardTerm[a] = MAX(heardTerm[a], term[b]);

@@ -258,7 +258,15 @@ public final class Host<P extends Program> {
       try {
         drive.index().open();
         program =
-            starter.start(new Platform(id, this, random, network, pools, drive, drive.index()));
+            starter.start(
+                new Platform(
+                    world.network().nodeOn(id),
+                    this,
+                    random,
+                    network,
+                    pools,
+                    drive,
+                    drive.index()));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

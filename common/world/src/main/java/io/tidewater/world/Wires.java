@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The network between hosts. Messages of one traffic class keep their order unless told not to. */
@@ -30,6 +31,7 @@ public final class Wires {
   private final Map<Long, Route> routes = new HashMap<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Map<Integer, Long> distanceNanos = new HashMap<>();
+  private final Map<Integer, Integer> nodesOfDoubles = new TreeMap<>();
   private @Nullable Codec<Message> codec;
   private long latencyNanos = 200_000;
   private double loss;
@@ -44,6 +46,18 @@ public final class Wires {
   /** Encodes and decodes every message, as a socket would. */
   public void useCodec(Codec<Message> codec) {
     this.codec = codec;
+  }
+
+  /**
+   * Lets a host that has yet to start pass for another, as two machines with one name do. What is
+   * sent to that name reaches both, unless it is cut. Cuts and taps still go by host.
+   */
+  public void addDouble(int host, int node) {
+    nodesOfDoubles.put(host, node);
+  }
+
+  int nodeOn(int host) {
+    return nodesOfDoubles.getOrDefault(host, host);
   }
 
   public void tap(Tap tap) {
@@ -114,7 +128,16 @@ public final class Wires {
     return new Network() {
       @Override
       public void send(int node, Message message) {
+        if (node == nodeOn(self)) {
+          carry(self, self, message);
+          return;
+        }
         carry(self, node, message);
+        nodesOfDoubles.forEach((host, name) -> {
+          if (name == node) {
+            carry(self, host, message);
+          }
+        });
       }
 
       @Override
@@ -173,7 +196,7 @@ public final class Wires {
   private void arrive(int from, int to, Message message) {
     Host<?> host = world.host(to);
     if (host != null) {
-      host.execute(program -> program.receive(from, message));
+      host.execute(program -> program.receive(nodeOn(from), message));
     }
   }
 

@@ -7,9 +7,11 @@ import io.tidewater.consensus.wal.Ring;
 import io.tidewater.consensus.wal.Wal;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.platform.Component;
+import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -27,6 +29,7 @@ public final class Consensus implements Component {
   private static final long REST_AFTER_MILLIS = 3_000;
 
   private final RaftNode host;
+  private final Network network;
   private final Int2ObjectHashMap<Replica> byGroup = new Int2ObjectHashMap<>();
 
   /** Replaced and never changed, since a machine may open or remove a group as it is called. */
@@ -40,6 +43,7 @@ public final class Consensus implements Component {
   /** Recovers the write-ahead log, which will never take more than the given size. Blocking. */
   public Consensus(Platform platform, long walBytesMax) throws IOException {
     host = new RaftNode(platform, walBytesMax);
+    network = platform.network();
   }
 
   /** Opens the group's replica on disk, or else an empty one that waits to hear from its peers. */
@@ -140,12 +144,56 @@ public final class Consensus implements Component {
     return host.wal().entryBytesMax();
   }
 
-  /** Messages for a group that is not open get no answer. */
+  /**
+   * Messages for a group that is not open get no answer.
+   *
+   * @throws ReplacedException if another process has taken over as this node
+   */
   public void receive(int from, ConsensusMessage batch) {
+    List<Run> runs = batch.runs();
+    if (runs != null && !runs.isEmpty() && from != host.self()) {
+      runs.forEach(this::learn);
+      if (!runs.getFirst().equals(host.runs().of(from))) {
+        if (!batch.messages().isEmpty()) {
+          network.send(from, wordOfLatestRun(from));
+        }
+        return;
+      }
+    }
     for (RaftMessage message : batch.messages()) {
       Replica replica = byGroup.get(message.group());
       if (replica != null && from != host.self()) {
         replica.receive(from, message);
+      }
+    }
+  }
+
+  /** Until then, a node that restarts knows of earlier runs only what its peers tell it. */
+  public void allowStoringRuns() {
+    host.runs().allowStoring();
+  }
+
+  /** Tells a process which run of its node this one heeds. A run that was replaced stops on it. */
+  public ConsensusMessage wordOfLatestRun(int node) {
+    return new ConsensusMessage.Urgent(
+        List.of(),
+        Stream.of(host.self(), node).map(host.runs()::of).filter(Objects::nonNull).toList());
+  }
+
+  /** Whether another process has taken over from the one that sent this. */
+  public boolean isFromReplacedRun(int from, ConsensusMessage batch) {
+    List<Run> runs = batch.runs();
+    Run latest = host.runs().of(from);
+    return runs != null && !runs.isEmpty() && latest != null && latest.follows(runs.getFirst());
+  }
+
+  private void learn(Run run) {
+    switch (host.runs().learn(run)) {
+      case NONE -> {}
+      case PEER_REPLACED -> replicas.forEach(replica -> replica.peerReplaced(run.node()));
+      case RENUMBERED -> {
+        host.discardUnsent();
+        replicas.forEach(Replica::recoverAnew);
       }
     }
   }

@@ -2,12 +2,17 @@ package io.tidewater.consensus;
 
 import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one node's replicas have to say to another's, merged across groups. */
 public sealed interface ConsensusMessage extends Message {
   List<RaftMessage> messages();
+
+  /** The sender's own, and then the latest that it knows of some others. Null from 0.3.0. */
+  @Nullable List<Run> runs();
 
   /** Whether it shows that its sender hears the receiver. */
   default boolean acknowledges() {
@@ -21,16 +26,23 @@ public sealed interface ConsensusMessage extends Message {
             .filter(each ->
                 each instanceof RaftMessage.RecoveryRequest
                     || each instanceof RaftMessage.RecoveryResponse)
-            .toList());
+            .toList(),
+        runs());
   }
 
   /** Everything small. It has its own connection, and so may overtake entries. */
   @Tag(120)
-  record Urgent(List<RaftMessage> messages) implements ConsensusMessage {}
+  record Urgent(
+      List<RaftMessage> messages,
+      @Extension(value = 1110, advisory = true) @Nullable List<Run> runs)
+      implements ConsensusMessage {}
 
   /** Only {@link RaftMessage.Append}s. */
   @Tag(121)
-  record Replication(List<RaftMessage> messages) implements ConsensusMessage {
+  record Replication(
+      List<RaftMessage> messages,
+      @Extension(value = 1111, advisory = true) @Nullable List<Run> runs)
+      implements ConsensusMessage {
     @Override
     public Traffic traffic() {
       return Traffic.REPLICATION;

@@ -11,4 +11,5 @@ import org.jspecify.annotations.Nullable;
  * @param floor it has acknowledged nothing beyond this
  * @param givenUp if not null, the group may go on at a risk, and without these nodes
  */
-public record Standing(int group, long term, Position floor, @Nullable List<Integer> givenUp) {}
+public record Standing(
+    int group, Run run, long term, Position floor, @Nullable List<Integer> givenUp) {}

@@ -48,6 +48,7 @@ public final class Cluster {
       this.platform = platform;
       platform.disk().syncAll();
       consensus = new Consensus(platform, walBytes);
+      consensus.allowStoringRuns();
       for (int group : consensus.groupsOnDisk()) {
         open(group, false);
       }
@@ -111,6 +112,7 @@ public final class Cluster {
   private final TreeMap<Integer, Plan> plans = new TreeMap<>();
   private final Set<Integer> damagedNodes = new HashSet<>();
   private int loads;
+  private int replacements;
 
   public Cluster(long seed, int nodes, long walBytes) {
     world = new World(seed);
@@ -269,6 +271,16 @@ public final class Cluster {
     host(node).crash();
     meanwhile.accept(host(node).drive());
     host(node).start();
+  }
+
+  /** Starts the node on another machine, with an empty disk. Returns the first, which runs on. */
+  Host<Node> replace(int node) {
+    int machine = hosts.size() + ++replacements;
+    world.network().addDouble(machine, node);
+    Host<Node> replaced = hosts.set(node - 1, world.addHost(machine, Node::new));
+    replaced.mayStopOn(ReplacedException.class::isInstance);
+    host(node).start();
+    return replaced;
   }
 
   /** Stops a node as SIGTERM does. */

@@ -101,6 +101,21 @@ class LostMajorityTest {
     assertThat(cluster.replica(A).trouble()).contains("accept-risk 1");
   }
 
+  @Seeds
+  void howeverSoonTheNextLossComes(long seed) {
+    Cluster cluster = afterTwoLosses(seed);
+    acceptRisk(cluster, cluster.nodes(), entriesOfC);
+    cluster.world.network().partition(List.of(B), List.of(A, C));
+    cluster.commit(1, 5, 100);
+
+    cluster.reboot(A, Drive::wipe);
+    cluster.reboot(C, Drive::wipe);
+    cluster.world.network().heal();
+
+    assertNobodyLeads(cluster);
+    assertThat(cluster.replica(A).trouble()).contains("accept-risk 1");
+  }
+
   /** However far the others have got, and whether or not their log still reaches back. */
   @Seeds
   void aLostDiskThatTurnsUpLaterKeepsItsEntriesAndDeposesNobody(long seed) {

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import io.tidewater.consensus.ReplacedException;
 import io.tidewater.control.CannotServeException;
 import io.tidewater.server.HeapGrowth;
 import io.tidewater.server.Server;
@@ -106,7 +107,7 @@ final class ServerCommand implements Callable<Integer> {
 
   /** Returns the exit code. A removed node's is 0, so that its supervisor leaves it stopped. */
   private static int explain(Throwable failure) {
-    if (failure instanceof CannotServeException) {
+    if (failure instanceof CannotServeException || failure instanceof ReplacedException) {
       System.err.println("tidewater: " + failure.getMessage());
     } else {
       LoggerFactory.getLogger(Server.class).error("The node stops", failure);

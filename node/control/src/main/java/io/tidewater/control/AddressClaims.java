@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.consensus.Consensus;
 import io.tidewater.control.ControlMessage.Errand;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.control.ControlMessage.StillHere;
@@ -48,12 +49,14 @@ final class AddressClaims {
   private final Platform platform;
   private final AddressBook book;
   private final MapCache cache;
+  private final Consensus consensus;
   private final Map<Integer, Claim> claims = new TreeMap<>();
 
   /** When each address was learned that the map has yet to list. */
   private final Map<Integer, Long> learnedAtMillis = new TreeMap<>();
 
-  AddressClaims(Platform platform, AddressBook book, MapCache cache) {
+  AddressClaims(Platform platform, AddressBook book, MapCache cache, Consensus consensus) {
+    this.consensus = consensus;
     this.platform = platform;
     this.book = book;
     this.cache = cache;
@@ -135,6 +138,8 @@ final class AddressClaims {
       return true;
     }
     claim.askAtMillis = now() + ASK_MILLIS;
+    // It may be a process that was replaced while it was frozen or cut off.
+    platform.network().send(book.aliasOf(claim.address), consensus.wordOfLatestRun(node));
     // That confirms its map, so that it can make its claim to all the others meanwhile.
     if (claim.boot != 0) {
       send(book.aliasOf(claim.address), new Introduction(book.ownAddress(), 0));
@@ -184,7 +189,9 @@ final class AddressClaims {
   private void turnAway(int node, String address, long boot, String ownersAddress) {
     if (boot != 0) {
       String reason = "ID " + node + " is in use by the node at " + ownersAddress;
-      send(book.aliasOf(address), new Unwelcome(boot, reason));
+      ClusterMap.Member listed = cache.topology().member(node);
+      boolean isListed = listed != null && listed.address().equals(ownersAddress);
+      send(book.aliasOf(address), new Unwelcome(boot, reason, isListed ? cache.version() : null));
     }
   }
 

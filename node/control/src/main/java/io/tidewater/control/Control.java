@@ -79,7 +79,7 @@ public final class Control implements Component {
     reception = new Reception(platform, book, cache, heartbeats, boot);
     mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
     upgradeQuorum = new UpgradeQuorum(platform.clock(), cache, heartbeats);
-    addressClaims = new AddressClaims(platform, book, cache);
+    addressClaims = new AddressClaims(platform, book, cache, consensus);
     int format = holdsFormat ? ClusterMap.FORMAT_MIN : ClusterMap.FORMAT_MAX;
     founding = new Founding(platform, book, cache, replicas, self, format, reception::inviteLater);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
@@ -102,6 +102,10 @@ public final class Control implements Component {
 
   /** The part of it that this node may heed. */
   public ConsensusMessage screen(int from, ConsensusMessage message) {
+    if (message.runs() == null && cache.map().hasFormat(6)) {
+      // No member runs a release that names no run, so this process has been replaced.
+      return new ConsensusMessage.Urgent(List.of(), null);
+    }
     return upgradeQuorum.includes(from) ? message : message.recoveryOnly();
   }
 
@@ -147,7 +151,10 @@ public final class Control implements Component {
           receive(via.origin(), from, via.beat());
       case Via via -> platform.network().send(via.destination(), via);
       case Unwelcome unwelcome -> {
-        if (unwelcome.boot() == boot && !heartbeats.everLed()) {
+        // A node without replicas has no run that its peers know, and learns of it only here.
+        Long version = unwelcome.replacedInVersion();
+        boolean isReplaced = version != null && version > cache.version();
+        if (unwelcome.boot() == boot && (isReplaced || !heartbeats.everLed())) {
           throw new CannotServeException(unwelcome.reason());
         }
       }

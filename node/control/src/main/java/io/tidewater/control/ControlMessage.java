@@ -130,9 +130,17 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /** That life of the receiver has no place in the sender's cluster. */
+  /**
+   * That life of the receiver has no place in the sender's cluster.
+   *
+   * @param replacedInVersion of a map that gives its ID to another process, which has just answered
+   */
   @Tag(77)
-  record Unwelcome(long boot, String reason) implements ControlMessage {}
+  record Unwelcome(
+      long boot,
+      String reason,
+      @Extension(value = 1112, advisory = true) @Nullable Long replacedInVersion)
+      implements ControlMessage {}
 
   /**
    * Where the sender is. It opens each connection, and stands in for what the sender says on it

@@ -83,7 +83,9 @@ final class Reception {
   private void turnAway(Heartbeat stranger, String reason) {
     platform
         .network()
-        .send(book.aliasOf(stranger.member().address()), new Unwelcome(stranger.boot(), reason));
+        .send(
+            book.aliasOf(stranger.member().address()),
+            new Unwelcome(stranger.boot(), reason, null));
   }
 
   private int knownLeader(@Nullable Controller leading) {

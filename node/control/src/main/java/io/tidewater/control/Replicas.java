@@ -143,6 +143,9 @@ final class Replicas {
   private void followMap() {
     if (!cache.topology().equals(seen)) {
       seen = cache.topology();
+      if (cache.version() > 0 && cache.map().hasFormat(6)) {
+        consensus.allowStoringRuns();
+      }
       listed = groupsHere(cache.map());
       founded = cache.map().coversAllHashes() && !cache.isOutdated();
       if (cache.version() > 0 && !cache.isOutdated()) {

@@ -63,7 +63,7 @@ class AddressTest {
   }
 
   @Test
-  void aNodeThatWasCutOffFromAllTakesItsAddressBackFromACopy() {
+  void aNodeThatWasCutOffFromAllStopsForACopyAndTakesItsAddressBackAtARestart() {
     TestCluster cluster = TestCluster.founded(1, 3);
     int cutOff = cluster.node(3).leadsControl() ? 2 : 3;
     int misled = cluster.node(1).leadsControl() ? 5 - cutOff : 1;
@@ -72,8 +72,14 @@ class AddressTest {
     startCopy(cluster, cutOff, 1, 2, 3);
     cluster.world.runFor(3_000);
     assertThat(cluster.node(misled).addressOf(cutOff)).isEqualTo("machine:" + (cutOff + 10));
+    cluster.machine(cutOff + 10).crash();
     cluster.world.network().heal();
-    cluster.world.runFor(12_000);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.node(cutOff).stoppedBecause).contains("has been replaced");
+    cluster.machine(cutOff).crash();
+    cluster.machine(cutOff).start();
+    cluster.world.runFor(3_000);
+    assertThat(cluster.running()).hasSize(3).allMatch(TestNode::ready);
     assertThat(cluster.node(misled).addressOf(cutOff)).isEqualTo("machine:" + cutOff);
   }
 
@@ -177,6 +183,72 @@ class AddressTest {
 
     assertThat(cluster.running()).hasSize(6).allMatch(TestNode::ready);
     assertThat(addressesShownBy(cluster, 11)).allMatch(address -> address.matches("machine:1."));
+  }
+
+  @Test
+  void aReplacedNodeWithoutReplicasStopsToo() {
+    TestCluster cluster = TestCluster.founded(1, 4);
+    cluster.ask(1, id -> new ControlRequest.SetDuty(id, 4, ClusterMap.Duty.DRAINING));
+    cluster.await(
+        "it has no replicas",
+        () -> cluster.map().groups().stream().noneMatch(group -> group.replicas().contains(4)),
+        60_000);
+    cluster.machine(4).pause();
+    cluster.configuredIds.put(14, 4);
+    cluster.start(14, 1, 2, 3);
+    cluster.world.runFor(10_000);
+    cluster.machine(4).resume();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.node(4).stoppedBecause).contains("in use by the node at machine:14");
+    assertThat(cluster.node(14).ready()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aReplacedNodeThatWasOnlyFrozenStops(int node) {
+    TestCluster cluster = replacedWhileFrozen(node);
+    cluster.machine(node).resume();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.node(node).stoppedBecause).contains("has been replaced");
+    assertThat(cluster.running()).hasSize(3).allMatch(TestNode::ready);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aReplacedNodeThatThawsInAPartitionIsStoppedEvenByAPeerThatHasRestarted(int node) {
+    TestCluster cluster = replacedWhileFrozen(node);
+    int peer = node % 3 + 1;
+    cluster.machine(peer).crash();
+    cluster.machine(peer).start();
+    cluster.world.runFor(5_000);
+    cluster.world.network().partition(List.of(node, peer), List.of(node + 10, 6 - node - peer));
+    cluster.machine(node).resume();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.node(node).stoppedBecause).contains("has been replaced");
+    cluster.world.network().heal();
+    cluster.awaitSteady();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aReplacedNodeThatRestartsTakesOverFromItsLostSuccessor(int node) {
+    TestCluster cluster = replacedWhileFrozen(node);
+    cluster.machine(node + 10).powerLoss();
+    cluster.machine(node).crash();
+    cluster.machine(node).start();
+    cluster.world.runFor(10_000);
+    assertThat(cluster.running()).hasSize(3).allMatch(TestNode::ready);
+  }
+
+  private static TestCluster replacedWhileFrozen(int node) {
+    TestCluster cluster = TestCluster.founded(node, 3);
+    cluster.machine(node).pause();
+    cluster.world.runFor(3_000);
+    cluster.configuredIds.put(node + 10, node);
+    cluster.start(node + 10, 1, 2, 3);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.node(node + 10).ready()).isTrue();
+    return cluster;
   }
 
   /** Machines from 11 up are the drill's, and its maps go their own way. */

@@ -6,6 +6,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.ReplacedException;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.platform.Activity;
@@ -163,7 +164,7 @@ final class TestNode implements Program, Tiers {
       if (stoppedBecause == null) {
         step.run();
       }
-    } catch (CannotServeException e) {
+    } catch (CannotServeException | ReplacedException e) {
       stoppedBecause = e.getMessage();
     }
   }

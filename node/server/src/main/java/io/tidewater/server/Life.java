@@ -88,7 +88,16 @@ final class Life implements AutoCloseable {
       Strand dispatch = new Strand(loops.dispatch(), () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
       peers =
-          new Peers(log, dispatch, loops, dialling, book, clock, security.clusterSecret(), limits);
+          new Peers(
+              log,
+              dispatch,
+              loops,
+              dialling,
+              book,
+              clock,
+              security.clusterSecret(),
+              limits,
+              (from, message) -> node().dismissal(from, message));
 
       clients = new Clients(log, dispatch, loops, limits);
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);

@@ -123,7 +123,9 @@ final class Follower {
     if (leader == 0 || contradicted || hasDiverged() || !replica.recovery().isSettled()) {
       return;
     }
-    long durable = Math.min(matched, store.durable());
+    // The entries may readmit a run, which this node must then remember.
+    long vouched = replica.host().runs().areStored() ? matched : ackedDurable;
+    long durable = Math.min(vouched, store.durable());
     if (ackDue || durable > ackedDurable || (refusing && replica.health().accepting())) {
       ackDue = false;
       ackedDurable = durable;

@@ -219,6 +219,7 @@ final class Progress {
     long oldest = replica.oldestSendable();
     if (probing) {
       sent = Math.max(sent, oldest);
+      replica.tellOfRuns();
     }
     replica.send(
         node,
@@ -288,6 +289,10 @@ final class Progress {
       boolean mayShrink = ++sent <= store.applied() && entry.kind() == Entry.Kind.PROPOSAL;
       toSend.add(mayShrink ? leadership.lazyReplication().abridge(entry) : entry);
       bytes += Entry.HEADER_BYTES + toSend.getLast().data().length;
+      if (entry.kind() != Entry.Kind.PROPOSAL) {
+        // Its commit may readmit a run, or make the follower a voter.
+        replica.tellOfRuns();
+      }
     }
     host.outbox()
         .replicate(

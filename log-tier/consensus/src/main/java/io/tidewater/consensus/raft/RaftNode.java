@@ -13,6 +13,7 @@ public final class RaftNode {
   private final Platform platform;
   private final int self;
   private final RunningTime time;
+  private final Runs runs;
   private final Outbox outbox;
   private final Wal wal;
   private final SharedSync sharedSync;
@@ -23,8 +24,9 @@ public final class RaftNode {
     this.platform = platform;
     self = platform.self();
     time = new RunningTime(platform.clock());
-    outbox = new Outbox(platform.network());
     wal = new Wal(platform, time, walBytesMax);
+    runs = new Runs(platform);
+    outbox = new Outbox(platform.network(), runs);
     sharedSync = new SharedSync(platform);
   }
 
@@ -34,6 +36,15 @@ public final class RaftNode {
 
   public int self() {
     return self;
+  }
+
+  public Runs runs() {
+    return runs;
+  }
+
+  /** What one run has said must not go out in the name of the next. */
+  public void discardUnsent() {
+    outbox.discard();
   }
 
   Outbox outbox() {
@@ -58,6 +69,7 @@ public final class RaftNode {
     if (!sharedSync.isWaiting()) {
       wal.flush();
     }
+    runs.flush();
     outbox.flush();
   }
 

@@ -164,6 +164,21 @@ public final class Replica implements Group {
     recovery.resume(standing);
   }
 
+  /** The node's earlier run may know less than the node has promised since. */
+  public void peerReplaced(int node) {
+    election.voidVoteOf(node);
+    recovery.peerReplaced(node);
+  }
+
+  /** It takes no part until its peers have vouched for it again. */
+  public void recoverAnew() {
+    stepDown();
+    keptFarewells.forget();
+    follower.logReplaced();
+    recovery.unsettle();
+    markDirty();
+  }
+
   /** The write-ahead log wants back what lies before this position. */
   public void vacate(long position) {
     applier.vacate(position);
@@ -310,7 +325,16 @@ public final class Replica implements Group {
 
   public void send(int node, RaftMessage message) {
     checkMaySend(message);
+    if (!(message instanceof RaftMessage.Ack || message instanceof RaftMessage.Heartbeat)) {
+      tellOfRuns();
+    }
     host.outbox().send(node, message);
+  }
+
+  /** Whoever comes to vote, lead or recover must know which runs of the group are over. */
+  void tellOfRuns() {
+    host.outbox().mention(log.membership().named());
+    host.outbox().mention(aim);
   }
 
   /** What a replica promises must be on its disk, and must come from one that has settled. */
@@ -418,12 +442,9 @@ public final class Replica implements Group {
               "entry %d of group %d is damaged, and has no other copy; start the node again"
                   .formatted(index, store.group())));
     } else {
-      stepDown();
-      keptFarewells.forget();
+      recoverAnew();
       store.loseEntriesAfter(index - 1);
-      follower.logReplaced();
       host.wal().changed();
-      recovery.restart();
     }
   }
 

@@ -5,7 +5,9 @@ import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -39,6 +41,9 @@ final class ReplicaRecovery {
    */
   private static final long OUT_OF_TOUCH_MILLIS = 60_000;
 
+  /** A node that was heard this shortly before an acceptance was there for it. */
+  private static final long PRESENT_MILLIS = 1000;
+
   private final Replica replica;
   private final RaftNode host;
   private final GroupStore store;
@@ -57,6 +62,8 @@ final class ReplicaRecovery {
   private @Nullable SortedSet<Integer> givenUp;
 
   private final SortedSet<Integer> heardSinceInTouch = new TreeSet<>();
+  private final Map<Integer, Long> heardAtMillis = new HashMap<>();
+  private long acceptedAtMillis;
   private long inTouchAtMillis;
   private long epochUsedBefore;
   private long nonce;
@@ -84,6 +91,20 @@ final class ReplicaRecovery {
     answers.clear();
     sinceMillis = host.now();
     askAtMillis = sinceMillis;
+  }
+
+  /** As after a restart. */
+  void unsettle() {
+    settledSinceStart = false;
+    restart();
+  }
+
+  void peerReplaced(int node) {
+    answers.remove(node);
+    // The operator has judged what that run had. Its successor may have lost more.
+    if (heardAtMillis.getOrDefault(node, Long.MIN_VALUE) >= acceptedAtMillis - PRESENT_MILLIS) {
+      givenUp = null;
+    }
   }
 
   void endAcceptanceIfOver() {
@@ -130,6 +151,7 @@ final class ReplicaRecovery {
   /** An empty replica learns only in this way whom to ask. */
   void heardOf(int node) {
     if (replica.leader() == 0) {
+      heardAtMillis.put(node, host.now());
       noteContact(node);
     }
     if (givenUp != null) {
@@ -204,7 +226,10 @@ final class ReplicaRecovery {
   }
 
   private void giveUp(Collection<Integer> nodes) {
-    givenUp = givenUp == null ? new TreeSet<>() : givenUp;
+    if (givenUp == null) {
+      givenUp = new TreeSet<>();
+      acceptedAtMillis = host.now();
+    }
     givenUp.addAll(nodes);
   }
 
@@ -228,10 +253,15 @@ final class ReplicaRecovery {
         givenUp != null ? List.copyOf(givenUp) : replica.leader() != 0 ? List.of() : null;
     return Optional.of(
         new Standing(
-            store.group(), store.term(), floor.isBefore(promised) ? promised : floor, accepted));
+            store.group(),
+            host.runs().own(),
+            store.term(),
+            floor.isBefore(promised) ? promised : floor,
+            accepted));
   }
 
   void resume(Standing standing) {
+    host.runs().resume(standing.run());
     inTouchAtMillis = host.now();
     settle(standing.term(), standing.floor());
     shareAcceptance(standing.givenUp());
@@ -268,6 +298,7 @@ final class ReplicaRecovery {
     boolean lacksEntries = !isIntact() && store.log().end().isBefore(floor);
     replica.save(store.hardState().settling(vote, floor, lacksEntries));
     settledSinceStart = true;
+    host.runs().tookPart();
     asking = false;
     sinceMillis = host.now();
     answers.clear();

@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
@@ -92,7 +93,7 @@ final class PeerChannel {
     }
   }
 
-  /** Each node dials its own connections, so nothing but their state comes back on them. */
+  /** Each node dials its own connections, so only a dismissal comes back on them. */
   private final class Events implements Receiver {
     @Override
     public void opened(Connection which) {
@@ -104,6 +105,11 @@ final class PeerChannel {
 
     @Override
     public void received(Connection which, List<Message> messages, int bytes) {
+      for (Message message : messages) {
+        if (message instanceof ConsensusMessage word && word.messages().isEmpty()) {
+          peers.deliver(peer.id, word, () -> {});
+        }
+      }
       which.close();
     }
 

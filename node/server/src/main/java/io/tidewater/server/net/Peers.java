@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.platform.Network;
@@ -19,6 +20,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,12 @@ public final class Peers implements Network {
 
   private static final int TICKS_PER_SWEEP = 10;
 
+  /** See {@link io.tidewater.server.node.Node#dismissal}. */
+  public interface Dismissals {
+    Optional<Message> of(int from, ConsensusMessage message);
+  }
+
+  private final Dismissals dismissals;
   private final Strand log;
   private final Strand dispatch;
   private final Loops loops;
@@ -60,7 +68,9 @@ public final class Peers implements Network {
       AddressBook book,
       Clock clock,
       String secret,
-      NetLimits limits) {
+      NetLimits limits,
+      Dismissals dismissals) {
+    this.dismissals = dismissals;
     this.log = log;
     this.dispatch = dispatch;
     this.loops = loops;
@@ -87,7 +97,7 @@ public final class Peers implements Network {
         .send(message, nowMillis);
   }
 
-  private void deliver(int from, Message message, Runnable handled) {
+  void deliver(int from, Message message, Runnable handled) {
     if (DispatchSide.takesFromPeer(message)) {
       dispatch.loop().executeOnBeat(() -> take(dispatch, from, message, handled));
     } else if (message instanceof RelayMessage.ToRelay) {
@@ -156,6 +166,9 @@ public final class Peers implements Network {
             address = introduction.address();
             handled.run();
           } else {
+            if (message instanceof ConsensusMessage.Urgent urgent && !urgent.acknowledges()) {
+              log.loop().execute(() -> dismissals.of(from, urgent).ifPresent(connection::send));
+            }
             deliver(from, address == null ? message : book.screen(from, address, message), handled);
           }
         }

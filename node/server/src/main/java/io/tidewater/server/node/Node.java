@@ -33,6 +33,7 @@ import io.tidewater.relay.RelayTier;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -138,6 +139,16 @@ public final class Node implements Side {
   /** Goes on from where the process's last life stood. It comes before any event. */
   public void resume(List<Standing> standings) {
     consensus.resume(standings);
+  }
+
+  /**
+   * What to say back on the very connection that brought a message, if its sender was replaced. Its
+   * address may lead to its successor by now. For the log's side.
+   */
+  public Optional<Message> dismissal(int from, ConsensusMessage message) {
+    return consensus.isFromReplacedRun(from, message)
+        ? Optional.of(consensus.wordOfLatestRun(from))
+        : Optional.empty();
   }
 
   /** Every family of messages that a node sends or takes. */

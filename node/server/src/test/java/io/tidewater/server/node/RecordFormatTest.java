@@ -35,6 +35,7 @@ class RecordFormatTest {
       List.of(
           "client.BackupFile$Part",
           "client.core.Sweeps$Position",
+          "consensus.raft.RunFiles$Saved",
           "consensus.state.Membership",
           "consensus.state.HardState$Saved",
           "control.ClusterClock$Passed",

@@ -32,7 +32,12 @@ class SplitWithoutControlTest {
           if (others.size() == batch.messages().size()) {
             return true;
           }
-          cluster.host(to).execute(node -> node.receive(from, new ConsensusMessage.Urgent(others)));
+          cluster
+              .host(to)
+              .execute(node ->
+                  node.receive(
+                      from,
+                      new ConsensusMessage.Urgent(others, ((ConsensusMessage) message).runs())));
           return false;
         });
   }
