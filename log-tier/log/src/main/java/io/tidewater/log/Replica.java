@@ -253,7 +253,7 @@ final class Replica implements StateMachine {
       pageStreams.serve(from, request);
       return;
     }
-    // A split's page becomes one log entry of the child.
+    // A split's page goes through the child's log.
     new PageSource(store, group)
         .serve(
             request, 2 * context.sizes().entryBytes(), page -> platform.network().send(from, page));
@@ -293,7 +293,10 @@ final class Replica implements StateMachine {
       ClusterMap.Shard parent =
           split.child() == shard && !child.isOpen() ? topology().shard(split.parent()) : null;
       if (parent != null) {
-        splitImport = splitImport != null ? splitImport : new SplitImport(child, split, platform);
+        splitImport =
+            splitImport != null
+                ? splitImport
+                : new SplitImport(child, split, platform, context.sizes().entryBytes());
         splitImport.tick(parent.replicas());
       }
     }

@@ -28,6 +28,7 @@ public final class SplitImport {
   private final ShardLeader child;
   private final ClusterMap.Split split;
   private final Platform platform;
+  private final int entryBytes;
   private final long startMillis;
   private Pass pass;
   private long passStartMillis;
@@ -39,7 +40,8 @@ public final class SplitImport {
   private long heardAtMillis;
   private long movedAtMillis;
 
-  public SplitImport(ShardLeader child, ClusterMap.Split split, Platform platform) {
+  public SplitImport(ShardLeader child, ClusterMap.Split split, Platform platform, int entryBytes) {
+    this.entryBytes = entryBytes;
     this.child = child;
     this.split = split;
     this.platform = platform;
@@ -109,7 +111,10 @@ public final class SplitImport {
             .filter(record -> JobRecords.hashAt(record, 0) <= split.lastHash())
             .toList();
     committing = true;
-    child.proposeImport(records, changes, () -> committed(ending != null, opens));
+    List<PageInParts.Part> parts = PageInParts.of(records, changes, entryBytes);
+    PageInParts.Part last = parts.removeLast();
+    parts.forEach(part -> child.proposeImport(part.records(), part.changes(), () -> {}));
+    child.proposeImport(last.records(), last.changes(), () -> committed(ending != null, opens));
   }
 
   private Changes.Range rangeAfter(Page last) {

@@ -1,0 +1,117 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Divides a split's page among entries of the child, whose log may be smaller than the parent's. A
+ * job stays with its status and its SQS send, since a later leader goes on from any part.
+ */
+final class PageInParts {
+  record Part(List<byte[]> records, Changes changes) {}
+
+  private final int partBytes;
+  private final List<Part> parts = new ArrayList<>();
+  private final List<byte[]> records = new ArrayList<>();
+  private final List<JobRef> statuses = new ArrayList<>();
+  private final List<Note> notes = new ArrayList<>();
+  private int bytes;
+
+  private PageInParts(int partBytes) {
+    this.partBytes = partBytes;
+  }
+
+  /** A part is full at {@code partBytes}. What is about no one job is in the last. */
+  static List<Part> of(List<byte[]> records, Changes changes, int partBytes) {
+    return new PageInParts(partBytes).divide(records, changes);
+  }
+
+  private List<Part> divide(List<byte[]> allRecords, Changes whole) {
+    var statusesLeft = new ArrayDeque<>(whole.statuses());
+    var notesLeft = new ArrayDeque<>(whole.notesOrNone());
+    for (byte[] record : allRecords) {
+      long sequence = JobRecords.sequenceAt(record, 0);
+      while (!statusesLeft.isEmpty() && statusesLeft.element().sequence() < sequence) {
+        endPartIfFull();
+        add(statusesLeft.remove());
+      }
+      endPartIfFull();
+      records.add(record);
+      bytes += record.length;
+      if (!statusesLeft.isEmpty() && statusesLeft.element().sequence() == sequence) {
+        add(statusesLeft.remove());
+      }
+      while (notesLeft.peek() instanceof Note.SqsSend send && send.sequence() <= sequence) {
+        notes.add(notesLeft.remove());
+      }
+    }
+    for (JobRef job : statusesLeft) {
+      endPartIfFull();
+      add(job);
+    }
+    List<Note> last = new ArrayList<>();
+    for (Note note : notesLeft) {
+      if (note instanceof Note.Ended ended) {
+        add(ended);
+      } else {
+        last.add(note);
+      }
+    }
+    endPartIfFull();
+    parts.add(
+        new Part(
+            records,
+            new Changes(
+                    statuses,
+                    whole.finished(),
+                    whole.marks(),
+                    whole.holders(),
+                    whole.range(),
+                    whole.nextSequence(),
+                    whole.outcomes(),
+                    whole.fences(),
+                    null)
+                .withNotes(notes)
+                .withNotes(last)));
+    return parts;
+  }
+
+  private void add(JobRef job) {
+    statuses.add(job);
+    bytes += job.encodedBytes();
+  }
+
+  private void add(Note.Ended ended) {
+    List<Finished> all = ended.records();
+    int from = 0;
+    for (int i = 0; i < all.size(); i++) {
+      if (bytes >= partBytes) {
+        notes.add(new Note.Ended(all.subList(from, i), all.get(i).number()));
+        from = i;
+        endPartIfFull();
+      }
+      bytes += all.get(i).heapBytes();
+    }
+    notes.add(new Note.Ended(all.subList(from, all.size()), ended.below()));
+  }
+
+  private void endPartIfFull() {
+    if (bytes >= partBytes) {
+      parts.add(
+          new Part(
+              List.copyOf(records),
+              new Changes(List.copyOf(statuses), new long[0], List.of(), List.of(), null, 0)
+                  .withNotes(List.copyOf(notes))));
+      records.clear();
+      statuses.clear();
+      notes.clear();
+      bytes = 0;
+    }
+  }
+}
