@@ -32,6 +32,7 @@ final class KeyTurns {
   private final FrontReads reads;
   private final LineWalk walk;
   private final Successors successors;
+  private final RuinedInLine ruined;
   private Map<Long, Integer> concurrencies = Map.of();
 
   KeyTurns(
@@ -48,6 +49,7 @@ final class KeyTurns {
     this.fronts = fronts;
     reads = new FrontReads(store, proposals, fronts);
     walk = new LineWalk(store, proposals, fronts);
+    ruined = new RuinedInLine(store, proposals, transitions, hashRange);
     successors = new Successors(store, transitions, hashRange, fronts);
   }
 
@@ -97,6 +99,7 @@ final class KeyTurns {
       concurrencies = inForce;
       walk.again();
     }
+    ruined.tick();
     fronts.trim();
   }
 

@@ -12,12 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +26,9 @@ public final class Damage {
   private final ShardStore store;
 
   /** Damaged records that no later read of this disk will bring back. */
-  private final Set<Long> unreadable = new HashSet<>();
+  private final SequenceBits unreadable = new SequenceBits();
 
-  private final Map<Integer, Set<Long>> lackedByPeer = new HashMap<>();
+  private final Map<Integer, SequenceBits> lackedByPeer = new HashMap<>();
   private long scrubFrom;
   private @Nullable SpillFile scrubbing;
   private List<Extent> unscrubbed = List.of();
@@ -46,15 +44,15 @@ public final class Damage {
    * Some jobs that need a peer's copy now; none while memory holds as many as one rewrite takes.
    */
   public long[] wanted(int count) {
-    forgetSettled();
+    unsettled(store.damaged().nextInTurn(4 * count));
     return store.loose().bytes() > store.storage().fileBytesMax()
         ? new long[0]
-        : Stream.concat(
-                store.damaged().stream().filter(sequence -> !store.isRuined(sequence)),
-                store.ruined().stream())
-            .limit(count)
-            .mapToLong(Long::longValue)
-            .toArray();
+        : unsettled(
+            LongStream.concat(
+                    store.damaged().without(store.ruined()).first(count),
+                    store.ruined().first(count))
+                .limit(count)
+                .toArray());
   }
 
   /** Whether this replica is sure that it cannot supply the record. */
@@ -63,16 +61,19 @@ public final class Damage {
   }
 
   public void noteLackedBy(int peer, long[] sequences) {
-    Set<Long> lacked = lackedByPeer.computeIfAbsent(peer, _ -> new HashSet<>());
+    SequenceBits lacked = lackedBy(peer);
     Arrays.stream(sequences).filter(store.damaged()::contains).forEach(lacked::add);
   }
 
   /** A record is ruined while this replica and all of these lack it. A silent peer may have it. */
   public void judge(List<Integer> peers) {
     lackedByPeer.keySet().retainAll(peers);
-    store.ruined().clear();
-    store.ruined().addAll(unreadable);
-    peers.forEach(peer -> store.ruined().retainAll(lackedByPeer.getOrDefault(peer, Set.of())));
+    store.ruined().setTo(unreadable);
+    peers.forEach(peer -> store.ruined().retainAll(lackedBy(peer)));
+  }
+
+  private SequenceBits lackedBy(int peer) {
+    return lackedByPeer.computeIfAbsent(peer, _ -> new SequenceBits());
   }
 
   private void noteMended(long sequence) {
@@ -81,11 +82,12 @@ public final class Damage {
     store.noteMended(sequence);
   }
 
-  private void forgetSettled() {
-    store.damaged().stream()
+  /** Forgets those that have gone or been fetched, and returns the rest. */
+  private long[] unsettled(long[] sequences) {
+    Arrays.stream(sequences)
         .filter(sequence -> !store.contains(sequence) || store.loose().get(sequence) != null)
-        .toList()
         .forEach(this::noteMended);
+    return Arrays.stream(sequences).filter(store.damaged()::contains).toArray();
   }
 
   /**
@@ -93,12 +95,9 @@ public final class Damage {
    * or {@linkplain #lacks lacked} for good, unless the disk still fails.
    */
   public void recheck(int count, Runnable done) {
-    forgetSettled();
     List<Extent> extents = new ArrayList<>();
     LongArrayList cold = new LongArrayList();
-    store.damaged().stream()
-        .filter(sequence -> !unreadable.contains(sequence))
-        .limit(count)
+    Arrays.stream(unsettled(store.damaged().without(unreadable).first(count).toArray()))
         .forEach(sequence -> {
           if (store.hot().contains(sequence)) {
             extents.add(Extent.of(store.hot().get(sequence)));
@@ -132,7 +131,7 @@ public final class Damage {
             });
   }
 
-  public int count() {
+  public long count() {
     return store.damaged().size();
   }
 

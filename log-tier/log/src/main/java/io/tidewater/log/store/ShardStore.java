@@ -50,9 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -72,10 +70,10 @@ public final class ShardStore {
   private final HotJobs hot;
   private final ColdJobs cold;
   private final LooseRecords loose = new LooseRecords();
-  private final TreeSet<Long> damaged = new TreeSet<>();
+  private final SequenceBits damaged = new SequenceBits();
 
   /** Those of the damaged records that neither a later read nor a peer will bring back. */
-  private final Set<Long> ruined = new TreeSet<>();
+  private final SequenceBits ruined = new SequenceBits();
 
   private final ReadGate gate;
   private final RecordReader reader;
@@ -183,7 +181,7 @@ public final class ShardStore {
     return loose;
   }
 
-  Set<Long> damaged() {
+  SequenceBits damaged() {
     return damaged;
   }
 
@@ -667,8 +665,13 @@ public final class ShardStore {
     return !damaged.isEmpty();
   }
 
-  Set<Long> ruined() {
+  SequenceBits ruined() {
     return ruined;
+  }
+
+  /** Some of the ruined records, and others at the next call, so that each has its turn. */
+  public long[] nextRuined(int count) {
+    return ruined.nextInTurn(count);
   }
 
   public boolean isRuined(long sequence) {
@@ -696,7 +699,7 @@ public final class ShardStore {
   }
 
   public void noteDamaged(Collection<Long> sequences) {
-    damaged.addAll(sequences);
+    sequences.forEach(damaged::add);
   }
 
   public void setWritingBytes(long bytes) {

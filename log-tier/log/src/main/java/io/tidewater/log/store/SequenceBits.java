@@ -1,0 +1,62 @@
+package io.tidewater.log.store;
+
+import java.util.stream.LongStream;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** A set of jobs' numbers that may come to hold a whole backlog. */
+final class SequenceBits {
+  private final Roaring64NavigableMap bits = new Roaring64NavigableMap();
+  private long turn;
+
+  void add(long sequence) {
+    bits.addLong(sequence);
+  }
+
+  boolean remove(long sequence) {
+    boolean had = contains(sequence);
+    if (had) {
+      bits.removeLong(sequence);
+    }
+    return had;
+  }
+
+  boolean contains(long sequence) {
+    return bits.contains(sequence);
+  }
+
+  long size() {
+    return bits.getLongCardinality();
+  }
+
+  boolean isEmpty() {
+    return bits.isEmpty();
+  }
+
+  void setTo(SequenceBits other) {
+    bits.clear();
+    bits.or(other.bits);
+  }
+
+  void retainAll(SequenceBits other) {
+    bits.and(other.bits);
+  }
+
+  LongStream first(int count) {
+    return LongStream.range(0, Math.min(count, size())).map(bits::select);
+  }
+
+  SequenceBits without(SequenceBits other) {
+    SequenceBits rest = new SequenceBits();
+    rest.setTo(this);
+    rest.bits.andNot(other.bits);
+    return rest;
+  }
+
+  /** Goes on from about where the last call left off, and round. */
+  long[] nextInTurn(int count) {
+    long size = size();
+    long from = turn;
+    turn += Math.min(count, size);
+    return LongStream.range(from, turn).map(rank -> bits.select(rank % size)).sorted().toArray();
+  }
+}
