@@ -29,8 +29,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -98,7 +98,9 @@ final class Restores {
         request.jobs().stream()
             .map(view -> ScopedId.of(view.job().queue(), view.job().id()))
             .toList();
-    readEnds(ids, () -> readKin(request, ids, matches -> decide(call, request, ids, matches)));
+    readEnds(
+        ids,
+        () -> readKin(request, ids, (first, matches) -> decide(call, request, first, matches)));
   }
 
   private void readEnds(List<ScopedId> ids, Runnable done) {
@@ -108,6 +110,7 @@ final class Restores {
     }
     reads.findIds(
         ids,
+        proposals.latestLetters(),
         matches -> {
           ids.stream().filter(id -> hasJob(matches.of(id))).forEach(hadJob::add);
           List<Search> searches =
@@ -132,13 +135,15 @@ final class Restores {
   }
 
   /** The reads also show damage, and a job that is left out may be the last whole copy. */
-  private void readKin(Restore request, List<ScopedId> ids, Consumer<IdMatches> done) {
-    reads.findIds(
-        ids,
-        matches -> {
+  private void readKin(
+      Restore request, List<ScopedId> all, BiConsumer<List<ScopedId>, IdMatches> done) {
+    reads.findAllOfFirstIds(
+        all,
+        (matches, count) -> {
+          List<ScopedId> ids = all.subList(0, count);
           Set<JobRef> unread = nextUnread(request, ids, matches);
           if (unread.isEmpty()) {
-            done.accept(matches);
+            done.accept(ids, matches);
           } else {
             reads.load(
                 unread,

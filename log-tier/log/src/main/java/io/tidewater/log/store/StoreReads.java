@@ -132,10 +132,6 @@ public final class StoreReads {
     IdMatches.find(store, ids, wanted, done);
   }
 
-  public void findIds(List<ScopedId> ids, Consumer<IdMatches> done) {
-    findIds(ids, Namesakes.Wanted.latest(_ -> false).and(_ -> true), done);
-  }
-
   /** Gives every dead letter too, but only for so many of the first IDs, and at least for one. */
   public void findAllOfFirstIds(List<ScopedId> ids, ObjIntConsumer<IdMatches> done) {
     IdMatches.findAllOfFirst(store, ids, done);
