@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Remembered.After;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Lineage;
@@ -11,10 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which of the records with a restored job's ID are of that same job. */
 final class Kin {
+  private static final Pattern TICK_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z");
+
   /** What a record here is to the job that arrives. */
   enum Relation {
     ANOTHER_JOB,
@@ -88,7 +92,35 @@ final class Kin {
     Lineage done = arrived.state() == JobView.State.REMEMBERED ? arrived.job().lineage() : null;
     Lineage present = lineageOf(here);
     return done != null
-        && (newest.hasPayloadOf(done) || (present != null && done.replaces(present)));
+        && !done.equals(StandIns.OF_REMOVAL)
+        && (newest.hasPayloadOf(done)
+            || (here.job().version() == null && isSameTick(here, arrived.job()))
+            || (present != null && done.replaces(present)));
+  }
+
+  /** Two clusters with one schedule each make a tick's job, at times of their own. */
+  private boolean isSameTick(CurrentJob here, Job arrived) {
+    int at = arrived.id().lastIndexOf('@');
+    Known own = known(here.job());
+    return at > 0
+        && policies
+            .get()
+            .topology()
+            .map()
+            .defined()
+            .schedules()
+            .containsKey(arrived.id().substring(0, at))
+        && TICK_TIME.matcher(arrived.id().substring(at + 1)).matches()
+        && here.job().name().type().equals(arrived.type())
+        && own.lineage != null
+        && own.lineage.editedAtMillis().isEmpty()
+        && arrived.version() == null
+        && Lineage.of(arrived).editedAtMillis().isEmpty();
+  }
+
+  private static boolean isRemoval(JobRef record) {
+    return record.isStandIn()
+        && !(record.state() instanceof Remembered(_, After after) && after != After.DELETION);
   }
 
   /** Whether the two differ in nothing but their states. */
@@ -115,6 +147,12 @@ final class Kin {
     Known newest = known(here.newest());
     if (here.job().isStandIn() && own.lineage == null) {
       return seemsToStandFor(here, arrived) ? Relation.SAME_OR_LATER_STAGE : Relation.ANOTHER_JOB;
+    }
+    if (!own.hasPayloadOf(lineage)
+        && isSameTick(here, job)
+        && !isRemoval(here.job())
+        && !here.job().isDead()) {
+      return Relation.SAME_OR_LATER_STAGE;
     }
     if (newest.hasPayloadOf(lineage)) {
       boolean redrivenSince =

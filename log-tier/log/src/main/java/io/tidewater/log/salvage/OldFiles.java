@@ -90,6 +90,7 @@ final class OldFiles {
             log,
             index(),
             shard,
+            topology,
             hashesOf(shard, topology),
             segment -> doneWith(segment, shard));
     pastTicks.put(shard, remains.pastTicks());

@@ -3,12 +3,14 @@ package io.tidewater.log.salvage;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
@@ -18,6 +20,7 @@ import io.tidewater.platform.Index;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -51,6 +54,8 @@ final class OldStates {
 
   private final Authenticity authenticity = new Authenticity();
   private final @Nullable ShardIndex index;
+  private final Topology topology;
+  private final Map<String, Boolean> remembersByQueue = new HashMap<>();
   private final TreeMap<Long, SpillFile> filesByFirst = new TreeMap<>();
   private final Roaring64Bitmap addedInLog = new Roaring64Bitmap();
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
@@ -66,7 +71,8 @@ final class OldStates {
   private Changes.@Nullable Range loggedRange;
   private long lastEnqueuedAtMillis;
 
-  OldStates(@Nullable Index oldIndex, int shard) throws IOException {
+  OldStates(@Nullable Index oldIndex, int shard, Topology topology) throws IOException {
+    this.topology = topology;
     index = oldIndex == null ? null : new ShardIndex(oldIndex, shard);
     try {
       if (index != null) {
@@ -261,10 +267,31 @@ final class OldStates {
     if (file != null && file.dead().contains(bit)) {
       return dead(job, ERROR_LOST);
     }
-    boolean mayBeStandIn = job.payload().length == 0 && job.headers().isEmpty();
-    return mayBeStandIn && file == null && !isInLog(sequence)
-        ? dead(job, IN_DOUBT)
-        : Status.of(Waiting.of(job));
+    return file == null && !isInLog(sequence) ? statusByRecord(job) : Status.of(Waiting.of(job));
+  }
+
+  private @Nullable Status statusByRecord(Job job) {
+    return switch (StandIns.kindOf(job)) {
+      case JOB -> Status.of(Waiting.of(job));
+      case BLANK -> remembersIdsOf(job.queue()) ? dead(job, IN_DOUBT) : Status.of(Waiting.of(job));
+      case OF_REMOVAL -> null;
+      case OF_COMPLETION -> {
+        // It completed no earlier. An ID that was held for too long would swallow a new job.
+        Long millis = topology.policyOf(job.queue(), job.type()).rememberMillis();
+        long until = job.dueAtMillis() + Objects.requireNonNullElse(millis, 0L);
+        yield Status.of(new Remembered(until, Remembered.After.COMPLETION), job);
+      }
+    };
+  }
+
+  private boolean remembersIdsOf(String queue) {
+    return remembersByQueue.computeIfAbsent(
+        queue,
+        _ ->
+            topology.map().policies().entrySet().stream()
+                .anyMatch(each ->
+                    each.getKey().queue().equals(queue)
+                        && each.getValue().rememberMillis() != null));
   }
 
   private static Status dead(Job job, String error) {

@@ -22,7 +22,7 @@ record RecordScan(Stretch stretch, boolean framed) {
   private static final int RECORD_BYTES_MAX = Limits.PAYLOAD_BYTES_MAX + (64 << 10);
 
   /** With a seal. No whole record is shorter. */
-  private static final int HEADER_BYTES = 24;
+  static final int HEADER_BYTES = 24;
 
   private static final long SEQUENCE_MAX = 1L << 48;
 

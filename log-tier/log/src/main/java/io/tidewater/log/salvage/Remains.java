@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.finished.OldEnds;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
@@ -22,6 +23,8 @@ import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -38,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads one shard's unfinished and dead jobs out of set-aside files. Blocking. */
 public final class Remains {
 
+  private static final int LISTING_BYTES = 2 << 20;
+
   private enum Source {
     KEPT_SEGMENT,
     KEPT_ENTRY,
@@ -53,6 +58,9 @@ public final class Remains {
       this(source, new RecordScan(stretch, framed));
     }
   }
+
+  /** Where the record of a job with an order key lies. */
+  private record Spot(long sequence, Source source, String file, long position, boolean framed) {}
 
   /**
    * Hears of each kept segment whose jobs of this shard are saved. Other shards may still need it.
@@ -74,6 +82,13 @@ public final class Remains {
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
   private final Set<String> files = new HashSet<>();
   private final List<String> readFiles = new ArrayList<>();
+  private final OldEnds ends;
+
+  /** Files are grouped by type, and jobs join their keys' lines as they arrive. */
+  private final InOrder<Spot> ordered = new InOrder<>(Spot::sequence);
+
+  /** The highest number of such a job in the parts that have been read, or 0. */
+  private long lastOrdered;
 
   /** {@code ownsHash} picks the shard's jobs out of damaged batches, which name no shard. */
   public Remains(
@@ -81,13 +96,15 @@ public final class Remains {
       OldLog log,
       @Nullable Index index,
       int shard,
+      Topology topology,
       LongPredicate ownsHash,
       SegmentListener segments)
       throws IOException {
     this.log = log;
     disk = aside.disk();
     this.aside = aside;
-    states = new OldStates(index, shard);
+    states = new OldStates(index, shard, topology);
+    ends = new OldEnds(index, shard);
 
     this.segments = segments;
     this.shard = shard;
@@ -96,6 +113,7 @@ public final class Remains {
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = read(aside, proposal);
       states.apply(entry);
+      ends.add(entry, () -> read(aside, proposal));
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
         long to = proposal.from() + EntryBuilder.recordsEnd(entry);
@@ -232,7 +250,7 @@ public final class Remains {
   }
 
   public boolean hasNext() {
-    return !unread.isEmpty();
+    return !unread.isEmpty() || ordered.hasAnyThrough(lastOrdered) || ends.hasNext();
   }
 
   /**
@@ -242,19 +260,40 @@ public final class Remains {
    * @param onlyCopy the map gives the shard to no other node
    */
   List<JobView> next(int bytes, boolean onlyCopy, long nowMillis) throws IOException {
-    for (String name : readSegments) {
-      segments.doneWith(name);
+    if (!ordered.hasAnyThrough(lastOrdered)) {
+      deleteWhatIsRead();
     }
-    readSegments.clear();
-    delete(aside, readFiles);
-    readFiles.clear();
-
     List<JobView> jobs = new ArrayList<>();
     for (long left = bytes; left > 0 && hasNext(); ) {
+      if (ordered.hasAnyThrough(lastOrdered)) {
+        Spot spot = ordered.next();
+        int length =
+            JobRecords.lengthAt(
+                aside.read(spot.file(), spot.position(), RecordScan.HEADER_BYTES).array(), 0);
+        new RecordScan(
+                new Stretch(spot.file(), spot.position(), spot.position() + length), spot.framed())
+            .next(
+                aside,
+                1,
+                record -> take(spot.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add));
+        left -= length;
+        continue;
+      }
+      if (unread.isEmpty()) {
+        // Another copy may have had later ends of the same IDs, and have dropped those since.
+        left -=
+            ends.next(end -> {
+              if (onlyCopy && isInNoOtherShard.test(end.key().hash())) {
+                jobs.add(end);
+              }
+            });
+        continue;
+      }
+      boolean hadOrdered = lastOrdered > 0;
       Part part = unread.remove();
       Stretch stretch = part.scan().stretch();
       if (part.source() == Source.KEPT_SEGMENT) {
-        unfold(stretch.file());
+        partsOf(stretch.file()).reversed().forEach(unread::addFirst);
         continue;
       }
       RecordScan rest =
@@ -262,7 +301,20 @@ public final class Remains {
               .next(
                   aside,
                   (int) left,
-                  record -> take(part.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add));
+                  record -> {
+                    learnSeal(part.source(), record);
+                    if (OrderedId.isOne(record.job().id())) {
+                      lastOrdered = Math.max(lastOrdered, record.sequence());
+                    } else {
+                      take(part.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add);
+                    }
+                  });
+      if (!hadOrdered && lastOrdered > 0) {
+        ordered.add(() -> orderedIn(part));
+        for (Part later : unread) {
+          ordered.add(() -> orderedIn(later));
+        }
+      }
       left -= rest.stretch().from() - stretch.from();
       if (!rest.isDone()) {
         unread.addFirst(new Part(part.source(), rest));
@@ -275,14 +327,51 @@ public final class Remains {
     return jobs;
   }
 
-  private Optional<JobView> take(
-      Source source, RecordScan.Found record, boolean onlyCopy, long nowMillis) {
-    JobKey key = new JobKey(record.hash(), record.sequence());
+  private void deleteWhatIsRead() throws IOException {
+    for (String name : readSegments) {
+      segments.doneWith(name);
+    }
+    readSegments.clear();
+    delete(aside, readFiles);
+    readFiles.clear();
+  }
+
+  private List<Spot> orderedIn(Part whole) throws IOException {
+    String file = whole.scan().stretch().file();
+    List<Spot> spots = new ArrayList<>();
+    for (Part part : whole.source() == Source.KEPT_SEGMENT ? partsOf(file) : List.of(whole)) {
+      for (RecordScan scan = part.scan(); !scan.isDone(); ) {
+        scan =
+            scan.next(
+                aside,
+                LISTING_BYTES,
+                record -> {
+                  if (OrderedId.isOne(record.job().id())) {
+                    spots.add(
+                        new Spot(
+                            record.sequence(),
+                            part.source(),
+                            file,
+                            record.position(),
+                            record.framed()));
+                  }
+                });
+      }
+    }
+    return spots;
+  }
+
+  private void learnSeal(Source source, RecordScan.Found record) {
     if (record.framed() && (source == Source.SPILL_FILE || source == Source.KEPT_ENTRY)) {
       states.authenticity().know(record.seal());
     } else if (record.framed()) {
       states.authenticity().accept(record.seal());
     }
+  }
+
+  private Optional<JobView> take(
+      Source source, RecordScan.Found record, boolean onlyCopy, long nowMillis) {
+    JobKey key = new JobKey(record.hash(), record.sequence());
     if (!isTakenFrom(source, key)) {
       return Optional.empty();
     }
@@ -329,8 +418,8 @@ public final class Remains {
             slot.sequence());
   }
 
-  /** Puts a kept segment's parts next in line. */
-  private void unfold(String name) throws IOException {
+  /** Of a kept segment. */
+  private List<Part> partsOf(String name) throws IOException {
     OldSegment segment = new OldSegment(disk, name);
     List<Part> parts = new ArrayList<>();
     for (Stretch proposal : segment.proposals(shard)) {
@@ -343,7 +432,7 @@ public final class Remains {
         .damaged()
         .forEach(stretch -> parts.add(new Part(Source.DAMAGED_KEPT_BATCH, stretch, false)));
     parts.add(new Part(Source.END_OF_KEPT_SEGMENT, new Stretch(name, 0, 0), false));
-    parts.reversed().forEach(unread::addFirst);
+    return parts;
   }
 
   private boolean isTakenFrom(Source source, JobKey key) {

@@ -1,0 +1,43 @@
+package io.tidewater.log.store.entry;
+
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Lineage;
+import java.util.Map;
+
+/** Tells a stand-in's record from a job's, for when its status is lost. */
+public final class StandIns {
+  /** The lineage of a removal's stand-in. It names no payload, so a restore brings the job back. */
+  public static final Lineage OF_REMOVAL = new Lineage(0, 0, 0, Map.of());
+
+  /** What a record is. */
+  public enum Kind {
+    JOB,
+    OF_COMPLETION,
+    OF_REMOVAL,
+    /** A job with no content, or a stand-in that an earlier release left without a lineage. */
+    BLANK
+  }
+
+  private StandIns() {}
+
+  public static Kind kindOf(Job record) {
+    if (record.payload().length > 0) {
+      return Kind.JOB;
+    }
+    Lineage lineage = record.lineage();
+    if (OF_REMOVAL.equals(lineage)) {
+      return Kind.OF_REMOVAL;
+    }
+    if (record.expiresInMillis() != null
+        || record.redrivenFromMillis() != null
+        || record.standing() != null) {
+      return Kind.JOB;
+    }
+    // A job stores a lineage only after an edit, and that names its own payload.
+    if (lineage != null
+        && (lineage.editedAtMillis().isEmpty() || lineage.payload() != record.identity())) {
+      return Kind.OF_COMPLETION;
+    }
+    return record.headers().isEmpty() ? Kind.BLANK : Kind.JOB;
+  }
+}
