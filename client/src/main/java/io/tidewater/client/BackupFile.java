@@ -32,8 +32,11 @@ final class BackupFile {
   private static final byte[] MAGIC_2 = "Tidewater backup 2\n".getBytes(StandardCharsets.US_ASCII);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  /** More than any page of jobs takes, and little enough for a node to read a damaged length. */
-  private static final int PART_BYTES_MAX = 48 << 20;
+  /** Release 0.3.0 put up to 4,096 records in a part, whatever their results' size. */
+  private static final int PART_BYTES_MAX = 320 << 20;
+
+  /** More than any part that is written now. */
+  private static final int USUAL_PART_BYTES_MAX = 32 << 20;
 
   private static final Codec<Part> PARTS = Codec.of(Part.class);
 
@@ -128,6 +131,12 @@ final class BackupFile {
     int length = header.remaining() < HEADER_BYTES ? 0 : header.getInt(Integer.BYTES);
     if (length <= 0 || length > PART_BYTES_MAX) {
       throw damaged();
+    }
+    // A part is in memory twice, and a node needs most of its heap for other work.
+    if (length > Math.max(USUAL_PART_BYTES_MAX, Runtime.getRuntime().maxMemory() / 8)) {
+      throw new IOException(
+          "the backup is damaged, or has a part that needs a heap of %d MB; give that to `tidewater restore`"
+              .formatted(8L * length / 1_000_000 + 1));
     }
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + length).put(header);
     if (in.readNBytes(frame.array(), HEADER_BYTES, length) < length

@@ -3,12 +3,9 @@ package io.tidewater.client;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Restores;
-import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
-import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.RestoreLimits;
 import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
@@ -35,7 +32,6 @@ import java.util.function.LongConsumer;
  * Copies a cluster's jobs and settings to a file, and from there into another cluster. Blocking.
  */
 public final class Backups {
-  private static final int JOBS_PER_PART = 4_096;
 
   /**
    * What a backup holds.
@@ -79,7 +75,7 @@ public final class Backups {
     try {
       Summary summary;
       try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-        summary = write(Channels.newOutputStream(channel), progress);
+        summary = write(Channels.newOutputStream(channel), folder, progress);
         channel.force(true);
       }
       Files.move(draft, file);
@@ -94,42 +90,19 @@ public final class Backups {
 
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
+    return write(out, Path.of(System.getProperty("java.io.tmpdir")), progress);
+  }
+
+  private Summary write(OutputStream out, Path scratch, LongConsumer progress) throws IOException {
     ClusterMap map = presentMap();
     BackupFile.writeStart(
         out,
         new BackupFile.Start(
             map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()));
 
-    Summary all = export(Operation.EXPORT, new Summary(0, 0), out, progress);
-    // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
-    all = export(Operation.EXPORT_FINISHED, all, out, progress);
+    Summary all = new Export(engine, admin, out, progress).run(scratch);
     BackupFile.write(out, new BackupFile.End(all.jobs()));
     return all;
-  }
-
-  private Summary export(
-      Operation operation, Summary before, OutputStream out, LongConsumer progress)
-      throws IOException {
-    Sweep sweep = new Sweep(operation, Selections.all(), false);
-    long written = before.jobs();
-    long damaged = before.damaged();
-    for (String next = ""; next != null; ) {
-      String cursor = next;
-      JobPage page =
-          engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
-      List<BackupFile.Kept> jobs =
-          page.jobs().stream()
-              .filter(view -> !view.job().id().isEmpty())
-              .map(BackupFile.Kept::of)
-              .toList();
-      BackupFile.write(out, new BackupFile.Jobs(jobs));
-      written += jobs.size();
-      damaged += page.jobs().size() - jobs.size();
-      progress.accept(written);
-      next = page.cursor();
-    }
-
-    return new Summary(written, damaged);
   }
 
   private ClusterMap presentMap() {
@@ -253,7 +226,7 @@ public final class Backups {
     return new TidewaterException.NotDone(Failure.INVALID, reason);
   }
 
-  private interface PartVisitor {
+  interface PartVisitor {
     void visit(List<JobView> jobs) throws IOException;
   }
 

@@ -66,6 +66,10 @@ class SalvagedStateTest {
 
   @Test
   void aJobWithNoPayloadCarriesOn() {
+    checkThatABlankJobWaits();
+  }
+
+  private void checkThatABlankJobWaits() {
     user.enqueue("tick", "");
 
     spillAndLoseIndex(false);
@@ -79,7 +83,7 @@ class SalvagedStateTest {
       withExceptions = AssertionError.class)
   void soDoesOneInAQueueThatRemembersIds() {
     cluster.rememberRareIdsFor(HOUR);
-    aJobWithNoPayloadCarriesOn();
+    checkThatABlankJobWaits();
   }
 
   private void checkThatARecordStays(boolean indexIsReadable) {

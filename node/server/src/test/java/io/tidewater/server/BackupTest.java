@@ -23,6 +23,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -636,6 +637,89 @@ class BackupTest {
 
       assertThat(finished).isPositive();
       assertThat(after.purge(Selections.all()).run()).isEqualTo(6_000 - finished);
+    }
+  }
+
+  @ParameterizedTest(name = "the first is redriven: {0}")
+  @ValueSource(booleans = {false, true})
+  void aKeyWhoseJobsFinishDuringTheBackupHasNoHole(boolean redriven) throws Exception {
+    IntFunction<JobRequest> edit =
+        i -> JobRequest.of("t" + i, "").queue("o").id("e" + i).orderKey("row");
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      client.enqueue(edit.apply(1));
+      enqueue(client, 5_000, _ -> JobRequest.of("t", "").queue("between"));
+      client.enqueue(edit.apply(2));
+      client.enqueue(edit.apply(3));
+      var out = new ByteArrayOutputStream();
+      var ran = new AtomicBoolean();
+      client
+          .admin()
+          .backups()
+          .write(
+              out,
+              count -> {
+                if ((!redriven || count >= 5_000) && !ran.getAndSet(true)) {
+                  report(
+                      client,
+                      "o",
+                      redriven ? Outcome.Action.FAIL_PERMANENTLY : Outcome.Action.COMPLETE,
+                      0);
+                  report(client, "o", Outcome.Action.COMPLETE, 0);
+                  client.admin().redrive(Selections.all()).run();
+                }
+              });
+
+      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(redriven ? 5_002 : 5_001);
+    }
+  }
+
+  @Test
+  void largeResultsAreBackedUpInSmallParts() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      set(old, "default", "*", Policy.EMPTY.withKeepFinished(3_600_000L));
+      enqueue(old.client(), 200, _ -> JobRequest.of("t", ""));
+      for (int left = 200; left > 0; ) {
+        List<Outcome> outcomes =
+            old
+                .client()
+                .leases()
+                .lease("default", List.of(), 10, 60_000, 1_000)
+                .jobs()
+                .join()
+                .stream()
+                .map(job ->
+                    Outcome.of(job.lease(), Outcome.Action.COMPLETE).withResult(new byte[64 << 10]))
+                .toList();
+        old.client().leases().report(outcomes).join();
+        left -= outcomes.size();
+      }
+      List<Long> counts = new ArrayList<>();
+
+      old.client().admin().backups().write(OutputStream.nullOutputStream(), counts::add);
+
+      assertThat(counts).endsWith(200L).anyMatch(count -> count > 0 && count < 150);
+      assertThat(restore(fresh, backUp(old), false)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aTickThatTwoClustersMadeIsOneJob() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      NewJob tick = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0]);
+      String id = Schedule.jobIdOf("yearly", 0);
+      live.client().admin().putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
+      set(live, "q", "*", Policy.EMPTY.withRemember(3_600_000L));
+      live.client().submit(tick.withId(id)).join().orThrow();
+      report(live.client(), "q", Outcome.Action.COMPLETE, 0);
+      old.client().submit(tick.withId(id)).join().orThrow();
+
+      restore(live, backUp(old), true);
+
+      assertThat(live.client().admin().lookUp(id)).isEmpty();
     }
   }
 
