@@ -19,6 +19,13 @@ public sealed interface ConsensusMessage extends Message {
     return messages().stream().anyMatch(message -> message instanceof RaftMessage.Ack);
   }
 
+  /** Whether its receiver may be about to lead. */
+  default boolean promotes() {
+    return messages().stream()
+        .anyMatch(
+            each -> each instanceof RaftMessage.Vote || each instanceof RaftMessage.TimeoutNow);
+  }
+
   /** Just what lets a restarted replica settle: no votes, and no entries. */
   default ConsensusMessage recoveryOnly() {
     return new Urgent(

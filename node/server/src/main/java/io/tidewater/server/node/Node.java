@@ -353,6 +353,9 @@ public final class Node implements Side {
     /** A node must not come to lead by a wrong clock. What does not fit is sent again. */
     private void receiveOnceTimeIsAgreed(int from, ConsensusMessage message) {
       if (clock.isAgreed()) {
+        if (message.promotes()) {
+          clock.check();
+        }
         consensus.receive(from, message);
       } else {
         clock.consult(from);
