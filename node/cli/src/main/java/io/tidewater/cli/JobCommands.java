@@ -30,7 +30,7 @@ final class JobCommands {
     private String id = "";
 
     @Option(
-        names = "--queue",
+        names = {"-q", "--queue"},
         paramLabel = "QUEUE",
         description = "Needed if several queues have this ID.")
     private @Nullable String queue;

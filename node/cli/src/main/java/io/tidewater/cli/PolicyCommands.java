@@ -79,14 +79,14 @@ final class PolicyCommands {
 
     private static String describe(PolicyInForce policy) {
       String waits =
-          policy.retryMillis().stream().map(Units::showMillis).collect(Collectors.joining(","));
+          policy.retryMillis().stream().map(Units::showExactly).collect(Collectors.joining(","));
       Table table = new Table("retry", waits.isEmpty() ? "none" : waits);
-      table.add("lease", Units.showMillis(policy.leaseMillis()));
-      table.add("max-run", Units.showMillis(policy.maxRunMillis()));
+      table.add("lease", Units.showExactly(policy.leaseMillis()));
+      table.add("max-run", Units.showExactly(policy.maxRunMillis()));
       table.add(
           "expires-in",
-          policy.expiresInMillis() > 0 ? Units.showMillis(policy.expiresInMillis()) : "never");
-      table.add("remember", Units.showMillis(policy.rememberMillis()));
+          policy.expiresInMillis() > 0 ? Units.showExactly(policy.expiresInMillis()) : "never");
+      table.add("remember", Units.showExactly(policy.rememberMillis()));
       table.add(
           "rate", policy.ratePerSecond() > 0 ? policy.ratePerSecond() + " a second" : "unlimited");
       table.add(
@@ -95,10 +95,12 @@ final class PolicyCommands {
       table.add("limit", Objects.requireNonNullElse(policy.limit(), "none"));
       table.add(
           "keep-dead",
-          policy.keepDeadMillis() == null ? "for ever" : Units.showMillis(policy.keepDeadMillis()));
+          policy.keepDeadMillis() == null
+              ? "for ever"
+              : Units.showExactly(policy.keepDeadMillis()));
       table.add(
           "keep-finished",
-          policy.keepFinishedMillis() == 0 ? "no" : Units.showMillis(policy.keepFinishedMillis()));
+          policy.keepFinishedMillis() == 0 ? "no" : Units.showExactly(policy.keepFinishedMillis()));
       table.add("key-concurrency", policy.keyConcurrency());
       table.add("weight", policy.weight());
       table.add("paused", policy.paused());
@@ -183,7 +185,7 @@ final class PolicyCommands {
     @Option(
         names = "--rate",
         paramLabel = "N",
-        description = "Jobs started a second, across the cluster.")
+        description = "Jobs of each type started a second, across the cluster.")
     private @Nullable Double rate;
 
     @Option(

@@ -43,7 +43,7 @@ final class ScheduleCommands {
           table.add(
               name,
               schedule.cron().isEmpty()
-                  ? "every " + Units.showMillis(schedule.everyMillis())
+                  ? "every " + Units.showExactly(schedule.everyMillis())
                   : schedule.cron() + " in " + schedule.zone(),
               schedule.job().queue(),
               schedule.job().type(),

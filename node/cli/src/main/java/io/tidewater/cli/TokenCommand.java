@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Limits;
 import io.tidewater.server.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,11 +66,11 @@ final class TokenCommand {
         new TokenFile.Entry(
             name,
             TokenFile.newSecret(),
-            orNone(produce),
-            orNone(work),
-            orNone(admin),
-            orNone(read),
-            orNone(inspect));
+            queuesIn(produce),
+            queuesIn(work),
+            queuesIn(admin),
+            queuesIn(read),
+            queuesIn(inspect));
     TokenFile.edit(
         file,
         target -> {
@@ -89,8 +90,18 @@ final class TokenCommand {
         token.secret());
   }
 
-  private static List<String> orNone(@Nullable List<String> queues) {
-    return queues == null ? List.of() : queues;
+  private static List<String> queuesIn(@Nullable List<String> queues) {
+    List<String> names = queues == null ? List.of() : queues;
+    for (String queue : names) {
+      if (queue.contains(",")) {
+        throw UserError.misuse("give a right once for each queue, not as a list with commas");
+      }
+      String problem = queue.equals("*") ? null : Limits.checkExactName("a queue", queue);
+      if (problem != null) {
+        throw UserError.misuse(problem);
+      }
+    }
+    return names;
   }
 
   @Command(name = "remove", header = "Remove a token. Its connections are closed.")

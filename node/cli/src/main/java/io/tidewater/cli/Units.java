@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -129,6 +130,20 @@ public final class Units {
             "%.1f %CiB",
             bytes / (double) (1L << (10 * power)),
             PREFIXES.charAt(power - 1));
+  }
+
+  /** With every unit that it has, such as {@code 1m30s500ms}. */
+  static String showExactly(long millis) {
+    StringBuilder text = new StringBuilder();
+    long left = millis;
+    for (String unit : List.of("d", "h", "m", "s", "ms")) {
+      long size = millisIn(unit, unit);
+      if (left >= size) {
+        text.append(left / size).append(unit);
+        left %= size;
+      }
+    }
+    return text.isEmpty() ? "0ms" : text.toString();
   }
 
   /** The two largest units, such as {@code 1h30m}. */

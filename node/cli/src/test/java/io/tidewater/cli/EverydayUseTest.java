@@ -204,6 +204,12 @@ class EverydayUseTest {
   }
 
   @Test
+  void aPolicyShowsItsTimesExactly() throws Exception {
+    assertThat(run("policy", "set", "exact", "--retry", "1h30m20s", "--lease", "90500ms").ok())
+        .contains("1h30m20s", "1m30s500ms");
+  }
+
+  @Test
   void aJobIsReplacedAndListed() throws Exception {
     run("enqueue", "-q", "edits", "-t", "t", "--id", "e1", "-p", "old").ok();
     run(

@@ -46,6 +46,15 @@ class TokenCommandTest {
     assertThat(Files.getPosixFilePermissions(file)).isEqualTo(fromString("rw-r-----"));
   }
 
+  @Test
+  void aListOrAPatternIsNoQueuesName(@TempDir Path folder) throws Exception {
+    String file = "--file=" + folder.resolve("tokens.json");
+    for (String queue : List.of("mail,search", "mail.*")) {
+      assertThat(Run.command("token", "add", "a", "--produce", queue, file).start().waitFor())
+          .isEqualTo(2);
+    }
+  }
+
   private static List<String> namesIn(Path file) throws IOException {
     return TokenFile.read(file).tokens().stream().map(TokenFile.Entry::name).toList();
   }
