@@ -6,6 +6,6 @@
 
 **Cause.** Null is absent in JSON, but was written into a query as the word. So was a null queue or key, and Python's `queue=None`.
 
-**Fix.** Null and `None` are absent in every call.
+**Fix.** Null and `None` are absent in every call. An empty queue, which a node took for every queue, is refused.
 
 **Test.** `HttpMishapsTest.nullMeansTheSameToACancelAsToAnEnqueue`.

@@ -131,6 +131,8 @@ export class Tidewater {
 
 /** Null is absent, as it is in an enqueue. */
 function scopeOf(queue?: string | null, orderKey?: string | null): Record<string, string> {
+  // A node would take it for every queue.
+  if (queue === '') throw new NotDone('invalid', 'queue must not be empty');
   return { queue: queue ?? 'default', ...(orderKey !== undefined && orderKey !== null && { order_key: orderKey }) };
 }
 

@@ -8,6 +8,8 @@ const [first, second, third] = numbers.map(Number);
 const client = new Tidewater(servers);
 const say = console.log;
 
+const block = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, Number(ms));
+
 function* lazy() {}
 
 async function handle(job) {
@@ -16,7 +18,8 @@ async function handle(job) {
   if (verb === 'sleep') await sleep(Number(ms), undefined, { signal: job.signal });
   else if (verb === 'watch') await once(job.signal, 'abort').then(() => say('gave-up', job.id));
   else if (verb === 'blind') await sleep(Number(ms));
-  else if (verb === 'block') Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, Number(ms));
+  else if (verb === 'block') block(ms);
+  else if (verb === 'block-later') await sleep(200).then(() => block(ms));
   else if (verb === 'order') say('order', job.orderKey, job.sequence);
   else if (verb === 'crash') process.kill(process.pid, 'SIGKILL');
   else if (verb === 'permanent') throw JobFailure.permanent('no such user');

@@ -1,5 +1,6 @@
 """The Python client's part in ConformanceTest, which describes the commands."""
 
+import ctypes
 import multiprocessing
 import os
 import signal
@@ -27,6 +28,8 @@ def handle(job: Job) -> None:
         say("gave-up", job.id)
     elif verb == b"blind":
         time.sleep(int(ms) / 1000)
+    elif verb == b"native":
+        ctypes.PyDLL(None).sleep(int(ms) // 1000)
     elif verb == b"fork":
         child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(600,))
         child.start()

@@ -25,6 +25,7 @@ const cases = {
   async nulls() {
     const scope = { queue: null, orderKey: null };
     await client.enqueue({ type: 't', id: queue, delayMs: 3_600_000, ...scope });
+    await tell(() => client.cancel(queue, { queue: '' }));
     await tell(() => client.cancel(queue, { key: null, ...scope }));
   },
   async closed() {

@@ -36,6 +36,7 @@ match case:
     case "nulls":
         scope = {"queue": None, "order_key": None}
         client.enqueue("t", id=queue, delay=3600, **scope)
+        tell(lambda: client.cancel(queue, queue=""))
         tell(lambda: client.cancel(queue, key=None, **scope))
     case "closed":
         client.close()

@@ -31,7 +31,9 @@ class Receipt:
 
 
 def _scope(queue: str | None, order_key: str | None) -> dict[str, str]:
-    """None is absent, as it is in an enqueue."""
+    """None is absent, as it is in an enqueue. A node would take an empty queue for every queue."""
+    if queue == "":
+        raise NotDone("invalid", "queue must not be empty")
     scope = {"queue": "default" if queue is None else queue}
     return scope if order_key is None else {**scope, "order_key": order_key}
 

@@ -21,8 +21,9 @@ public final class JobRequest {
   /** Whether the order key came inside the ID, so that replacing it would merge different IDs. */
   private final boolean idCameWhole;
 
+  /** A job does not say how its key came, so it may have come inside the ID. */
   JobRequest(NewJob job) {
-    this(job, false);
+    this(job, OrderedId.isOne(job.id()) && !OrderedId.isUnnamed(job.id()));
   }
 
   private JobRequest(NewJob job, boolean idCameWhole) {

@@ -1,6 +1,7 @@
 package io.tidewater.client;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import io.tidewater.client.core.Dialer;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.message.Link;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +32,14 @@ final class Sockets implements Dialer {
 
   private final Transport transport;
   private final EventLoop loop;
-  private final Settings settings;
+  private final Supplier<@Nullable SslContext> tls;
   private final String token;
   private final Pipe.@Nullable Host host;
   private final Executor core;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean metAnotherCluster = new AtomicBoolean();
+  private final AtomicBoolean warnedOfSettings = new AtomicBoolean();
+  private volatile boolean hasConnected;
 
   Sockets(Transport transport, EventLoop loop, Tidewater.Builder options, Executor core) {
     this.transport = transport;
@@ -43,7 +47,7 @@ final class Sockets implements Dialer {
     token = options.token;
     host = options.host;
     this.core = core;
-    settings = PLAIN.withTls(options.tls);
+    tls = options.tls;
   }
 
   @Override
@@ -53,7 +57,8 @@ final class Sockets implements Dialer {
     if (host != null && host.isMeant(address, hello)) {
       return new Pipe(loop, host, hello, events);
     }
-    Connection connection = transport.connect(loop, address, hello, settings, events);
+    Connection connection =
+        transport.connect(loop, address, hello, PLAIN.withTls(tls.get()), events);
     connections.add(connection);
     return connection;
   }
@@ -80,6 +85,7 @@ final class Sockets implements Dialer {
 
     @Override
     public void opened() {
+      hasConnected = true;
       core.execute(listener::opened);
     }
 
@@ -121,6 +127,10 @@ final class Sockets implements Dialer {
         }
         core.execute(() -> listener.denied(Failure.WRONG_CLUSTER, reason));
       } else if (cause.isMisconfiguration()) {
+        // A client that has a map goes on trying, and its workers would say nothing.
+        if (hasConnected && !warnedOfSettings.getAndSet(true)) {
+          LOG.warn("This client's settings do not fit a node: {}", reason);
+        }
         core.execute(() -> listener.denied("misconfigured", reason));
       } else if (cause.kind() == TransportException.Kind.BUSY) {
         core.execute(() -> listener.turnedAway(reason));

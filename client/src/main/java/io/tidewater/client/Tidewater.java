@@ -6,7 +6,6 @@ import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.NewJob;
@@ -25,9 +24,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +105,7 @@ public final class Tidewater implements AutoCloseable {
   }
 
   private CompletableFuture<Receipt> submitWithinBound(JobRequest job, JobId id) {
-    return hooked(job.toNewJob(), each -> producer.submitWithinBound(each, id));
+    return hooked(job, each -> producer.submitWithinBound(each, id));
   }
 
   /**
@@ -114,7 +113,9 @@ public final class Tidewater implements AutoCloseable {
    * fails: the receipt says what happened. An empty ID is generated.
    */
   public CompletableFuture<Receipt> submit(NewJob job) {
-    return hooked(job, producer::submit);
+    return enqueueHook == null
+        ? producer.submit(job)
+        : hooked(new JobRequest(job), producer::submit);
   }
 
   /** Like {@link #submit}, for jobs that apply in order. Each has its own receipt. */
@@ -154,10 +155,10 @@ public final class Tidewater implements AutoCloseable {
   }
 
   private CompletableFuture<Receipt> hooked(
-      NewJob job, Function<NewJob, CompletableFuture<Receipt>> send) {
+      JobRequest job, Function<NewJob, CompletableFuture<Receipt>> send) {
     return enqueueHook == null
-        ? send.apply(job)
-        : enqueueHook.around(new JobRequest(job), changed -> send.apply(changed.toNewJob()));
+        ? send.apply(job.toNewJob())
+        : enqueueHook.around(job, changed -> send.apply(changed.toNewJob()));
   }
 
   /** Waits until every enqueue so far has its result. */
@@ -229,7 +230,7 @@ public final class Tidewater implements AutoCloseable {
   public static final class Builder {
     final List<String> servers;
     String token = "";
-    @Nullable SslContext tls;
+    Supplier<@Nullable SslContext> tls = () -> null;
     Pipe.@Nullable Host host;
     long timeoutMillis = ClientCore.TIMEOUT_MILLIS_MAX;
     int connectionsMax = ClientCore.CONNECTIONS_DEFAULT;
@@ -251,17 +252,13 @@ public final class Tidewater implements AutoCloseable {
       return this;
     }
 
-    /** Uses TLS, trusting the authority in this PEM file and checking each node's host name. */
+    /**
+     * Uses TLS, trusting the authority in this PEM file and checking each node's host name. The
+     * file is read again for each new connection.
+     */
     public Builder tls(Path authorityFile) {
-      try {
-        return tls(
-            SslContextBuilder.forClient()
-                .trustManager(authorityFile.toFile())
-                .endpointIdentificationAlgorithm("HTTPS")
-                .build());
-      } catch (SSLException | IllegalArgumentException e) {
-        throw new IllegalArgumentException("cannot read a certificate from " + authorityFile, e);
-      }
+      tls = new AuthorityFile(authorityFile)::context;
+      return this;
     }
 
     /** Uses TLS as this context says, and checks each node's host name. */
@@ -289,7 +286,7 @@ public final class Tidewater implements AutoCloseable {
 
     /** For Tidewater's own programs: an application's Netty is not the client's. Null is no TLS. */
     public Builder tls(@Nullable SslContext context) {
-      tls = context;
+      tls = () -> context;
       return this;
     }
 

@@ -35,7 +35,9 @@ public record Access(String token, @Nullable Path authority) {
   }
 
   public Tidewater.Builder client(List<String> servers) throws IOException {
-    return Tidewater.builder(servers).token(token).tls(tls());
+    Tidewater.Builder builder = Tidewater.builder(servers).token(token).tls(tls());
+    // That has named any fault of the file. By its path, the client also follows changes to it.
+    return authority != null && Files.isRegularFile(authority) ? builder.tls(authority) : builder;
   }
 
   Founder founder() throws IOException {

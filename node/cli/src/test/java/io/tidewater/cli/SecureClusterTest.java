@@ -27,7 +27,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -94,6 +96,19 @@ class SecureClusterTest {
     assertThatThrownBy(() ->
             new Access(mail, stranger.resolve("ca.pem")).client(cluster.addresses()).connect())
         .hasMessageContaining("TLS");
+  }
+
+  @Test
+  void aRunningClientTakesUpAnAuthorityThatIsAddedToItsFile() throws Exception {
+    Path own =
+        Certificates.openOrCreate(folder.resolve("earlier"))
+            .issue("a", Duration.ofDays(1))
+            .resolve("ca.pem");
+    String added = Files.readString(Objects.requireNonNull(cluster.access().authority()));
+    try (Tidewater client = new Access(mail, own).client(cluster.addresses()).build()) {
+      Files.writeString(own, Files.readString(own) + added);
+      assertThat(client.admin().lookUp("mail", "none")).isEmpty();
+    }
   }
 
   @Test

@@ -471,16 +471,10 @@ class ConformanceTest {
   @ParameterizedTest
   @EnumSource(names = {"NODE", "PYTHON"})
   void aBurstOfStartsIsToldInAFewRequests(Client client) throws Exception {
-    String job =
-        """
-        {"id":"#","lease":"#","queue":"q","type":"t","payload":"sleep 600000",
-         "attempt":1,"lease_ms":600000,"max_run_ms":600000,"expires":true}\
-        """;
-    var jobs = IntStream.range(0, 60).mapToObj(n -> job.replace("#", "j" + n)).toList();
     var open = new AtomicInteger();
     var openMax = new AtomicInteger();
     try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
-      node.next(_ -> new FaultyProxy.Reply(200, "{\"jobs\":" + jobs + "}"));
+      node.next(_ -> madeUpJobs(60, "sleep 600000", 600_000, true));
       node.always(post -> {
         if (!post.body().contains("outcomes")) {
           return post.deliver();
@@ -488,15 +482,63 @@ class ConformanceTest {
         openMax.accumulateAndGet(open.incrementAndGet(), Math::max);
         Thread.sleep(200);
         open.decrementAndGet();
-        int count = Api.json(post.body()).get("outcomes").size();
-        var results = Collections.nCopies(count, "{\"status\":\"ok\"}");
-        return new FaultyProxy.Reply(200, "{\"results\":" + results + "}");
+        return allOk(post);
       });
       try (Program worker = startAt(node.address(), client, "work", "q", 60, 600_000, 0)) {
         Api.eventually(() -> assertThat(worker.said("start")).hasSize(60));
       }
     }
     assertThat(openMax.get()).isLessThanOrEqualTo(16);
+  }
+
+  @Test
+  @ExpectedToFail(value = "busy-interpreter-loses-leases", withExceptions = AssertionError.class)
+  void aPythonHandlerInALongNativeCallKeepsItsLease() throws Exception {
+    assertThat(renewsInTime(Client.PYTHON, 1, "native 600000")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "busy-interpreter-loses-leases", withExceptions = AssertionError.class)
+  void nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases() throws Exception {
+    assertThat(renewsInTime(Client.NODE, 60, "block-later 500")).isTrue();
+  }
+
+  private boolean renewsInTime(Client client, int jobs, String payload) throws Exception {
+    var renewals = new Semaphore(0);
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.next(_ -> madeUpJobs(jobs, payload, 3_000, false));
+      node.always(post -> {
+        if (!post.body().contains("extend")) {
+          return post.deliver();
+        }
+        renewals.release();
+        return allOk(post);
+      });
+      try (Program worker = startAt(node.address(), client, "work", "q", jobs, 3_000, 0)) {
+        Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());
+        Thread.sleep(1_000);
+        renewals.drainPermits();
+        return renewals.tryAcquire(3, TimeUnit.SECONDS);
+      }
+    }
+  }
+
+  private static FaultyProxy.Reply madeUpJobs(
+      int count, String payload, long leaseMillis, boolean canExpire) {
+    String job =
+        """
+        {"id":"#","lease":"#","queue":"q","type":"t","payload":"%s",
+         "attempt":1,"lease_ms":%d,"max_run_ms":600000,"expires":%b}\
+        """
+            .formatted(payload, leaseMillis, canExpire);
+    var jobs = IntStream.range(0, count).mapToObj(n -> job.replace("#", "j" + n)).toList();
+    return new FaultyProxy.Reply(200, "{\"jobs\":" + jobs + "}");
+  }
+
+  private static FaultyProxy.Reply allOk(FaultyProxy.Post report) {
+    int count = Api.json(report.body()).get("outcomes").size();
+    var results = Collections.nCopies(count, "{\"status\":\"ok\"}");
+    return new FaultyProxy.Reply(200, "{\"results\":" + results + "}");
   }
 
   /** Each job comes while the renewals of all earlier ones await their answers. */

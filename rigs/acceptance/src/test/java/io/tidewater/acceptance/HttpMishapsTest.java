@@ -58,10 +58,11 @@ class HttpMishapsTest {
     }
   }
 
+  /** An empty queue is refused, as by an enqueue, and does not stand for every queue. */
   @ParameterizedTest
   @EnumSource
   void nullMeansTheSameToACancelAsToAnEnqueue(Client client) throws Exception {
-    assertThat(resultsOf(start(client, "nulls", node))).containsExactly("true");
+    assertThat(resultsOf(start(client, "nulls", node))).containsExactly("NotDone", "true");
   }
 
   @ParameterizedTest
