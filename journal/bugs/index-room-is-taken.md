@@ -4,10 +4,10 @@
 One that did so ten times a second, from when most of 200,000 jobs had failed once, had the whole ballast within seconds, with and without [shedding](full-index-keeps-old-rows.md). Calls go on when there is space, and nothing is lost.
 
 An independent, model-run test then stalled a node in 3 of 8 runs with a program that filled the disk once, slowly, and exited. One compaction had failed, and none followed, though 10 MB of ballast were left.
-That is not traced. Either a loan that no longer fits is skipped for good, or `lendsFromBytes` waits for room that never returns. 5226a23d stalled too.
+That [is fixed](one-fill-stops-shedding.md), unless the program goes on for long enough to take the ballast.
 
 **Cause.** RocksDB makes its own files, so the room for a write of the index lies free while that lasts. If it is taken, the index must open anew, and the ballast offers twice as much for longer. Jobs without statuses need only small writes.
 
-**Tried.** Smaller checkpoints, and no further loan for shedding once one is taken. Neither closes the gap. That would take files that RocksDB overwrites in place, and its Java interface has no way to supply them.
+**Tried.** Smaller checkpoints, and a pause in the loans for shedding once one is taken. Neither closes the gap. That would take files that RocksDB overwrites in place, and its Java interface has no way to supply them.
 
 **Test.** `BallastTest.theIndexIsWrittenThoughAnotherProgramTakesAllThatLiesFreeMeanwhile`, expected to fail.

@@ -20,6 +20,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,7 +80,7 @@ class BallastTest {
   void aProgramThatTakesWhatTheIndexIsLentGetsOnlyOneLoan() throws IOException {
     Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
     Drive drive = host.drive();
-    Ballast ballast = ballastOver(host, drive, robbedDuring("shed", drive));
+    Ballast ballast = ballastOver(host, drive, robbedDuring("shed"::equals, drive));
     Index index = ballast.platform().index();
     long heldBytes = ballast.heldBytes();
     drive.index().keepOldRows(20_000);
@@ -95,12 +97,35 @@ class BallastTest {
   }
 
   @Test
+  void theIndexIsLentRoomAgainOnceThatProgramHasGone() throws IOException {
+    LogCluster cluster = new LogCluster(1, 4_000_000);
+    Host<LogNode> host = cluster.host(1);
+    Drive drive = host.drive();
+    AtomicBoolean hasGone = new AtomicBoolean();
+    Index robbedOnce = robbedDuring(call -> call.equals("shed") && !hasGone.getAndSet(true), drive);
+    Index index = ballastOver(host, drive, robbedOnce).platform().index();
+    host.pause();
+    drive.index().keepOldRows(20_000);
+    for (int bytes : new int[] {20_000, 0}) {
+      index.write(List.of(new Index.Put(new byte[1], new byte[bytes])));
+    }
+    drive.setCapacityBytes(drive.usedBytes());
+
+    index.write(List.of());
+    assertThat(drive.index().bytesToShed()).isPositive();
+    cluster.world.runFor(10_000);
+    index.write(List.of());
+
+    assertThat(drive.index().bytesToShed()).isZero();
+  }
+
+  @Test
   @ExpectedToFail(value = "index-room-is-taken", withExceptions = AssertionError.class)
   void theIndexIsWrittenThoughAnotherProgramTakesAllThatLiesFreeMeanwhile() {
     Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
     Drive drive = host.drive();
     assertThatCode(() ->
-            ballastOver(host, drive, robbedDuring("write", drive))
+            ballastOver(host, drive, robbedDuring("write"::equals, drive))
                 .platform()
                 .index()
                 .write(List.of(new Index.Put(new byte[1], new byte[1]))))
@@ -108,11 +133,11 @@ class BallastTest {
   }
 
   /** Another program takes all the free room as each such call begins. */
-  private static Index robbedDuring(String call, Drive drive) {
+  private static Index robbedDuring(Predicate<String> calls, Drive drive) {
     return proxyOf(
         Index.class,
         (_, method, arguments) -> {
-          if (method.getName().equals(call)) {
+          if (calls.test(method.getName())) {
             drive.setCapacityBytes(drive.usedBytes());
           }
           try {

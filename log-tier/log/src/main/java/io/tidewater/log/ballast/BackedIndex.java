@@ -2,19 +2,30 @@ package io.tidewater.log.ballast;
 
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
+import io.tidewater.protocol.Clock;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An index that finds the disk full only once its {@link Ballast} is spent. */
 final class BackedIndex implements Index {
+  private static final long DISTRUST_MILLIS_MIN = 2_000;
+  private static final long DISTRUST_MILLIS_MAX = 600_000;
+
+  private final Clock clock;
   private final Index index;
   private final Ballast ballast;
 
   /** The least that the index and the node's room must come to before it gets another loan. */
   private long lendsFromBytes;
 
-  BackedIndex(Index index, Ballast ballast) {
+  /** That holds only for a time, since the room may never return though its taker has gone. */
+  private long distrustUntilMillis;
+
+  private long distrustMillis = DISTRUST_MILLIS_MIN;
+
+  BackedIndex(Index index, Ballast ballast, Clock clock) {
+    this.clock = clock;
     this.index = index;
     this.ballast = ballast;
   }
@@ -30,14 +41,20 @@ final class BackedIndex implements Index {
     for (long loanBytes = index.bytesToShed(); loanBytes > 0; loanBytes *= 2) {
       long ownBytes = ballast.roomBytes() + index.diskBytes();
       if (ownBytes < lendsFromBytes) {
-        return;
+        if (clock.monotonicMillis() < distrustUntilMillis) {
+          return;
+        }
+        distrustMillis = Math.min(4 * distrustMillis, DISTRUST_MILLIS_MAX);
+        lendsFromBytes = 0;
       }
       try {
         ballast.lend(loanBytes, index::shed);
+        distrustMillis = DISTRUST_MILLIS_MIN;
         return;
       } catch (DiskFullException _) {
         // If another program has taken this loan, it would take the whole ballast in the same way.
         lendsFromBytes = ownBytes - loanBytes / 2;
+        distrustUntilMillis = clock.monotonicMillis() + distrustMillis;
       }
     }
   }

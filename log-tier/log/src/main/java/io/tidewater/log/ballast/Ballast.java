@@ -77,7 +77,7 @@ public final class Ballast {
         bare.network(),
         bare.background(),
         new BackedDisk(disk, this),
-        new BackedIndex(bare.index(), this));
+        new BackedIndex(bare.index(), this, bare.clock()));
   }
 
   /** Does not block. */
