@@ -7,3 +7,8 @@
 **Fix.** That header becomes `AWSTraceHeader`. The other four remain, and `docs/sqs.md` lists them: a late change of visibility, the count of receives after a move, and the groups `default` and `*`.
 
 **Test.** `MessagesTest`.
+
+## Listing was no fix
+
+Three of the listed differences changed what a consumer gets, and are now gone. A move keeps the count of receives in a header, and the groups `default` and `*` travel in another. `SqsLivesTest` has both.
+`ChangeMessageVisibility` after the timeout stays refused, since `stale` is final.

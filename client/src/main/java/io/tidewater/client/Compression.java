@@ -42,7 +42,8 @@ final class Compression {
             plainBytes,
             job.expiresInMillis(),
             job.runsAgain(),
-            job.standing());
+            job.standing(),
+            job.sqs());
   }
 
   /**

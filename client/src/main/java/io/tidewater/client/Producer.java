@@ -108,7 +108,8 @@ final class Producer {
         job.plainBytes(),
         job.expiresInMillis(),
         job.runsAgain(),
-        job.standing());
+        job.standing(),
+        job.sqs());
   }
 
   /** A null must fail its caller here, not the thread that serves every caller. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param code as {@link TidewaterException#code}; empty if the job is saved
  * @param message why the job is not known to be saved; else empty
  * @param sequence as {@link EnqueueResult#sequence}
+ * @param messageId as {@link EnqueueResult#messageId}, and so null unless a gateway asked
  */
 public record Receipt(
     String id,
@@ -21,7 +22,19 @@ public record Receipt(
     String type,
     String code,
     String message,
-    @Nullable Long sequence) {
+    @Nullable Long sequence,
+    @Nullable String messageId) {
+  public Receipt(
+      String id,
+      Status status,
+      String queue,
+      String type,
+      String code,
+      String message,
+      @Nullable Long sequence) {
+    this(id, status, queue, type, code, message, sequence, null);
+  }
+
   public Receipt(String id, Status status, String queue, String type, String code, String message) {
     this(id, status, queue, type, code, message, null);
   }
@@ -70,7 +83,8 @@ public record Receipt(
 
   static Receipt saved(String id, EnqueueResult result) {
     Status status = result.status() == EnqueueResult.Status.SAVED ? Status.SAVED : Status.DUPLICATE;
-    return new Receipt(id, status, result.queue(), result.type(), "", "", result.sequence());
+    return new Receipt(
+        id, status, result.queue(), result.type(), "", "", result.sequence(), result.messageId());
   }
 
   static Receipt failed(String id, Failure failure) {

@@ -11,22 +11,36 @@ import org.jspecify.annotations.Nullable;
  * @param message why the job was not saved; else empty
  * @param sequence for a job with an order key that was saved just now, its {@link Job#sequence}. A
  *     repeat gets one that is no lower
+ * @param messageId for an {@link SqsMessage} that repeats another, the header {@link
+ *     SqsMessage#ID_HEADER} of that one, or empty if it has none. The sequence is then that one's
+ *     too
  */
 public record EnqueueResult(
     Status status,
     String queue,
     String type,
     String message,
-    @Extension(value = 704, advisory = true) @Nullable Long sequence) {
+    @Extension(value = 704, advisory = true) @Nullable Long sequence,
+    @Extension(1602) @Nullable String messageId) {
   public static final EnqueueResult SAVED = new EnqueueResult(Status.SAVED, "", "", "");
 
   public EnqueueResult(Status status, String queue, String type, String message) {
-    this(status, queue, type, message, null);
+    this(status, queue, type, message, null, null);
+  }
+
+  public EnqueueResult repeating(Job first) {
+    return new EnqueueResult(
+        status,
+        queue,
+        type,
+        message,
+        first.sequence() != null ? first.sequence() : sequence,
+        first.headers().getOrDefault(SqsMessage.ID_HEADER, ""));
   }
 
   public EnqueueResult withSequence(long number) {
     return status == Status.SAVED || status == Status.DUPLICATE
-        ? new EnqueueResult(status, queue, type, message, number)
+        ? new EnqueueResult(status, queue, type, message, number, messageId)
         : this;
   }
 

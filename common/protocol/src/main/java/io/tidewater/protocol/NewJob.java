@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresInMillis as in {@link Job}, or 0 to leave that to the policy
  * @param runsAgain if an unfinished job has its ID, that one takes its payload, and runs once more
  *     if it has started
+ * @param sqs only for a job that SQS sends
  */
 public record NewJob(
     String id,
@@ -24,7 +25,35 @@ public record NewJob(
     int plainBytes,
     long expiresInMillis,
     boolean runsAgain,
-    @Extension(value = 741, advisory = true) @Nullable Standing standing) {
+    @Extension(value = 741, advisory = true) @Nullable Standing standing,
+    @Extension(1601) @Nullable SqsMessage sqs) {
+  public NewJob(
+      String id,
+      String queue,
+      String type,
+      long delayMillis,
+      long dueAtMillis,
+      Map<String, String> headers,
+      byte[] payload,
+      int plainBytes,
+      long expiresInMillis,
+      boolean runsAgain,
+      @Nullable Standing standing) {
+    this(
+        id,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        runsAgain,
+        standing,
+        null);
+  }
+
   /** A job with no options. */
   public NewJob(
       String id,
@@ -70,7 +99,8 @@ public record NewJob(
         plainBytes,
         expiresInMillis,
         runsAgain,
-        standing);
+        standing,
+        sqs);
   }
 
   public NewJob withOptions(long newExpiresInMillis, boolean newRunsAgain) {
@@ -85,7 +115,8 @@ public record NewJob(
         plainBytes,
         newExpiresInMillis,
         newRunsAgain,
-        standing);
+        standing,
+        sqs);
   }
 
   public NewJob with(@Nullable Standing other) {
@@ -100,7 +131,24 @@ public record NewJob(
         plainBytes,
         expiresInMillis,
         runsAgain,
-        other);
+        other,
+        sqs);
+  }
+
+  public NewJob sentAs(SqsMessage message, Map<String, String> newHeaders) {
+    return new NewJob(
+        id,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        newHeaders,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        runsAgain,
+        standing,
+        message);
   }
 
   /** Of its payload and its headers. */

@@ -24,17 +24,17 @@ public final class UsedQueues {
 
   /** Whether a use at that time has yet to be recorded. */
   public static boolean isNews(ClusterMap map, String queue, long usedAtMillis) {
-    return haveRoomIn(map)
-        && !map.used().containsKey(queue)
-        && usedAtMillis
-            > deletedAtMillis(
-                map.policies().getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY));
+    if (!haveRoomIn(map) || map.used().containsKey(queue)) {
+      return false;
+    }
+    long deletedAtMillis = deletedAtMillis(SqsLabels.policyOf(queue, map));
+    // Only its creation brings a FIFO queue back.
+    return usedAtMillis > deletedAtMillis && (deletedAtMillis == 0 || !SqsLabels.isFifo(queue));
   }
 
-  /** 0 if the policy tells of no deletion. Anyone may set a label, so it may be no time. */
+  /** 0 if the policy tells of no deletion. */
   public static long deletedAtMillis(Policy policy) {
-    String text = policy.labels() == null ? null : policy.labels().get(DELETED_LABEL);
-    return text != null && text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
+    return SqsLabels.number(policy, DELETED_LABEL);
   }
 
   public static Policy withoutDeletion(Policy policy) {

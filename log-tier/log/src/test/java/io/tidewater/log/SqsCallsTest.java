@@ -2,10 +2,16 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.SqsMessage;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +75,36 @@ class SqsCallsTest {
   }
 
   @Test
+  void aLateTryOfACallThatWasADuplicateMakesNoJob() {
+    LogCluster cluster = new LogCluster(1, 64_000_000);
+    send(cluster, 0);
+    sendAsCall(cluster, ShardUser.job("job0", "x", 0), 99);
+    cluster.complete("job0");
+
+    sendAsCall(cluster, ShardUser.job("job0", "x", 0), 99);
+
+    assertThat(cluster.lookUp("job0")).isEmpty();
+  }
+
+  @Test
+  void theShardAppliesTheQueuesPresentAttributes() {
+    LogCluster cluster = new LogCluster(1, 64_000_000);
+    NewJob message =
+        new NewJob("m", "q.fifo", "t", 0, 0, Map.of(), new byte[1])
+            .sentAs(new SqsMessage(true, false), Map.of());
+    sendAsCall(cluster, message, 1);
+    assertThat(cluster.lookUp("m")).isEmpty();
+
+    cluster.setPolicies(
+        Map.of(
+            new TypeName("q.fifo", TypeName.ANY),
+            Policy.EMPTY.withLabels(Map.of("sqs:DelaySeconds", "900"))));
+    sendAsCall(cluster, message, 2);
+
+    assertThat(cluster.lookUp("m")).map(JobView::state).containsExactly(JobView.State.DELAYED);
+  }
+
+  @Test
   void callsLeaveTheIndexAfterFiveMinutes() {
     LogCluster cluster = new LogCluster(1, 64_000_000, List.of(1));
     sendAndPurge(cluster, 0, 2_000);
@@ -88,6 +124,21 @@ class SqsCallsTest {
 
   private void send(LogCluster cluster, int call) {
     send(cluster, call, 1);
+  }
+
+  private void sendAsCall(LogCluster cluster, NewJob job, int call) {
+    long gateway = ++gateways;
+    cluster.ask(
+        job.id(),
+        shard ->
+            new ShardRequest.Enqueue(
+                1,
+                shard,
+                gateway,
+                1,
+                new long[] {1},
+                List.of(job),
+                List.of(Origin.ofCall(2L * call))));
   }
 
   /** All go to the shard of the first. */

@@ -173,6 +173,10 @@ final class Admission {
       return EnqueueResult.failed(
           Status.INVALID, "due_at_ms must be within ten years, got " + job.dueAtMillis());
     }
+    String objection = transitions.policies().objectionTo(job);
+    if (objection != null) {
+      return resends.turnedDown(request, i, EnqueueResult.failed(Status.INVALID, objection));
+    }
     ScopedId id = next.ids().get(i);
     List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
     JobRef replaced =
@@ -190,15 +194,16 @@ final class Admission {
       return resends.turnedDown(request, i, HELD_BY_DAMAGED);
     }
     if (existing != null) {
+      sqsRetries.saved(request.originOf(i));
       return resends.turnedDown(
           request, i, EnqueueResult.duplicateOf(job.queue(), existing.name().type()));
     }
     if (inDoubt || !hasRoom) {
       return resends.turnedDown(request, i, inDoubt ? IN_DOUBT : refuse());
     }
+    long delayMillis = transitions.policies().delayMillis(job);
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
-    long dueAt =
-        Math.max(job.delayMillis() == 0 ? now : now + job.delayMillis() + 1, job.dueAtMillis());
+    long dueAt = Math.max(delayMillis == 0 ? now : now + delayMillis + 1, job.dueAtMillis());
     // Salvage tells the newer of two records by this time.
     long enqueuedAt = replaced == null ? now : Math.max(now, replaced.enqueuedAtMillis() + 1);
     Job stored = Job.of(job, enqueuedAt, dueAt);
@@ -224,6 +229,10 @@ final class Admission {
         replaced == null
             ? EnqueueResult.SAVED
             : EnqueueResult.duplicateOf(job.queue(), job.type()));
+  }
+
+  @Nullable JobRef holderOf(ScopedId id, IdMatches jobsWithId) {
+    return idHolders.among(proposals.withId(id, jobsWithId.of(id)));
   }
 
   /** A job keeps its place in line. */

@@ -47,6 +47,7 @@ final class EnqueueLine {
   private final HashRange hashRange;
   private final Removals removals;
   private final SqsRetries sqsRetries;
+  private final RepeatedMessages repeatedMessages;
   private final Clock clock;
   private final Histogram times;
   private final int batchBytes;
@@ -75,6 +76,7 @@ final class EnqueueLine {
     this.clock = clock;
     this.times = times;
     this.batchBytes = batchBytes;
+    repeatedMessages = new RepeatedMessages(reads, proposals, admission);
   }
 
   void receive(Call call, Enqueue request) {
@@ -154,7 +156,8 @@ final class EnqueueLine {
       }
       removals.guard(call, id.hash());
     }
-    List<EnqueueResult> results = decideJobs(next, jobsWithId, hasRoom);
+    List<Integer> repeats = new ArrayList<>(0);
+    List<EnqueueResult> results = decideJobs(next, jobsWithId, hasRoom, repeats);
     int undecided = results.indexOf(Admission.AWAITS_QUOTA);
     if (undecided >= 0) {
       admission.awaitQuota(
@@ -164,11 +167,17 @@ final class EnqueueLine {
     }
     proposals.afterCommit(() -> {
       times.add(clock.monotonicMillis() - next.sinceMillis, results.size());
-      call.reply(new ShardReply.Enqueued(call.id(), results));
+      repeatedMessages.name(
+          repeats,
+          next.arrival.ids(),
+          results,
+          () -> call.reply(new ShardReply.Enqueued(call.id(), results)));
     });
   }
 
-  private List<EnqueueResult> decideJobs(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
+  /** Adds to {@code repeats} the places of the SQS messages that were there already. */
+  private List<EnqueueResult> decideJobs(
+      Waiting next, IdMatches jobsWithId, boolean hasRoom, List<Integer> repeats) {
     List<EnqueueResult> results = new ArrayList<>(next.arrival.ids().size());
     // A job that is left open will come again, and must not then follow a later one with its ID or
     // key.
@@ -176,6 +185,7 @@ final class EnqueueLine {
     for (ScopedId id : next.arrival.ids()) {
       int i = results.size();
       EnqueueResult earlier = open.isEmpty() ? null : open.get(id.strand());
+      long nextSequence = proposals.nextSequence();
       EnqueueResult result;
       if (!next.results.isEmpty() && !next.results.get(i).equals(Admission.AWAITS_QUOTA)) {
         result = next.results.get(i);
@@ -187,6 +197,11 @@ final class EnqueueLine {
       }
       if (result.status() == Status.UNKNOWN || result.status() == Status.QUOTA_EXHAUSTED) {
         open.put(id.strand(), result);
+      }
+      if (next.arrival.request().jobs().get(i).sqs() != null
+          && (result.status() == Status.SAVED || result.status() == Status.DUPLICATE)
+          && proposals.nextSequence() == nextSequence) {
+        repeats.add(i);
       }
       results.add(result);
     }

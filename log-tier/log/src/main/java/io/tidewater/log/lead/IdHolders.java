@@ -11,9 +11,12 @@ import io.tidewater.log.life.JobState.Freed;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Unfinished;
+import io.tidewater.log.life.Lease;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.SqsLabels;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +63,7 @@ final class IdHolders {
   private long heldUntilMillis(JobRef job, List<JobRef> sameId) {
     return switch (job.state()) {
       case Unfinished _ -> Long.MAX_VALUE;
-      case Remembered standIn -> standIn.untilMillis();
+      case Remembered standIn -> policies.get().isOfDeletedQueue(job) ? 0 : standIn.untilMillis();
       case Dead _ ->
           sameId.stream().anyMatch(other -> other.state() instanceof Freed)
               ? 0
@@ -75,7 +78,7 @@ final class IdHolders {
 
   /** Until when a dead letter holds its ID, unless a cancellation has freed it. Else 0. */
   private long rememberedUntilMillis(JobRef job) {
-    return job.state() instanceof Dead dead
+    return job.state() instanceof Dead dead && !policies.get().isOfDeletedQueue(job)
         ? dead.holdsIdUntilMillis(policies.get().rememberMillis(job.name()))
         : 0;
   }
@@ -106,14 +109,26 @@ final class IdHolders {
     if (record != null) {
       transitions.keepEpitaph(job, record, decision, null, null);
     }
-    removals.note(job);
+    noteRemoval(job);
     forgetStandIns(sameId);
   }
 
   /** For a job whose ID no other record holds. It leaves no epitaph. */
   void cancel(JobRef job) {
     transitions.apply(job, cancellationOf(job, 0));
+    noteRemoval(job);
+  }
+
+  /** As in SQS, a removed message in flight frees its group, unless a concurrency must count it. */
+  private void noteRemoval(JobRef job) {
     removals.note(job);
+    Lease lease = job.state().lease();
+    if (lease != null
+        && LeaseToken.isVisibilityTimeout(lease.id())
+        && SqsLabels.isFifo(job.name().queue())
+        && !policies.get().isLimited(job.name())) {
+      transitions.discard(job);
+    }
   }
 
   private Cancel cancellationOf(JobRef job, long idHeldUntilMillis) {

@@ -3,8 +3,10 @@ package io.tidewater.log.lead;
 import io.tidewater.log.life.JobPolicy;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.lines.Line;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The policies as a shard needs them, with the common case of none costing nothing. */
 public final class Policies {
@@ -68,12 +71,28 @@ public final class Policies {
   }
 
   private long retentionMillis(String queue) {
-    return 1_000
-        * topology
-            .map()
-            .policies()
-            .getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY)
-            .retentionSeconds();
+    return 1_000 * defaultOf(queue).retentionSeconds();
+  }
+
+  /** What the queue itself sets for all of its types. */
+  Policy defaultOf(String queue) {
+    return SqsLabels.policyOf(queue, topology.map());
+  }
+
+  /** Whether SQS has deleted the record's queue since its job was enqueued. */
+  boolean isOfDeletedQueue(JobRef record) {
+    return record.enqueuedAtMillis()
+        < SqsLabels.number(defaultOf(record.name().queue()), SqsLabels.LAST_DELETED);
+  }
+
+  @Nullable String objectionTo(NewJob job) {
+    return job.sqs() == null ? null : job.sqs().objectionOf(job.queue(), defaultOf(job.queue()));
+  }
+
+  long delayMillis(NewJob job) {
+    return job.sqs() != null && job.sqs().takesQueuesDelay()
+        ? SqsLabels.delayMillis(defaultOf(job.queue()))
+        : job.delayMillis();
   }
 
   boolean isLimited(TypeName name) {

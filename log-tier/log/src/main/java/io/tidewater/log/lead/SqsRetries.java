@@ -36,7 +36,7 @@ final class SqsRetries {
             || proposals.notes().formatFour().hasSqsCall(call));
   }
 
-  /** Follows the job's addition, so as to commit with it. */
+  /** Follows the job's addition, so as to commit with it. A duplicate counts as saved too. */
   void saved(Origin origin) {
     if (origin.isOfCall()) {
       long call = origin.serial();

@@ -20,6 +20,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Lineage;
+import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,10 @@ final class Transitions {
     this.counters = counters;
     this.endWaits = endWaits;
     this.formatFourSlots = formatFourSlots;
+  }
+
+  Policies policies() {
+    return policies.get();
   }
 
   /** Changes nothing. The job must be as the decisions so far leave it. */
@@ -93,7 +98,12 @@ final class Transitions {
   void propose(CurrentJob job, Job payload, Decision decision) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
     Lineage lineage = isWanted ? Lineage.of(payload) : null;
-    propose(job.job(), decision, isWanted ? standInFor(job, payload.id()).with(lineage) : null);
+    propose(
+        job.job(),
+        decision,
+        isWanted
+            ? SqsMessage.namedLike(payload, standInFor(job, payload.id())).with(lineage)
+            : null);
   }
 
   /** Follows the proposal of a decision, and keeps its epitaph if it has one. */

@@ -35,13 +35,14 @@ final class Invocation {
 
   /** Gives a version 4 UUID to a job that has no ID. */
   NewJob named(NewJob job, int place) {
-    if (!job.id().isEmpty()) {
-      return job;
-    }
+    return job.id().isEmpty() ? job.withId(uuidOf(place).toString()) : job;
+  }
+
+  UUID uuidOf(int place) {
     ByteBuffer bits = bitsOf(place);
     long high = (bits.getLong(0) & ~0xF000L) | 0x4000L;
     long low = (bits.getLong(Long.BYTES) >>> 2) | Long.MIN_VALUE;
-    return job.withId(new UUID(high, low).toString());
+    return new UUID(high, low);
   }
 
   Origin originOf(int place) {

@@ -1,7 +1,6 @@
 package io.tidewater.gateway.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
@@ -10,6 +9,9 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.SqsLabels;
+import io.tidewater.protocol.SqsMessage;
+import io.tidewater.protocol.TypeName;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -20,11 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns messages into jobs, and jobs into messages. */
 final class Messages {
-  static final long DELAY_SECONDS_MAX = 900;
+  static final long DELAY_SECONDS_MAX = SqsLabels.DELAY_SECONDS_MAX;
 
   private static final String DEFAULT_TYPE = "default";
   private static final String TRACE_HEADER = "sqs-system:AWSTraceHeader";
-  private static final String FIRST_ID_HEADER = "sqs-system:MessageId";
+
+  /** A group that the job's type does not tell. */
+  private static final String GROUP_HEADER = "sqs-system:Group";
+
+  /** How often a moved message was received in its earlier queues. */
+  private static final String RECEIVES_HEADER = "sqs-system:Receives";
 
   /**
    * When a moved message was first sent, unless it is FIFO and starts anew; a space; its source.
@@ -77,17 +84,27 @@ final class Messages {
     String group = checkedId(message, "MessageGroupId");
     long delaySeconds = settings.delaySeconds();
     if (Fifo.is(queue)) {
-      String id = Fifo.idOf(message, queue, body, group, deduplicationId, settings);
+      String id = Fifo.idOf(message, queue, body, group, deduplicationId);
       return new NewJob(id, queue, DEFAULT_TYPE, 1000 * delaySeconds, 0, headers, body);
+    }
+    String type = group == null || group.equals(TypeName.ANY) ? DEFAULT_TYPE : group;
+    if (group != null && type.equals(DEFAULT_TYPE)) {
+      headers.put(GROUP_HEADER, group);
     }
     return new NewJob(
         deduplicationId == null ? "" : queue + ":" + deduplicationId,
         queue,
-        requireNonNullElse(group, DEFAULT_TYPE),
+        type,
         1000 * message.number("DelaySeconds", 0, DELAY_SECONDS_MAX, delaySeconds),
         0,
         headers,
         body);
+  }
+
+  static SqsMessage whatIsLeftToQueue(SqsInput message, String queue) {
+    return new SqsMessage(
+        Fifo.is(queue) || !message.has("DelaySeconds"),
+        Fifo.is(queue) && message.optional("MessageDeduplicationId") == null);
   }
 
   /** The checksums that answer a send. */
@@ -102,8 +119,12 @@ final class Messages {
     };
   }
 
-  /** Frameworks insist on a UUID, so any other job ID is hashed into one. */
-  static String messageIdOf(String jobId) {
+  /** {@code own} is the job's {@link SqsMessage#ID_HEADER}. */
+  static String messageIdOf(String jobId, @Nullable String own) {
+    if (own != null && !own.isEmpty()) {
+      return own;
+    }
+    // Frameworks insist on a UUID, so any other job ID is hashed into one.
     return UUID_SHAPE.matcher(jobId).matches()
         ? jobId
         : UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8)).toString();
@@ -117,7 +138,9 @@ final class Messages {
   static NewJob movedTo(String queue, Delivery delivery) {
     Job job = delivery.job();
     Map<String, String> headers = new LinkedHashMap<>(job.headers());
-    headers.putIfAbsent(FIRST_ID_HEADER, messageIdOf(job.id()));
+    headers.putIfAbsent(SqsMessage.ID_HEADER, messageIdOf(job.id(), null));
+    // The receive that moves it gives it to nobody.
+    headers.put(RECEIVES_HEADER, Integer.toString(receivesOf(delivery) - 1));
     headers.put(MOVED_HEADER, (Fifo.is(queue) ? "" : sentAtOf(job)) + " " + job.queue());
     Long version = delivery.lease().version();
     String id =
@@ -149,9 +172,9 @@ final class Messages {
     if (!text) {
       attributes.put("tidewater.encoding", new MessageAttribute("String", "base64"));
     }
-    String firstId = job.headers().get(FIRST_ID_HEADER);
+    String firstId = job.headers().get(SqsMessage.ID_HEADER);
     return out -> {
-      out.writeStringProperty("MessageId", firstId != null ? firstId : messageIdOf(job.id()));
+      out.writeStringProperty("MessageId", messageIdOf(job.id(), firstId));
       out.writeStringProperty("ReceiptHandle", delivery.lease().toString());
       out.writeStringProperty("MD5OfBody", Digests.md5Of(body));
       out.writeName("Body");
@@ -172,9 +195,9 @@ final class Messages {
   private static Map<String, String> systemAttributesOf(
       Delivery delivery, SqsInput request, long nowMillis) {
     Job job = delivery.job();
-    int attempt = delivery.lease().attempt();
+    int receives = receivesOf(delivery);
     Map<String, String> all = new LinkedHashMap<>();
-    all.put("ApproximateReceiveCount", Integer.toString(attempt));
+    all.put("ApproximateReceiveCount", Integer.toString(receives));
     all.put("SentTimestamp", sentAtOf(job));
     String moved = job.headers().get(MOVED_HEADER);
     if (moved != null) {
@@ -184,16 +207,16 @@ final class Messages {
     // The time of the first receive is not kept; the due time is its lower bound.
     all.put(
         "ApproximateFirstReceiveTimestamp",
-        Long.toString(attempt == 1 ? nowMillis : job.dueAtMillis()));
+        Long.toString(receives == 1 ? nowMillis : job.dueAtMillis()));
     all.put("SenderId", QueueNames.ACCOUNT);
     OrderedId ordered = OrderedId.parse(job.id());
     if (ordered != null && Fifo.is(job.queue())) {
       all.put("MessageGroupId", ordered.key());
       all.put("SequenceNumber", String.valueOf(job.sequence()));
-    } else if (!job.type().equals(DEFAULT_TYPE)) {
-      all.put("MessageGroupId", job.type());
+    } else if (!job.type().equals(DEFAULT_TYPE) || job.headers().containsKey(GROUP_HEADER)) {
+      all.put("MessageGroupId", job.headers().getOrDefault(GROUP_HEADER, job.type()));
     }
-    String id = ordered == null ? job.id() : Fifo.withoutGeneration(ordered.name());
+    String id = ordered == null ? job.id() : ordered.name();
     if (id.startsWith(job.queue() + ":")) {
       all.put("MessageDeduplicationId", id.substring(job.queue().length() + 1));
     }
@@ -203,6 +226,12 @@ final class Messages {
     }
     all.keySet().removeIf(name -> !request.wantsAttribute(name));
     return all;
+  }
+
+  private static int receivesOf(Delivery delivery) {
+    String earlier = delivery.job().headers().get(RECEIVES_HEADER);
+    return delivery.lease().attempt()
+        + (earlier != null && earlier.matches("[0-9]{1,9}") ? Integer.parseInt(earlier) : 0);
   }
 
   private static String sentAtOf(Job job) {

@@ -10,6 +10,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UseMarks;
 import io.tidewater.protocol.UsedQueues;
@@ -43,7 +44,17 @@ record QueueSettings(Policy policy) {
   private static final int RECEIVES_DEFAULT = 10;
   private static final int RECEIVES_MAX = 1_000;
   private static final String TAG_PREFIX = "sqs-tag:";
-  private static final String GENERATION = "Generation";
+
+  /** The SDK calls that last deleted the queue, newest first, whose copies must not do so again. */
+  private static final String DELETED_BY = "DeletedBy";
+
+  private static final int DELETERS_MAX = 16;
+
+  /** Until when an ID of a deleted queue may be on record. */
+  private static final String REMEMBERED_UNTIL = PREFIX + "RememberedUntil";
+
+  private static final List<String> OF_PAST_DELETIONS =
+      List.of(SqsLabels.LAST_DELETED, PREFIX + DELETED_BY, REMEMBERED_UNTIL);
   private static final long DELETED_FOR_MILLIS = 600_000;
 
   /** Kept and read back, so that set-up tools run, but with no effect here. */
@@ -109,19 +120,14 @@ record QueueSettings(Policy policy) {
     return Fifo.is(queue) ? 1_000 : 1;
   }
 
-  /** Whether CreateQueue or SetQueueAttributes has been called for the queue. */
   boolean isCreated() {
-    return label(DELAY) != null;
+    return SqsLabels.isCreated(policy);
   }
 
   /** Whether they show that the queue exists. */
   boolean provesQueue() {
-    return !policy.equals(Policy.EMPTY) && !isDeleted();
-  }
-
-  /** When the FIFO queue that this one replaced was deleted, if that was still known. */
-  @Nullable String generation() {
-    return label(GENERATION);
+    return !isDeleted()
+        && (isCreated() || UseMarks.isOn(policy) || !withoutDeletions().equals(NONE));
   }
 
   long delaySeconds() {
@@ -130,10 +136,6 @@ record QueueSettings(Policy policy) {
 
   long waitSeconds() {
     return checked(WAIT, requireNonNullElse(label(WAIT), "0"), 0, WAIT_SECONDS_MAX);
-  }
-
-  boolean deduplicatesByContent() {
-    return label(BY_CONTENT) != null;
   }
 
   @Nullable Redrive redrive() {
@@ -182,10 +184,45 @@ record QueueSettings(Policy policy) {
     return with(null, labels);
   }
 
-  /** A deleted queue keeps only the time, and its disk quota, which is not its admin's to lift. */
-  QueueSettings deleted(long nowMillis) {
+  /**
+   * A deleted queue keeps only the record of its deletions, and its disk quota, which is not its
+   * admin's to lift.
+   *
+   * @param rememberMillis the longest of any of its types
+   */
+  QueueSettings deleted(long atMillis, long rememberMillis, @Nullable String call) {
+    Map<String, String> labels = new TreeMap<>();
+    labels.put(UsedQueues.DELETED_LABEL, Long.toString(atMillis));
+    labels.put(SqsLabels.LAST_DELETED, Long.toString(atMillis));
+    labels.put(
+        REMEMBERED_UNTIL,
+        Long.toString(Math.max(rememberedUntilMillis(), atMillis + rememberMillis)));
+    List<String> calls =
+        Stream.concat(Stream.ofNullable(call), deleters()).limit(DELETERS_MAX).toList();
+    if (!calls.isEmpty()) {
+      labels.put(PREFIX + DELETED_BY, String.join(" ", calls));
+    }
     return new QueueSettings(Policy.EMPTY.withQueueQuota(policy.queueQuotaBytes()))
-        .with(null, Map.of(UsedQueues.DELETED_LABEL, Long.toString(nowMillis)));
+        .with(null, labels);
+  }
+
+  boolean wasDeletedBy(@Nullable String call) {
+    return deleters().anyMatch(each -> each.equals(call));
+  }
+
+  private Stream<String> deleters() {
+    return Stream.ofNullable(label(DELETED_BY)).flatMap(all -> Stream.of(all.split(" ", -1)));
+  }
+
+  private long rememberedUntilMillis() {
+    return SqsLabels.number(policy, REMEMBERED_UNTIL);
+  }
+
+  /** Whether it was deleted so long ago that nothing should need to know. */
+  boolean mayBeForgotten(long nowMillis) {
+    return isDeleted()
+        && !isJustDeleted(nowMillis)
+        && rememberedUntilMillis() < nowMillis - DELETED_FOR_MILLIS;
   }
 
   /** A deletion removes the mark of use, so one beside it is later. */
@@ -201,12 +238,16 @@ record QueueSettings(Policy policy) {
     return isDeleted() && UsedQueues.deletedAtMillis(policy) >= millis;
   }
 
-  QueueSettings withoutDeletion() {
-    return new QueueSettings(UsedQueues.withoutDeletion(policy));
+  QueueSettings withoutDeletions() {
+    Map<String, String> labels = labels();
+    labels.remove(UsedQueues.DELETED_LABEL);
+    OF_PAST_DELETIONS.forEach(labels::remove);
+    return with(null, labels);
   }
 
   QueueSettings withAttributes(String queue, Map<String, String> attributes) {
-    Map<String, String> labels = withoutDeletion().labels();
+    Map<String, String> labels = labels();
+    labels.remove(UsedQueues.DELETED_LABEL);
     labels.putIfAbsent(PREFIX + DELAY, "0");
     Long leaseMillis = null;
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
@@ -224,10 +265,6 @@ record QueueSettings(Policy policy) {
       return with(leaseMillis, labels);
     }
     labels.put(PREFIX + FIFO, "true");
-    long deletedAtMillis = UsedQueues.deletedAtMillis(policy);
-    if (deletedAtMillis > 0) {
-      labels.put(PREFIX + GENERATION, Long.toString(deletedAtMillis));
-    }
     long rememberMillis = requireNonNullElse(policy.rememberMillis(), Fifo.DEDUPLICATION_MILLIS);
     return new QueueSettings(policy.withRemember(rememberMillis)).with(leaseMillis, labels);
   }

@@ -3,6 +3,8 @@ package io.tidewater.gateway.sqs;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidewater.client.AsyncAdmin;
+import io.tidewater.client.BulkOperation;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
@@ -100,7 +102,7 @@ final class Queues {
               Stream<String> present =
                   Stream.concat(
                           topology.map().policies().entrySet().stream()
-                              .filter(own -> !new QueueSettings(own.getValue()).isDeleted())
+                              .filter(own -> new QueueSettings(own.getValue()).provesQueue())
                               .map(Map.Entry::getKey),
                           stats.logTypes().stream()
                               .filter(type -> type.unfinished() > 0)
@@ -133,21 +135,13 @@ final class Queues {
   }
 
   static CompletableFuture<Response> purge(SqsCall call) {
-    Selection wholeQueue = new Selection(call.queue(), "", 0, Long.MAX_VALUE, List.of());
-    return call.cluster()
-        .admin()
-        .bulk(Operation.PURGE, wholeQueue)
+    return purgeOf(call.cluster().admin(), call.queue())
         .start()
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
-  static CompletableFuture<Response> delete(SqsCall call) {
-    StoredSettings.forgetDeleted(call);
-    return purge(call)
-        .thenCompose(_ ->
-            StoredSettings.update(
-                call, call.queue(), settings -> settings.deleted(call.nowMillis())))
-        .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
+  static BulkOperation purgeOf(AsyncAdmin admin, String queue) {
+    return admin.bulk(Operation.PURGE, new Selection(queue, "", 0, Long.MAX_VALUE, List.of()));
   }
 
   /** Of one queue's statistics. A row may sum many types, so only the totals can be compared. */

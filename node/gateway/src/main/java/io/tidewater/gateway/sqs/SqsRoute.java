@@ -103,7 +103,7 @@ public final class SqsRoute implements Route {
       case "GetQueueAttributes" -> Queues.attributes(call);
       case "SetQueueAttributes" -> Queues.setAttributes(call);
       case "PurgeQueue" -> Queues.purge(call);
-      case "DeleteQueue" -> Queues.delete(call);
+      case "DeleteQueue" -> Deleting.delete(call);
       case "TagQueue" -> Tags.add(call);
       case "UntagQueue" -> Tags.remove(call);
       case "ListQueueTags" -> Tags.list(call);

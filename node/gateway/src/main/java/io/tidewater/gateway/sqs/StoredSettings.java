@@ -5,14 +5,18 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UsedQueues;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** Reads and changes a queue's settings at the control group, so that no change undoes another. */
 final class StoredSettings {
   private static final int TRIES_MAX = 20;
+  private static final int OLD_DELETIONS_KEPT = 256;
 
   private StoredSettings() {}
 
@@ -63,23 +67,20 @@ final class StoredSettings {
         .thenApply(_ -> after);
   }
 
-  /** Keeps the marks of deleted queues from piling up. One that fails is tried the next time. */
-  static void forgetDeleted(SqsCall call) {
-    var _ =
-        call.cluster()
-            .admin()
-            .cachedTopology()
-            .thenAccept(topology ->
-                topology
-                    .map()
-                    .policies()
-                    .forEach((name, policy) -> {
-                      QueueSettings settings = new QueueSettings(policy);
-                      if (name.type().equals(TypeName.ANY)
-                          && settings.isDeleted()
-                          && !settings.isJustDeleted(call.nowMillis())) {
-                        var _ = replace(call, name.queue(), settings, settings.withoutDeletion());
-                      }
-                    }));
+  /**
+   * Keeps the marks of deleted queues from piling up. The latest stay, since IDs outlast a {@code
+   * remember_ms} that was lowered. One that fails is tried the next time.
+   */
+  static void forgetDeleted(SqsCall call, ClusterMap map) {
+    map.policies().entrySet().stream()
+        .filter(own ->
+            own.getKey().type().equals(TypeName.ANY)
+                && new QueueSettings(own.getValue()).mayBeForgotten(call.nowMillis()))
+        .sorted(Comparator.comparingLong(own -> -UsedQueues.deletedAtMillis(own.getValue())))
+        .skip(OLD_DELETIONS_KEPT)
+        .forEach(own -> {
+          QueueSettings settings = new QueueSettings(own.getValue());
+          var _ = replace(call, own.getKey().queue(), settings, settings.withoutDeletions());
+        });
   }
 }

@@ -173,11 +173,21 @@ public final class Guard implements Link {
           reply ->
               reply instanceof WorkerReply.Settled settled
                   ? new WorkerReply.Settled(
-                      id, batch.merge(settled.results(), _ -> Outcome.Status.STALE))
+                      id, batch.merge(settled.results(), Guard::statusOfForbidden))
                   : reply);
     }
     List<Outcome> unsealed = batch.kept().stream().map(o -> o.with(o.lease().withSeal(0))).toList();
     node.accept(this, narrowed.apply(unsealed));
+  }
+
+  /**
+   * To SQS a stale deletion is a success. One that is unknown comes again, and alone is refused.
+   */
+  private static Outcome.Status statusOfForbidden(Outcome outcome) {
+    return outcome.action() == Outcome.Action.COMPLETE
+            && LeaseToken.isVisibilityTimeout(outcome.lease().leaseId())
+        ? Outcome.Status.UNKNOWN
+        : Outcome.Status.STALE;
   }
 
   private void move(ShardRequest.Move move) {

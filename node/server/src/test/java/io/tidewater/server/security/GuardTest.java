@@ -147,6 +147,19 @@ class GuardTest {
   }
 
   @Test
+  void aForbiddenSqsDeletionAmongOthersDoesNotPassForDone() {
+    Client client = new Client("mail", Right.WORK);
+    LeaseToken own = new Client("mail", Right.WORK).lease("mail");
+    var unsealed = new LeaseToken(new JobKey(5, 7), 1, 2, LeaseToken.VISIBILITY_BIT | 3);
+
+    client.guard.receive(new WorkerRequest.Report(1, completions(unsealed, own)));
+    client.guard.send(new WorkerReply.Settled(1, List.of(Outcome.Status.OK)));
+
+    assertThat(((WorkerReply.Settled) client.heard.get(0)).results())
+        .containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.OK);
+  }
+
+  @Test
   void aMoveNeedsItsOwnLeaseAndTheRightToProduceInItsTarget() {
     LeaseToken foreign = new Client("pay", Right.WORK).lease("pay");
     Client client = new Client("mail", Right.WORK, Right.PRODUCE);

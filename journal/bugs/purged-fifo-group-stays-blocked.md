@@ -1,0 +1,9 @@
+# A purged FIFO message still blocked its group
+
+**Found by** an independent, model-run test of the SQS endpoint. It had been received with a timeout of an hour, and the next message did not come in 68 s.
+
+**Cause.** A removed job keeps its key's turn until its lease ends. SQS forgets a purged message at once.
+
+**Fix.** A FIFO queue's job that is removed under a visibility timeout leaves nothing behind. Under a `concurrency` it still does, or that limit could be passed.
+
+**Test.** `SqsLivesTest.aPurgedMessageInFlightDoesNotBlockItsGroup`.

@@ -1,0 +1,192 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What carries over, and what does not, when a queue's name or a message's is used again. */
+@ExtendWith(SharedCluster.class)
+class SqsLivesTest {
+  private final LocalCluster cluster;
+  private String queue = UUID.randomUUID().toString();
+
+  SqsLivesTest(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-standard", ".fifo"})
+  void aQueueThatIsCreatedAgainRemembersNoId(String suffix) {
+    create(suffix);
+    remember(86_400_000);
+    send("old", "d");
+    delete(receive());
+    deleteQueue("first");
+    create("");
+    send("new", "d");
+    assertThat(receive().path("Body").asString()).isEqualTo("new");
+  }
+
+  @Test
+  void sendsDuringItsDeletionLeaveNothingOfAFifoQueue() {
+    create(".fifo");
+    var producer =
+        CompletableFuture.runAsync(() -> {
+          boolean isTaken = true;
+          while (isTaken) {
+            isTaken = send("stray", UUID.randomUUID().toString()).has("MessageId");
+          }
+        });
+    deleteQueue("first");
+    producer.join();
+    assertThat(sqs("ListQueues").post("/", "{'QueueNamePrefix':%s}", queue).ok()).isEmpty();
+  }
+
+  @Test
+  void aLateCopyOfADeletionLeavesTheNewQueue() {
+    create(".fifo");
+    for (String call : List.of("first", "second")) {
+      deleteQueue(call);
+      create("");
+    }
+    send("new", "d");
+    deleteQueue("first");
+    sqs("GetQueueUrl").post("/", "{'QueueName':%s}", queue).ok();
+    assertThat(receive().path("Body").asString()).isEqualTo("new");
+  }
+
+  @Test
+  void aPurgedMessageInFlightDoesNotBlockItsGroup() {
+    create(".fifo");
+    send("old", "1");
+    receive();
+    sqs("PurgeQueue").post("/", "{'QueueUrl':%s}", queue).ok();
+    send("new", "2");
+    assertThat(receive().path("Body").asString()).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-standard", ".fifo"})
+  void aLaterMessageUnderOneDeduplicationIdHasAnIdOfItsOwn(String suffix) {
+    create(suffix);
+    remember(0);
+    JsonNode first = send("m", "d").get("MessageId");
+    delete(receive());
+    JsonNode second = send("m", "d").get("MessageId");
+    assertThat(second).isNotEqualTo(first).isEqualTo(receive().get("MessageId"));
+  }
+
+  @Test
+  void aDuplicateIsAnsweredWithTheIdAndNumberOfItsMessage() {
+    create(".fifo");
+    JsonNode first = send("m", "1");
+    send("m", "2");
+    assertThat(send("m", "1")).isEqualTo(first);
+    delete(receive());
+    assertThat(send("m", "1")).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "*"})
+  void aStandardQueueGivesBackAnyGroup(String group) {
+    sqs("SendMessage")
+        .post("/", "{'QueueUrl':%s,'MessageBody':'m','MessageGroupId':%s}", queue, group)
+        .ok();
+    assertThat(receive().at("/Attributes/MessageGroupId").asString()).isEqualTo(group);
+  }
+
+  @Test
+  void receivesCountOnInADeadLetterQueue() {
+    String redrive = "{\"deadLetterTargetArn\":\"" + queue + "-dead\",\"maxReceiveCount\":1}";
+    sqs("CreateQueue")
+        .post(
+            "/",
+            "{'QueueName':%s,'Attributes':%s}",
+            queue,
+            Map.of("RedrivePolicy", redrive, "VisibilityTimeout", "0"))
+        .ok();
+    send("m", "d");
+    Api api = new Api(cluster);
+    int receives = 0;
+    while (api.get("/v1/waiting?queue=" + queue + "-dead").ok().get("jobs").isEmpty()) {
+      receives +=
+          sqs("ReceiveMessage").post("/", "{'QueueUrl':%s}", queue).ok().path("Messages").size();
+    }
+    queue += "-dead";
+    assertThat(receive().at("/Attributes/ApproximateReceiveCount").asInt())
+        .isGreaterThan(Math.max(1, receives));
+  }
+
+  private void create(String suffix) {
+    queue += suffix;
+    sqs("CreateQueue")
+        .post("/", "{'QueueName':%s,'Attributes':{'VisibilityTimeout':'600'}}", queue)
+        .ok();
+  }
+
+  private void remember(long millis) {
+    new Api(cluster).call("PUT", "/v1/policies/" + queue + "/*", "{'remember_ms':%s}", millis).ok();
+  }
+
+  private void deleteQueue(String call) {
+    api(
+            "X-Amz-Target",
+            "AmazonSQS.DeleteQueue",
+            "amz-sdk-invocation-id",
+            queue + call,
+            "amz-sdk-request",
+            "attempt=1")
+        .post("/", "{'QueueUrl':%s}", queue)
+        .ok();
+  }
+
+  private JsonNode send(String body, String name) {
+    return sqs("SendMessage")
+        .post(
+            "/",
+            "{'QueueUrl':%s,'MessageBody':%s,'MessageGroupId':'g','MessageDeduplicationId':%s}",
+            queue,
+            body,
+            name)
+        .json();
+  }
+
+  private JsonNode receive() {
+    JsonNode messages =
+        sqs("ReceiveMessage")
+            .post("/", "{'QueueUrl':%s,'WaitTimeSeconds':20,'AttributeNames':['All']}", queue)
+            .ok()
+            .path("Messages");
+    assertThat(messages).hasSize(1);
+    return messages.get(0);
+  }
+
+  private void delete(JsonNode message) {
+    sqs("DeleteMessage")
+        .post(
+            "/",
+            "{'QueueUrl':%s,'ReceiptHandle':%s}",
+            queue,
+            message.get("ReceiptHandle").asString())
+        .ok();
+  }
+
+  private Api sqs(String action) {
+    return api("X-Amz-Target", "AmazonSQS." + action);
+  }
+
+  private Api api(String... headers) {
+    return new Api(
+        HttpClient.newHttpClient(), List.of(cluster.nodes().getFirst().http()), List.of(headers));
+  }
+}
