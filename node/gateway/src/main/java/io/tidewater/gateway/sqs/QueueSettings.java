@@ -211,7 +211,8 @@ record QueueSettings(Policy policy) {
   }
 
   private Stream<String> deleters() {
-    return Stream.ofNullable(label(DELETED_BY)).flatMap(all -> Stream.of(all.split(" ", -1)));
+    String all = label(DELETED_BY);
+    return all == null ? Stream.empty() : Stream.of(all.split(" ", -1));
   }
 
   private long rememberedUntilMillis() {
