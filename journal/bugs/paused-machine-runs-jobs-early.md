@@ -7,8 +7,8 @@
 **Cause.** A node doubted its time only if its two clocks parted. Otherwise it asked its peers every 30 s.
 
 **Fix.** Nodes compare every second, so the interval for a node at rest is gone. They also compare as an election begins, and at once if a peer's question shows a later time.
-When a peer's agreed time has newly gone ahead, a node agrees anew, as at its start, and holds back consensus messages meanwhile. It drops earlier answers, which a monotonic clock that stood still would take for fresh.
-Between two nodes the later time wins, since a clock can miss time but cannot gain it.
+When a peer's agreed time has jumped ahead, a node agrees anew, as at its start, and holds back consensus messages meanwhile. It drops earlier answers, which a monotonic clock that stood still would take for fresh.
+Between two nodes the later time then wins. At first it won after [a creep](slewing-clock-drags-its-peer.md) too, which was wrong.
 
 **Test.** `ClusterTimeTest.aMachineWhoseClocksStoodStillTakesItsPeersTime`, which failed before the fix.
 

@@ -167,7 +167,8 @@ public final class ClusterClock implements Clock {
               new Reading(answer.clusterMillis() - readAtMillis, errorMillis),
               answer.agreed());
       Heard before = heard.put(from, news);
-      if (agreed && isAhead(news) && (before == null || !isAhead(before))) {
+      // A peer that only creeps ahead may have a clock that is being slewed.
+      if (agreed && isAhead(news) && before != null && !before.time().agreesWith(news.time())) {
         agreeAnew();
       }
       review();

@@ -286,14 +286,7 @@ class ClusterTimeTest {
   @CsvSource({"600,false", "8000,false", "8000,true"})
   void aMachineWhoseClocksStoodStillTakesItsPeersTime(long pauseMillis, boolean withPeerDown) {
     AtomicLong missed = new AtomicLong();
-    var guests =
-        new SmallCluster(
-            1,
-            3,
-            machine ->
-                HostedNode.on(
-                    machine.withClock(
-                        new Guest(machine.clock(), () -> machine.self() == 1 ? missed.get() : 0))));
+    SmallCluster guests = withNodeOneMissing(missed);
     if (withPeerDown) {
       guests.host(3).crash();
     }
@@ -307,6 +300,39 @@ class ClusterTimeTest {
     assertTimeIsOffBy(guests, 0, 1, 2);
     guests.world.runFor(70_000);
     assertTimeIsOffBy(guests, 0, 1, 2);
+  }
+
+  @Test
+  void aMachineWhoseClocksBothRunFastDoesNotTakeItsOnlyPeerAlong() {
+    assertTimeIsOffBy(afterASlewOfNodeOneWithThreeDown(), 0, 2);
+  }
+
+  /** To it, that looks just like a peer whose clocks run slow. */
+  @Test
+  @ExpectedToFail(value = "slewing-clock-drags-its-peer", withExceptions = AssertionError.class)
+  void norDoesItGoAheadItself() {
+    assertThat(errorOf(afterASlewOfNodeOneWithThreeDown(), 1)).isLessThan(500);
+  }
+
+  private static SmallCluster afterASlewOfNodeOneWithThreeDown() {
+    AtomicLong missed = new AtomicLong();
+    SmallCluster guests = withNodeOneMissing(missed);
+    guests.host(3).crash();
+    for (int step = 0; step < 300; step++) {
+      missed.addAndGet(-8);
+      guests.world.runFor(100);
+    }
+    return guests;
+  }
+
+  private static SmallCluster withNodeOneMissing(AtomicLong millis) {
+    return new SmallCluster(
+        1,
+        3,
+        machine ->
+            HostedNode.on(
+                machine.withClock(
+                    new Guest(machine.clock(), () -> machine.self() == 1 ? millis.get() : 0))));
   }
 
   @Test
