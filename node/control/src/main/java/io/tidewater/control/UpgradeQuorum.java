@@ -67,7 +67,7 @@ final class UpgradeQuorum {
         ? null
         : ("serves no jobs, as the cluster's format %d is too old and nodes %s run an earlier release."
                 + " Stop every node and start them all on this release,"
-                + " or run `tidewater node raise-format %d` if all can read that")
+                + " or put this one back until the cluster has format %d")
             .formatted(cache.map().formatVersion(), ignored, ClusterMap.FORMAT_MIN);
   }
 }
