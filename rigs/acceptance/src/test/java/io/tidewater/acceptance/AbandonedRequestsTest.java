@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
+import io.tidewater.client.Tidewater;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -21,6 +22,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -169,26 +171,40 @@ class AbandonedRequestsTest {
   }
 
   @Test
-  void theEndOfATlsStreamIsAHangUpToo(@TempDir Path directory) throws Exception {
+  void aCallerMayNameAHostWithAnUnderscore(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(oneNode(directory).secure(true));
         Socket plain = connect(cluster);
         SSLSocket caller = secure(plain, Objects.requireNonNull(cluster.access().authority()))) {
-      String purge =
-          http(
-              "POST /v1/purge",
-              "Authorization: Bearer " + cluster.access().token(),
-              "{'queue':'q','to_ms':1}");
-      send(caller, purge);
+      var parameters = caller.getSSLParameters();
+      parameters.setServerNames(List.of(new SNIServerName(0, "job_queue".getBytes(UTF_8)) {}));
+      caller.setSSLParameters(parameters);
+      send(caller, http("GET /healthz", ""));
       assertThat(statusAt(caller)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void theEndOfATlsStreamIsAHangUpToo(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(oneNode(directory).secure(true));
+        Socket plain = connect(cluster);
+        SSLSocket caller = secure(plain, Objects.requireNonNull(cluster.access().authority()));
+        Tidewater client = cluster.access().client(cluster.addresses()).connect()) {
+      String authorization = "Authorization: Bearer " + cluster.access().token();
+      String first = client.enqueue("t", "").id();
+      send(caller, http("DELETE /v1/jobs/" + first, authorization, ""));
+      assertThat(statusAt(caller)).isEqualTo(200);
+      assertThat(client.admin().lookUp(first)).isEmpty();
+      String second = client.enqueue("t", "").id();
       stop(cluster);
       try {
-        send(caller, purge);
+        send(caller, http("DELETE /v1/jobs/" + second, authorization, ""));
         caller.shutdownOutput();
       } finally {
         signal(cluster, "CONT");
       }
       assertThat(plain.isOutputShutdown()).isFalse();
       assertThat(statusAt(caller)).isEqualTo(503);
+      assertThat(client.admin().lookUp(second)).isPresent();
     }
   }
 

@@ -31,6 +31,11 @@ public final class Tls {
   private volatile Loaded loaded;
   private String lastProblem = "";
 
+  static {
+    // The JDK would refuse a caller that names a host with an underscore, and a node needs no name.
+    System.setProperty("jdk.tls.server.disableExtensions", "server_name");
+  }
+
   Tls(Path folder) throws IOException {
     this.folder = folder;
     loaded = load(folder, TlsFiles.read(folder), false);

@@ -1,11 +1,11 @@
 package io.tidewater.server.node;
-import io.tidewater.protocol.OrderedId;
 
 import static io.tidewater.server.node.OnlyCopy.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.OrderedId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,20 +39,20 @@ class DamagedJobTest {
   }
 
   @Test
-void soDoesTheRestOfItsOrderKey() throws IOException {
-List<String> line = ids("e", 5).stream().map(id -> OrderedId.whole("doc", id)).toList();
-node.save(line);
-node.turnTheLogOver();
-node.host.crash();
-node.garble("spill", line.get(1));
-node.host.start();
-node.awaitRecovery();
+  void soDoesTheRestOfItsOrderKey() throws IOException {
+    List<String> line = ids("e", 5).stream().map(id -> OrderedId.whole("doc", id)).toList();
+    node.save(line);
+    node.turnTheLogOver();
+    node.host.crash();
+    node.garble("spill", line.get(1));
+    node.host.start();
+    node.awaitRecovery();
 
-assertThat(node.drain()).containsExactly(line.get(0), line.get(2), line.get(3), line.get(4));
-assertShownAsDamaged(line.get(1));
-}
+    assertThat(node.drain()).containsExactly(line.get(0), line.get(2), line.get(3), line.get(4));
+    assertShownAsDamaged(line.get(1));
+  }
 
-@Test
+  @Test
   void itsShardCanSplitAndLeaveTheNode() throws IOException {
     // A split gives the highest hashes away.
     String victim =
