@@ -7,6 +7,6 @@ A peek stops at the first free job, so any older job that waited hid the lease.
 
 **Fix.** The relay already notes the leases that no dispatcher has, in `LeftLeases`. It now gives their ends to `Expiry`. Giving every lease a time in `Deadlines` was not built, as healthy leases would then cost reads too.
 
-**What it leaves,** from reading. A new leader looks for spilled leases only as far as the budget of `LeftLeases` goes. Any beyond that still wait for their lane.
+**What it left.** [Leases beyond the budget](spilled-leases-past-budget-never-end.md) of `LeftLeases`.
 
 **Test.** `ScriptsTest` plays `rigs/model/scripts/paused-orphan-lease-never-ends.txt`.

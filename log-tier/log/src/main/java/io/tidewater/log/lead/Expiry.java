@@ -133,6 +133,8 @@ public final class Expiry {
     if (!started) {
       started = true;
       walks.add(new Walk(Sequences.Kind.EXPIRING, _ -> true, 0, store.nextSequence()));
+      // The relay tells of only as many spilled leases as it has room for.
+      walks.add(new Walk(Sequences.Kind.MAYBE_LEASED, _ -> true, 0, store.durable().coldBelow()));
     }
     Policies inForce = policies.get();
     if (!inForce.expiries().equals(expiries)) {

@@ -1,0 +1,62 @@
+package io.tidewater.server.node;
+
+import static io.tidewater.server.node.SmallCluster.QUEUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.rehearsal.HostedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StaleCountsTest {
+  private static final int LEASES = 6_000;
+
+  private final SmallCluster cluster = new SmallCluster(1, 1, HostedNode::on);
+
+  @Test
+  void aNewLeaderEndsMoreSpilledLeasesThanItsRelayHasRoomFor() {
+    for (int batch = 0; batch < LEASES / 500; batch++) {
+      String prefix = batch + "-";
+      cluster.enqueueAtOnce(
+          IntStream.range(0, 500)
+              .mapToObj(i -> new NewJob(prefix + i, QUEUE, "a", 0, 0, Map.of(), new byte[1]))
+              .toList());
+    }
+    var poll = new WorkerRequest.Poll(1, QUEUE, List.of(), 1_000, 3_000, 60_000, true, 0, null);
+    for (int held = 0; held < LEASES; ) {
+      held += ((WorkerReply.Deliveries) cluster.ask(1, poll)).jobs().size();
+    }
+    var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(QUEUE, "a"), pause));
+    cluster.enqueue("hides the leases from a peek");
+    cluster.spillAll();
+    cluster.host(1).crash();
+    cluster.host(1).start();
+    cluster.world.runFor(3_000);
+    assertThat(leases()).isEqualTo(LEASES);
+
+    cluster.world.runFor(65_000);
+
+    assertThat(leases()).isZero();
+  }
+
+  private long leases() {
+    return stats().logTypes().stream().mapToLong(LogType::recordedLeases).sum();
+  }
+
+  private ClusterStats stats() {
+    return ((ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true)))
+        .stats();
+  }
+}
