@@ -1,7 +1,6 @@
 package io.tidewater.cli;
 
 import io.tidewater.client.Tidewater;
-import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.Refusals;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TypeSummary;
@@ -199,9 +198,7 @@ final class StatusCommand extends ClientCommand {
                 type.running(),
                 type.log().delayed(),
                 type.log().dead(),
-                type.cause() == NodeStats.Cause.NONE
-                    ? (type.log().blocked() > 0 ? "order keys" : "")
-                    : JobForms.wordFor(type.cause()).replace('_', ' ')));
+                type.causeWord().equals("none") ? "" : type.causeWord().replace('_', ' ')));
     return types.isEmpty()
         ? ""
         : table + (types.size() > top ? "\nand " + (types.size() - top) + " more types" : "");

@@ -146,6 +146,7 @@ public final class ShardLeader implements Issuer.Host {
   private final DeadLetterAging aging;
   private final Fronts fronts;
   private final KeyTurns turns;
+  private final BlockedAges blockedAges;
   private final List<Janitor> forgetters;
   private final EndingPayloads endingPayloads;
   private @Nullable Listener relay;
@@ -218,6 +219,7 @@ public final class ShardLeader implements Issuer.Host {
             clock,
             leftoversOf);
     turns = new KeyTurns(store, proposals, transitions, hashRange, policies, fronts);
+    blockedAges = new BlockedAges(store, hashRange::serves, platform.clock());
     var localIds = new LocalIds(hashRange, platform.random());
     queueQuotas = new QueueQuotas(group, store, proposals, hashRange, policies, platform);
     oldStandIns = new OldStandIns(group, store, proposals, hashRange, policies);
@@ -409,6 +411,7 @@ public final class ShardLeader implements Issuer.Host {
       expiry.tick();
       aging.tick();
       turns.tick();
+      blockedAges.tick();
       queueQuotas.tick();
     }
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
@@ -439,18 +442,19 @@ public final class ShardLeader implements Issuer.Host {
 
   /** The types that memory has, with several rows each. */
   public List<LogType> typeStats() {
-    return new TypeStats(store, relay(), counters).inMemory();
+    return new TypeStats(store, relay(), counters, blockedAges).inMemory();
   }
 
   /** Also those that only the disk has: of one queue, or with an empty name of all. */
   public void readTypes(String queue, Consumer<TypeList> done) {
-    new TypeStats(store, relay(), counters).read(queue, done);
+    new TypeStats(store, relay(), counters, blockedAges).read(queue, done);
   }
 
   public void enrol(Census census) {
     counters.enrol(census);
     store.enrol(census);
-    // It is visited first, and says which types are worth counting.
+    // These are visited first, and say which types are worth counting.
+    blockedAges.enrol(census);
     relay().enrol(census);
   }
 

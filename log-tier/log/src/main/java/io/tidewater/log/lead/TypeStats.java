@@ -17,12 +17,14 @@ import java.util.function.Consumer;
  * A leader's figures by type, a row from each source. Matching thousands of names would hold up its
  * thread for tens of milliseconds, so summing them is left to the background.
  */
-record TypeStats(ShardStore store, ShardLeader.Listener relay, Counters counters) {
+record TypeStats(
+    ShardStore store, ShardLeader.Listener relay, Counters counters, BlockedAges blocked) {
   List<LogType> inMemory() {
     List<LogType> rows = new ArrayList<>();
     store.forEachTally((name, tally) -> rows.add(stored(name, tally)));
     store.forEachDueCount((name, due) -> rows.add(noLongerDelayed(name, due)));
     relay.forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
+    blocked.forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
     counters.forEach(counts -> rows.add(counted(counts)));
     return rows;
   }

@@ -25,6 +25,7 @@ public final class Sequences {
     ENDING,
     /** Those that {@linkplain Status#hasOwnDeadline have a deadline of their own}. */
     EXPIRING,
+    BLOCKED,
     DEAD,
     REMEMBERED;
 
@@ -38,6 +39,7 @@ public final class Sequences {
         case MAYBE_LEASED -> file.maybeLeased();
         case ENDING -> file.ending();
         case EXPIRING -> file.expiring();
+        case BLOCKED -> file.blocked();
         case DEAD -> file.dead();
         case REMEMBERED -> file.remembered();
       };
@@ -53,6 +55,7 @@ public final class Sequences {
             status != null && (status.kind() == Status.Kind.LEASED || ENDING.matches(status));
         case ENDING -> status != null && status.mayRunOn();
         case EXPIRING -> status != null && status.hasOwnDeadline();
+        case BLOCKED -> status != null && status.isBlocked();
         case DEAD -> status != null && status.kind() == Status.Kind.DEAD;
         case REMEMBERED -> status != null && status.isNoJob();
       };

@@ -76,7 +76,7 @@ public final class StatsForms {
           out.writeNumberProperty("bytes", type.log().bytes());
           out.writeNumberProperty("oldest_age_ms", type.oldestAgeMillis(nowMillis));
           out.writeNumberProperty("mean_run_us", type.dispatch().meanRunMicros());
-          out.writeStringProperty("cause", JobForms.wordFor(type.cause()));
+          out.writeStringProperty("cause", type.causeWord());
           out.writeNumberProperty("enqueued", type.log().enqueued());
           out.writeNumberProperty("completed", type.log().completed());
           out.writeNumberProperty("failed", type.log().failed());

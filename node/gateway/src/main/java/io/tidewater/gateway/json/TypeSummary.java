@@ -94,8 +94,13 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
     if (paused) {
       return Cause.PAUSED;
     }
-    boolean onlyDies = log.dead() > 0 && log.failed() > 0 && log.completed() == 0;
-    return onlyDies && dispatch.cause() == Cause.NONE ? Cause.FAILING : dispatch.cause();
+    boolean onlyFails = log.dead() + log.delayed() > 0 && log.failed() > 0 && log.completed() == 0;
+    return onlyFails && dispatch.cause() == Cause.NONE ? Cause.FAILING : dispatch.cause();
+  }
+
+  /** As users read it. No dispatcher sees the jobs that wait behind an order key. */
+  public String causeWord() {
+    return cause() == Cause.NONE && log.blocked() > 0 ? "order_keys" : JobForms.wordFor(cause());
   }
 
   public TypeName name() {

@@ -776,7 +776,7 @@ components:
         bytes: *long
         oldest_age_ms: *long
         mean_run_us: *long
-        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung]}
+        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung, order_keys]}
         enqueued: *long
         completed: *long
         failed: *long
@@ -789,6 +789,7 @@ components:
       properties:
         samples: {type: array, description: In order of time, items: {$ref: "#/components/schemas/Sample"}}
         episodes: {type: array, description: In order of their beginnings, items: {$ref: "#/components/schemas/Episode"}}
+        partial: {type: boolean, description: "A node that keeps a copy did not answer, so samples may be missing"}
     Sample:
       type: object
       additionalProperties: false

@@ -40,6 +40,15 @@ class TypeSummaryTest {
     assertThat(new TypeSummary(mixed, idle, false).cause()).isEqualTo(Cause.NONE);
   }
 
+  @Test
+  void soIsOneWhoseJobsAllAwaitARetry() {
+    var name = new TypeName("q", "t");
+    var idle = new NodeStats.DispatchType(name, 0, 0, 0, 0, Cause.NONE);
+    var retried = new LogType(name, 10, 10, 0, 0, 0, 10, 0, 40, 0);
+
+    assertThat(new TypeSummary(retried, idle, false).cause()).isEqualTo(Cause.FAILING);
+  }
+
   private static Cause causeIn(ClusterStats stats) {
     return TypeSummary.of(stats, NO_POLICIES).getFirst().cause();
   }

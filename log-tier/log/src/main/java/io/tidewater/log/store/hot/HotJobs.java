@@ -13,6 +13,7 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.platform.Census;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
@@ -443,6 +444,31 @@ public final class HotJobs {
       int row = page.rowOf(sequence);
       if (page.get(row, HASH) <= lastOwnHash) {
         visitor.accept(nameAt(page, row));
+      }
+    }
+  }
+
+  /** Without strays. */
+  public void forEachBlocked(Consumer<JobRef> visitor) {
+    if (lanes.total().blocked() > 0) {
+      pages.forEach(page -> visitBlocked(page, visitor));
+    }
+  }
+
+  /** The same, at the census's pace. */
+  public void walkBlocked(Census census, Consumer<JobRef> visitor) {
+    if (lanes.total().blocked() > 0) {
+      census.walk(pages, page -> visitBlocked(page, visitor));
+    }
+  }
+
+  private void visitBlocked(HotPage page, Consumer<JobRef> visitor) {
+    for (int row = 0; row < page.rows(); row++) {
+      if (page.isKeyed(row) && page.get(row, LENGTH) != 0 && page.get(row, HASH) <= lastOwnHash) {
+        JobRef job = ref(page, row);
+        if (job.isBlocked()) {
+          visitor.accept(job);
+        }
       }
     }
   }
