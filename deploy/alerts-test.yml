@@ -216,6 +216,28 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterDiskFilling",severity="critical"}', value: 1}
 
+  - name: a queue that had no series gains dead letters
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x60}
+      - {series: 'tidewater_jobs_dead{queue="q"}', values: _x30 30x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TidewaterDeadLettersGrowing",severity="warning"}', value: 1}
+      - {expr: *firing, eval_time: 50m, exp_samples: []}
+
+  - name: old dead letters are first scraped, and later get a label
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x60}
+      - {series: 'tidewater_jobs_dead{queue="*"}', values: 30x29 0x30}
+      - {series: 'tidewater_jobs_dead{queue="q"}', values: _x30 30x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+
   - name: every attempt fails, and jobs die
     interval: 1m
     input_series:

@@ -87,8 +87,17 @@ groups:
           summary: "{{ $labels.instance }} is near its disk quota, or will reach it within an hour"
           runbook: docs/runbooks.md#tidewaterdiskfilling
 
+      # A queue with no jobs has no series, so the second part counts from zero. Old letters also appear
+      # when a label changes hands or scraping begins, which its two conditions rule out.
       - alert: TidewaterDeadLettersGrowing
-        expr: sum by (queue) (tidewater_jobs_dead) - sum by (queue) (tidewater_jobs_dead offset 15m) > 0
+        expr: >
+          sum by (queue) (tidewater_jobs_dead{queue!="*"}) - sum by (queue) (tidewater_jobs_dead offset 15m) > 0
+          or (
+            sum by (queue) (tidewater_jobs_dead)
+            - sum by (queue) (tidewater_jobs_dead offset 15m or 0 * tidewater_jobs_dead) > 0
+            unless on () sum(tidewater_jobs_dead) <= sum(tidewater_jobs_dead offset 15m)
+            unless on () (up{job="tidewater"} unless on () up{job="tidewater"} offset 15m == 1)
+          )
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -14,8 +14,15 @@ spec:
         threshold: "16" # A worker's slots.
         ignoreNullValues: "false"
         query: >
-          sum(
-            tidewater_jobs_unfinished{queue="mail"}
-            - tidewater_jobs_delayed{queue="mail"}
-            - tidewater_jobs_blocked{queue="mail"}
-          ) or 0 * max(tidewater_ready == 1)
+          (
+            sum(
+              tidewater_jobs_unfinished{queue="mail"}
+              - tidewater_jobs_delayed{queue="mail"}
+              - tidewater_jobs_blocked{queue="mail"}
+            ) or 0 * max(tidewater_ready == 1)
+          )
+          unless on () (
+            tidewater_jobs_unfinished{queue="*"} > tidewater_jobs_delayed + tidewater_jobs_blocked
+            unless ignoring (queue) tidewater_jobs_unfinished{queue="mail"}
+          )
+          unless on () (tidewater_replicas_leaderless > 0 and tidewater_ready == 1)

@@ -81,8 +81,32 @@ final class AutoscalingTest {
   }
 
   @Test
+  void aQueueIsSeenAfterAHundredOthersAndNoneThatIsUnseenPassesForEmpty() throws IOException {
+    fillQueues(100);
+    scrape();
+    enqueue(1, MAIL);
+    assertAnswer(scrape(), List.of());
+    enqueue(499, MAIL);
+    awaitDemand(500);
+  }
+
+  @Test
+  void everyQueueWithoutWorkersSaysSo() {
+    fillQueues(90);
+    await()
+        .dontCatchUncaughtExceptions()
+        .until(() -> scrape().lines().filter(line -> line.contains("no_workers")).count() == 90);
+  }
+
+  @Test
   void missingMetricsDoNotPassForAnEmptyQueue() throws IOException {
     assertAnswer("", List.of());
+  }
+
+  private void fillQueues(int count) {
+    for (int i = 0; i < count; i++) {
+      enqueue(2, MAIL.queue("import-" + i));
+    }
   }
 
   private void enqueue(int count, JobRequest job) {

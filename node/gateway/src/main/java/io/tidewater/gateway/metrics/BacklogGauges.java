@@ -1,9 +1,7 @@
 package io.tidewater.gateway.metrics;
 
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.TypeSummary;
-import io.tidewater.protocol.NodeStats;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +17,11 @@ record BacklogGauges(long nowMillis) {
 
   private static final double BEHIND_SECONDS = 1;
 
-  void addTo(Families families, List<TypeSummary> types, UnaryOperator<String> queueLabel) {
+  void addTo(
+      Families families,
+      List<TypeSummary> types,
+      List<Causes.Held> held,
+      UnaryOperator<String> queueLabel) {
     Function<TypeSummary, Labels> byQueue =
         type -> Labels.of("queue", queueLabel.apply(type.name().queue()));
     families.gauge(
@@ -54,15 +56,16 @@ record BacklogGauges(long nowMillis) {
         "How long the oldest waiting job has been due",
         merge(types, byQueue, this::ageSeconds, Math::max));
 
-    List<TypeSummary> held =
-        types.stream().filter(type -> type.dispatch().cause() != NodeStats.Cause.NONE).toList();
     families.gauge(
         "tidewater_types_waiting",
-        "Types whose jobs wait at this dispatcher, by cause",
-        sum(
-            held,
-            type -> byQueue.apply(type).add("cause", JobForms.wordFor(type.dispatch().cause())),
-            _ -> 1));
+        "Types whose jobs wait, by cause",
+        held.stream()
+            .collect(
+                Collectors.toMap(
+                    type ->
+                        Labels.of("queue", queueLabel.apply(type.queue()), "cause", type.cause()),
+                    _ -> 1.0,
+                    Double::sum)));
 
     List<TypeSummary> behind =
         types.stream()

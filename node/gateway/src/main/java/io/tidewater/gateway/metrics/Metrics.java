@@ -30,7 +30,9 @@ public final class Metrics {
   private final DoubleSupplier certificateExpiry;
   private final Executor heavyWork;
   private final HttpTraffic traffic;
-  private final QueueCounters queues = new QueueCounters();
+  private final Causes causes;
+  private final QueueLabels labels = new QueueLabels();
+  private final QueueCounters counters = new QueueCounters();
 
   public Metrics(
       Supplier<CompletableFuture<ClusterStats>> localStats,
@@ -41,6 +43,7 @@ public final class Metrics {
     this.certificateExpiry = certificateExpiry;
     this.traffic = traffic;
     this.heavyWork = heavyWork;
+    causes = new Causes(heavyWork);
   }
 
   public CompletableFuture<Response> scrape(Cluster cluster) {
@@ -52,12 +55,17 @@ public final class Metrics {
     Future<Topology> topology = cluster.admin().cachedTopology();
     return localStats
         .get()
-        .thenApplyAsync(
-            stats -> Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, textOf(stats, topology)),
-            heavyWork);
+        .thenComposeAsync(
+            stats ->
+                causes
+                    .of(stats, cluster)
+                    .thenApplyAsync(held -> textOf(stats, held, topology), heavyWork),
+            heavyWork)
+        .thenApply(text -> Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text));
   }
 
-  private synchronized byte[] textOf(ClusterStats stats, Future<Topology> topology) {
+  private synchronized byte[] textOf(
+      ClusterStats stats, List<Causes.Held> held, Future<Topology> topology) {
     Families families = new Families();
     stats.nodes().forEach(node -> addNode(families, node));
     // A scrape does not wait for a cluster.
@@ -68,8 +76,9 @@ public final class Metrics {
           topology.resultNow().map().members().size());
     }
     List<TypeSummary> types = TypeSummary.of(stats);
-    queues.addTo(families, types);
-    new BacklogGauges(stats.timeMillis()).addTo(families, types, queues::labelOf);
+    labels.choose(types, held, counters.activeAmong(types));
+    counters.addTo(families, types, labels::labelOf);
+    new BacklogGauges(stats.timeMillis()).addTo(families, types, held, labels::labelOf);
     families.gauge(
         "tidewater_certificate_expiry_timestamp_seconds",
         "When the TLS certificate in use, or its authority, runs out",

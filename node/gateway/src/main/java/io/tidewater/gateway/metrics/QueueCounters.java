@@ -4,22 +4,18 @@ import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeName;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Counts for each queue that never go down. The log's own counts leave a node with a shard's
  * leadership, and Prometheus would take that fall for a restart and report a burst.
  */
 final class QueueCounters {
-  static final int QUEUES_MAX = 100;
-
-  /** Stands for the queues that came after the first {@link #QUEUES_MAX}. None can be so named. */
-  private static final String OTHERS = "*";
-
   private record Counter(
       String name, String help, ToLongFunction<LogType> count, Map<String, Long> totals) {
     Counter(String name, String help, ToLongFunction<LogType> count) {
@@ -38,25 +34,32 @@ final class QueueCounters {
               "tidewater_jobs_aged_out",
               "Dead letters deleted under keep_dead_ms",
               LogType::agedOut));
-  private final Set<String> named = new HashSet<>();
   private Map<TypeName, LogType> previous = Map.of();
 
-  String labelOf(String queue) {
-    if (named.size() < QUEUES_MAX) {
-      named.add(queue);
-    }
-    return named.contains(queue) ? queue : OTHERS;
+  /** The queues whose counts have grown since the last {@link #addTo}. */
+  Set<String> activeAmong(List<TypeSummary> types) {
+    return types.stream()
+        .filter(type -> counters.stream().anyMatch(counter -> growthOf(counter, type.log()) > 0))
+        .map(type -> type.name().queue())
+        .collect(Collectors.toSet());
   }
 
-  void addTo(Families families, List<TypeSummary> types) {
+  private long growthOf(Counter counter, LogType type) {
+    LogType before = previous.get(type.name());
+    return Math.max(
+        0,
+        counter.count.applyAsLong(type) - (before == null ? 0 : counter.count.applyAsLong(before)));
+  }
+
+  void addTo(Families families, List<TypeSummary> types, UnaryOperator<String> queueLabel) {
+    for (Counter counter : counters) {
+      counter.totals.keySet().removeIf(label -> !queueLabel.apply(label).equals(label));
+    }
     Map<TypeName, LogType> latest = new HashMap<>();
     for (TypeSummary type : types) {
-      LogType before = previous.get(type.name());
+      String label = queueLabel.apply(type.name().queue());
       for (Counter counter : counters) {
-        long growth =
-            counter.count.applyAsLong(type.log())
-                - (before == null ? 0 : counter.count.applyAsLong(before));
-        counter.totals.merge(labelOf(type.name().queue()), Math.max(0, growth), Long::sum);
+        counter.totals.merge(label, growthOf(counter, type.log()), Long::sum);
       }
       latest.put(type.name(), type.log());
     }
