@@ -1,14 +1,27 @@
 package io.tidewater.protocol;
 
 import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The cluster's last hours. Samples are in order of time, and episodes of their beginnings. */
-public record History(List<Sample> samples, List<Episode> episodes) {
+/**
+ * The cluster's last hours. Samples are in order of time, and episodes of their beginnings.
+ *
+ * @param partial true if a node that keeps a copy did not answer, and may have more. Never stored
+ */
+public record History(
+    List<Sample> samples,
+    List<Episode> episodes,
+    @Extension(value = 1071, advisory = true) @Nullable Boolean partial) {
   public static final History EMPTY = new History(List.of(), List.of());
   public static final String FEATURE = "the history";
   public static final long SAMPLE_MILLIS = 10_000;
+
+  public History(List<Sample> samples, List<Episode> episodes) {
+    this(samples, episodes, null);
+  }
 
   /**
    * The cluster at one time, or for an old sample over the span that ends then.
@@ -72,7 +85,12 @@ public record History(List<Sample> samples, List<Episode> episodes) {
   public History within(Predicate<String> isVisible) {
     return new History(
         samples.stream().map(sample -> sample.within(isVisible)).toList(),
-        episodes.stream().filter(episode -> isVisible.test(episode.name().queue())).toList());
+        episodes.stream().filter(episode -> isVisible.test(episode.name().queue())).toList(),
+        partial);
+  }
+
+  public History partialIf(boolean isPartial) {
+    return new History(samples, episodes, isPartial ? true : null);
   }
 
   /** The time of the last sample, or 0. */

@@ -276,13 +276,17 @@ public final class Dispatcher implements Component {
             .merge(lease.type(), 1, Integer::sum);
       }
     });
+    var inherited = inheritance.types();
     catalog.forEachType(type ->
-        stats.add(TypeStats.of(type, recorded.get(type), unheardOf.getOrDefault(type, 0), now)));
+        stats.add(
+            TypeStats.of(
+                type, recorded.get(type), unheardOf.getOrDefault(type, 0), inherited, now)));
     return stats;
   }
 
   /** Has the census visit the types that are here. */
   public void enrol(Census census) {
+    var inherited = inheritance.types();
     census.walk(
         catalog.queues(),
         queue ->
@@ -290,7 +294,7 @@ public final class Dispatcher implements Component {
                 queue.types().values(),
                 type -> {
                   if (type.equals(queue.types().get(type.name()))) {
-                    census.add(TypeStats.of(type, null, 0, now()));
+                    census.add(TypeStats.of(type, null, 0, inherited, now()));
                   }
                 }));
   }

@@ -7,25 +7,34 @@ import io.tidewater.dispatch.state.JobType;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a type to an operator. */
 final class TypeStats {
   private TypeStats() {}
 
-  static DispatchType of(JobType type, @Nullable Integer recorded, int unheardOf, long now) {
+  static DispatchType of(
+      JobType type,
+      @Nullable Integer recorded,
+      int unheardOf,
+      Set<TypeName> leasedElsewhere,
+      long now) {
     double runTime = 0;
     for (Claim claim : type.claims()) {
       runTime = Math.max(runTime, claim.flow().meanRun());
     }
     BufferedJob oldest = type.oldest();
+    var name = new TypeName(type.queue().name(), type.name());
+    Cause cause = causeOf(type, now);
     return new DispatchType(
-        new TypeName(type.queue().name(), type.name()),
+        name,
         type.buffered(),
         type.running() - unheardOf,
         (long) (runTime / 1_000),
         oldest == null ? 0 : oldest.relayed().dueAtMillis(),
-        causeOf(type, now),
+        // A poller that runs an earlier dispatcher's job says nothing here until that ends.
+        cause == Cause.NO_WORKERS && leasedElsewhere.contains(name) ? Cause.WORKERS_BUSY : cause,
         recorded);
   }
 
@@ -42,7 +51,7 @@ final class TypeStats {
       return hasWorkers(type, now) ? Cause.FAILING : Cause.NO_WORKERS;
     }
     if (type.buffered() == 0 && !type.hasBacklog()) {
-      return Cause.NONE;
+      return hasLongHung(type, now) ? Cause.HUNG : Cause.NONE;
     }
     if (!hasWorkers(type, now)) {
       return Cause.NO_WORKERS;
@@ -56,6 +65,11 @@ final class TypeStats {
         .findFirst()
         .map(claim -> causeOf(claim.pool().controller().reasonOf(claim.flow(), now)))
         .orElse(Cause.NONE);
+  }
+
+  private static boolean hasLongHung(JobType type, long now) {
+    return type.claims().stream()
+        .anyMatch(claim -> claim.pool().controller().hasLongHung(claim.flow(), now));
   }
 
   private static boolean hasWorkers(JobType type, long now) {

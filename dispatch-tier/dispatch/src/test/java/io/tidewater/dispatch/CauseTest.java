@@ -30,6 +30,32 @@ class CauseTest {
   }
 
   @Test
+  void itIsHungThoughNoneOfItsJobsWaits() {
+    run(16, "push");
+    enqueue("db", 20);
+    rig.runMillis(1_000);
+    handlers.put("db", _ -> {});
+    enqueue("db", 3);
+    rig.runMillis(2_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.NONE);
+    rig.runMillis(10_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.HUNG);
+  }
+
+  @Test
+  void aSteadyBacklogIsNotSlowBecauseItsNeighbourIs() {
+    handlers.put("bulk", taking(400));
+    run(16, "db");
+    enqueue("bulk", 6_000);
+    rig.runMillis(50_000);
+    handlers.put("db", taking(3_000));
+    for (int second = 0; second < 60; second++) {
+      rig.runMillis(1_000);
+      assertThat(causeOf("bulk")).isNotEqualTo(Cause.SLOW_HANDLERS);
+    }
+  }
+
+  @Test
   void aHealthyTypeSaysSoWhenHungJobsHoldEverySlot() {
     run(1, "db", "push");
     handlers.put("db", _ -> {});
@@ -187,6 +213,10 @@ class CauseTest {
       rig.every(20 * Nanos.MILLI, () -> rig.shards.getFirst().enqueue(type, 100, 0));
     }
     rig.runMillis(5_000);
+  }
+
+  private void enqueue(String type, int jobs) {
+    IntStream.range(0, jobs).forEach(_ -> rig.shards.getFirst().enqueue(type, 100, 0));
   }
 
   private Consumer<Consumer<Action>> taking(long millis) {

@@ -88,6 +88,7 @@ public final class Control implements Component {
     statsTree = new StatsTree(platform, tiers, cache);
     inquiries = new Inquiries(platform, cache, statsTree);
     historian = new Historian(platform, cache, inquiries);
+    statsTree.correctCausesBy(historian::recallCauses);
   }
 
   public Topology topology() {

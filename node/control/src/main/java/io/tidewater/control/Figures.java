@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,10 @@ public record Figures(
             logTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
             dispatchTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
             unlistedFrom);
+  }
+
+  Figures correctedBy(UnaryOperator<List<DispatchType>> correction) {
+    return new Figures(nodes, logTypes, correction.apply(dispatchTypes), unlistedFrom, readings);
   }
 
   /** Adds nodes that have no types. */

@@ -4,8 +4,11 @@ import static io.tidewater.protocol.History.SAMPLE_MILLIS;
 
 import io.tidewater.control.ControlMessage.Recall;
 import io.tidewater.control.ControlMessage.Recalled;
+import io.tidewater.control.history.EarlierCauses;
 import io.tidewater.control.history.Histories;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -32,6 +35,7 @@ final class Historian {
   private final MapCache cache;
   private final Inquiries inquiries;
   private final HistoryCopy copy;
+  private final long startedAtMillis;
 
   /** By keeper, the time of the last sample that it has sent. */
   private final Map<Integer, Long> heardThroughMillis = new HashMap<>();
@@ -48,6 +52,22 @@ final class Historian {
     this.cache = cache;
     this.inquiries = inquiries;
     copy = new HistoryCopy(platform);
+    startedAtMillis = platform.clock().monotonicMillis();
+  }
+
+  /** This node's dispatcher's types, with the causes that its restart made it forget. */
+  List<DispatchType> recallCauses(List<DispatchType> types) {
+    if (types.stream().noneMatch(type -> type.cause() == Cause.WORKERS_BUSY)) {
+      return types;
+    }
+    long now = platform.clock().monotonicMillis();
+    if (now - askedAtMillis > SAMPLE_MILLIS && waiting.isEmpty()) {
+      // Only a keeper's copy is brought up to date unasked.
+      afterNews(() -> {});
+    }
+    var earlier =
+        new EarlierCauses(copy.history(), platform.clock().wallMillis() - (now - startedAtMillis));
+    return types.stream().map(earlier::correct).toList();
   }
 
   void ask(Link client, ControlRequest.GetHistory request) {
@@ -59,7 +79,8 @@ final class Historian {
           client.send(
               mayBeBehind()
                   ? new Refusal.Redirect(id, 0, cache.version())
-                  : new ControlReply.Past(id, copy.history().after(request.afterMillis()))));
+                  : new ControlReply.Past(
+                      id, copy.history().after(request.afterMillis()).partialIf(!hasAllNews()))));
     }
   }
 

@@ -6,6 +6,7 @@ import io.tidewater.control.ControlMessage.Gathering;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,7 @@ final class StatsTree {
   private final Tiers tiers;
   private final MapCache cache;
   private final DiskCheck diskCheck;
+  private UnaryOperator<List<DispatchType>> recall = types -> types;
   private final Map<Long, Branch> branches = new LinkedHashMap<>();
   private final Set<Long> serving = new HashSet<>();
 
@@ -118,6 +121,11 @@ final class StatsTree {
         wanted,
         BUDGET_MILLIS,
         figures -> done.accept(figures.with(others)));
+  }
+
+  /** Has this node's dispatcher's types pass through the function. */
+  void correctCausesBy(UnaryOperator<List<DispatchType>> correction) {
+    recall = correction;
   }
 
   void receive(int from, Gather request) {
@@ -206,7 +214,8 @@ final class StatsTree {
         closeBranch(sum);
       });
     } else if (withOwn) {
-      sum.parts.add(Figures.of(tiers.stats(wanted.withTypes())).within(wanted.queue()));
+      sum.parts.add(
+          Figures.of(tiers.stats(wanted.withTypes())).within(wanted.queue()).correctedBy(recall));
     }
     if (withOwn && wanted.watched() != null) {
       sum.branchesOpen++;

@@ -8,10 +8,13 @@ import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The leases that shards say are open without this dispatcher. Pollers tell it nothing of what they
@@ -55,6 +58,10 @@ public final class Inheritance {
 
   public List<ForeignLeases> all() {
     return told.values().stream().flatMap(List::stream).toList();
+  }
+
+  public Set<TypeName> types() {
+    return all().stream().map(ForeignLeases::name).collect(Collectors.toSet());
   }
 
   /** Has the next flush follow the workers that have come and gone. */

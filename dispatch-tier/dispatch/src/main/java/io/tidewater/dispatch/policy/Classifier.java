@@ -68,6 +68,13 @@ final class Classifier {
     return proven ? Tier.PROVEN : Tier.UNTRIED;
   }
 
+  /** In an overload even a steady type is held back, so its tier does not tell this. */
+  static boolean hasSlowed(Flow<?> flow, long now) {
+    Conduct conduct = flow.conduct();
+    return flow.hasHabitAnywhere()
+        && (conduct.isOverdue(now) || conduct.recentRun() > SLUGGISH_FACTOR * conduct.habit());
+  }
+
   /** Call while the job still counts as running. Returns whether it was on time. */
   boolean finished(Run<?> run, boolean completed, long now) {
     Flow<?> flow = run.flow();

@@ -291,6 +291,11 @@ public final class SlotController<D extends Demand> {
     return slots.isExact() && slots.free() > Math.max(shares.assured(), 1);
   }
 
+  /** For a flow that has nothing waiting. It holds up nobody, so it is judged later. */
+  public boolean hasLongHung(Flow<D> flow, long now) {
+    return flow.conduct().isHung(now - 5 * Times.LASTING);
+  }
+
   /** Why the flow is kept waiting. */
   public Reason reasonOf(Flow<D> flow, long now) {
     Conduct conduct = flow.conduct();
@@ -298,7 +303,7 @@ public final class SlotController<D extends Demand> {
     if (tier == Tier.LIMITED) {
       return search.hasFoundOverload()
           ? Reason.BACKED_OFF
-          : flow.hasHabitAnywhere() ? Reason.SLOW : Reason.SLOTS_BUSY;
+          : Classifier.hasSlowed(flow, now) ? Reason.SLOW : Reason.SLOTS_BUSY;
     } else if (conduct.isOverdue(now) && flow.hasHabitAnywhere()) {
       return conduct.isHung(now - BEHIND)
           ? Reason.HUNG

@@ -8,7 +8,8 @@ public final class HistoryForms {
 
   public static JsonObject of(History history) {
     return JsonObject.listing("samples", history.samples(), HistoryForms::ofSample)
-        .and(JsonObject.listing("episodes", history.episodes(), HistoryForms::ofEpisode));
+        .and(JsonObject.listing("episodes", history.episodes(), HistoryForms::ofEpisode))
+        .and(out -> out.writeBooleanProperty("partial", history.partial() != null));
   }
 
   private static JsonObject ofSample(History.Sample sample) {

@@ -111,6 +111,18 @@ class HistoryTest {
   }
 
   @Test
+  void anAnswerWithAGapSaysThatItIsPartial() {
+    cluster.host(1).crash();
+    cluster.world.runFor(3 * SAMPLE_MILLIS);
+    cluster.world.network().tap((_, _, message) -> !(message instanceof ControlMessage.Recalled));
+    cluster.host(1).start();
+    cluster.world.runFor(2 * SAMPLE_MILLIS);
+
+    assertThat(historyAt(1).samples()).hasSizeLessThan(historyAt(2).samples().size());
+    assertThat(historyAt(1).partial()).isTrue();
+  }
+
+  @Test
   void aLoneNodeKeepsItThroughACrash() {
     cluster = new SmallCluster(1, 1, HostedNode::on);
     enqueue(30, _ -> new TypeName(QUEUE, "a"));
