@@ -116,19 +116,6 @@ test("a chart's legend follows the pointer", async () => {
   assert.match(await textOf('#backlog-chart'), /waiting 150.*12:25:00/);
 });
 
-test('a type that is as slow as before a restart is not put down to busy workers', async () => {
-  const busy = { queue, cause: 'workers_busy', waiting: 5, running: 1, oldest_age_ms: 9000 };
-  await open({
-    episodes: ['slow', 'mended'].map((type) => episode(type, 5, spell('slow_handlers', 20, 22), spell('workers_busy', 23, 30))),
-    types: [
-      { ...busy, type: 'slow', mean_run_us: 880_000 },
-      { ...busy, type: 'mended', mean_run_us: 5000 },
-    ],
-  });
-  await page.locator('#types tbody').getByText('Slow handlers').waitFor();
-  assert.deepEqual(await page.locator('#types tbody .pill').allTextContents(), ['Slow handlers', 'Workers busy']);
-});
-
 test('without a history the page says so, and still draws what it sees', async () => {
   await page.route(/v1\/history/, (route) => route.fulfill({ status: 400, json: { error: { message: 'it needs format 5' } } }));
   await page.goto(base);

@@ -138,7 +138,7 @@ test('a paused type with no job shows, keeps the focus, and is resumed with no e
   await rowOf('idle').getByRole('button', { name: 'Resume' }).focus();
   await nextStats();
   await nextStats();
-  const resumed = page.waitForResponse(/v1\/policies/);
+  const resumed = page.waitForResponse((response) => response.request().method() === 'PUT');
   await page.keyboard.press('Enter');
   await resumed;
   assert.deepEqual((await call('GET', `policies/${queue}/idle`)).own, { weight: 2 });
@@ -238,7 +238,7 @@ test('rows keep their places under the pointer', async () => {
   await rowOf('aimed').getByRole('button', { name: 'Resume' }).hover();
   names.shift();
   for (let i = 0; i < 3; i++) await nextStats();
-  const resumed = page.waitForRequest(/v1\/policies/);
+  const resumed = page.waitForRequest((request) => request.method() === 'PUT');
   await page.mouse.down();
   await page.mouse.up();
   assert.match((await resumed).url(), /aimed$/);

@@ -1,7 +1,7 @@
 // The page's verdicts and forecasts over minutes of made-up statistics, and its use by touch.
 import assert from 'node:assert/strict';
 import { after, afterEach, before, beforeEach, test } from 'node:test';
-import { base, call, hideHistory, launch } from './support.js';
+import { base, call, hideHistory, launch, scriptStats } from './support.js';
 
 const queue = 'verdicts';
 const MB = 2 ** 20;
@@ -27,27 +27,7 @@ const textOf = (selector) => page.locator(selector).textContent();
 const idle = { queue, cause: 'none', waiting: 0, running: 0, delayed: 0, oldest_age_ms: 0, enqueued: 0, completed: 0, failed: 0, dead: 0 };
 const behind = (type, waiting, more) => ({ ...idle, type, waiting, cause: 'workers_busy', running: 2, oldest_age_ms: 9000, ...more });
 
-/** `at` gives the statistics of each second. Resolves to a function that draws the next, `stepSeconds` later. */
-async function script(at, stepSeconds = 4) {
-  const real = await call('GET', 'stats?types=true');
-  let second = 0;
-  await page.addInitScript(() => {
-    const wait = setTimeout;
-    window.setTimeout = (action, ms) => (action.name === 'refresh' ? (window.refresh = action) : wait(action, ms));
-  });
-  await page.route(/v1\/stats/, (route) => {
-    const { room = 500 * MB, ...stats } = at(second);
-    const nodes = real.nodes.map((node) => ({ ...node, disk_room_bytes: room, ...stats.node }));
-    return route.fulfill({ json: { ...real, nodes, time_ms: 1e12 + 1000 * second, ...stats } });
-  });
-  await page.goto(base);
-  await page.locator('#nodes li').first().waitFor();
-  return async () => {
-    second += stepSeconds;
-    await page.evaluate(() => window.refresh());
-    return second;
-  };
-}
+const script = (at, stepSeconds) => scriptStats(page, at, stepSeconds);
 
 /** What the two forecasts say at each step after `from`. */
 async function forecasts(at, from, to) {
@@ -74,7 +54,7 @@ async function placeOf(locator) {
 async function pausedTypes(names) {
   const resumed = [];
   await page.route(/v1\/policies/, (route) => {
-    resumed.push(route.request().url().split('/').pop());
+    if (route.request().method() === 'PUT') resumed.push(route.request().url().split('/').pop());
     return route.fulfill({ json: {} });
   });
   const step = await script(() => ({ types: names.map((type) => ({ ...idle, type, cause: 'paused' })) }));
@@ -85,7 +65,8 @@ async function pausedTypes(names) {
 }
 
 const resumeOf = (type) => rowOf(type).getByRole('button', { name: 'Resume' });
-const tapToResume = (place) => Promise.all([page.waitForResponse(/v1\/policies/), page.touchscreen.tap(...place)]);
+const tapToResume = (place) =>
+  Promise.all([page.waitForResponse((response) => response.request().method() === 'PUT'), page.touchscreen.tap(...place)]);
 
 test('after one tap the rows keep their places for the next', async () => {
   const names = ['first', 'second', 'third'];
@@ -194,6 +175,7 @@ test("a job's headers stand apart, and once cancelled it leaves the list", async
   await openAt('listed');
   await rowOf('listed').getByRole('button', { name: '1', exact: true }).click();
   await page.locator('#listing').getByRole('button', { name: 'listed' }).click();
+  await page.locator('#job').waitFor();
   assert.doesNotMatch(await textOf('#job > dl'), /forged/);
   assert.match(await textOf('#job-headers'), /stateforged/);
   page.on('dialog', (dialog) => dialog.accept());
@@ -204,7 +186,12 @@ test("a job's headers stand apart, and once cancelled it leaves the list", async
 test('a cluster whose refusals come and go is full, and its backlog is not clearing', async () => {
   const at = (second) => {
     const phase = second % 32;
-    return { refusing: phase < 4, refusal: 'Full.', room: phase * MB, types: [behind('t', 9000 - 10 * phase, { completed: 10 * second })] };
+    return {
+      refusing: phase < 4,
+      refusal: 'Full.',
+      room: phase * MB,
+      types: [behind('t', 9000 - 10 * phase, { enqueued: 10 * second, completed: 10 * second })],
+    };
   };
   for (const { clears, fills } of await forecasts(at, 0, 70)) assert.deepEqual([clears, fills], ['Not clearing', 'Full']);
 });

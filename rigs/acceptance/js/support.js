@@ -26,3 +26,25 @@ export const launch = () =>
 
 /** Earlier tests' incidents would move the page about as they come and go. */
 export const hideHistory = (page) => page.route(/v1\/history/, (route) => route.fulfill({ json: { samples: [], episodes: [] } }));
+
+/** `at` gives the statistics of each second. Resolves to a function that draws the next, `stepSeconds` later. */
+export async function scriptStats(page, at, stepSeconds = 4) {
+  const real = await call('GET', 'stats?types=true');
+  let second = 0;
+  await page.addInitScript(() => {
+    const wait = setTimeout;
+    window.setTimeout = (action, ms) => (action.name === 'refresh' ? (window.refresh = action) : wait(action, ms));
+  });
+  await page.route(/v1\/stats/, (route) => {
+    const { room = 500 * 2 ** 20, ...stats } = at(second);
+    const nodes = real.nodes.map((node) => ({ ...node, disk_room_bytes: room, ...stats.node }));
+    return route.fulfill({ json: { ...real, nodes, time_ms: 1e12 + 1000 * second, ...stats } });
+  });
+  await page.goto(base);
+  await page.locator('#nodes li').first().waitFor();
+  return async () => {
+    second += stepSeconds;
+    await page.evaluate(() => window.refresh());
+    return second;
+  };
+}

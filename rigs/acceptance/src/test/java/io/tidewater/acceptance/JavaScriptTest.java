@@ -29,6 +29,7 @@ class JavaScriptTest {
         "sqs.test.js",
         "tracing.test.js",
         "dashboard.test.js",
+        "dashboard-faults.test.js",
         "dashboard-history.test.js",
         "dashboard-truth.test.js",
         "dashboard-verdicts.test.js"

@@ -16,8 +16,9 @@ export const CAUSES = {
   slots_hung: ['Slots held by hung jobs', 'bad', "Other types' hung jobs hold its workers."],
   on_trial: ['On trial', 'warn', 'One of its jobs is overdue, and a few more are being tried.'],
   backed_off: ['Backed off', 'warn', `It completes more with fewer jobs at once. ${MEND}`],
-  order_keys: ['Behind order keys', 'second', ''],
+  order_keys: ['Behind order keys', 'warn', 'Its jobs wait for earlier ones with the same order key. Look one up to see which.'],
   none: ['Catching up', 'accent', 'Nothing holds it back.'],
 };
 
+export const isPolicy = (cause) => CAUSES[cause][2] === POLICY;
 export const causePill = (cause) => pill(...CAUSES[cause]);

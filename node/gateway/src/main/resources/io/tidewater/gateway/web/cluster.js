@@ -66,13 +66,13 @@ function judgeShards({ nodes, missing_shards, copies }) {
 }
 
 function nodeItem(node) {
-  const meter = (label, value, max) =>
-    max ? [el('label', {}, label, el('progress', { max, value }), el('span', {}, `${bytes(value)} / ${bytes(max)}`))] : [];
+  const meter = (label, value, max, className = '') =>
+    max ? [el('label', {}, label, el('progress', { max, value, className }), el('span', {}, `${bytes(value)} / ${bytes(max)}`))] : [];
   return el(
     'li',
     {},
     el('p', {}, el('b', {}, `Node ${node.id}`), el('small', { title: node.zone ?? '' }, node.address ?? ''), pill(node.state, node.tone)),
-    ...meter('Disk', node.disk_bytes, node.disk_quota_bytes),
+    ...meter('Disk', node.disk_bytes, node.disk_quota_bytes, node.disk_room_bytes === 0 ? 'bad' : isNearlyFull(node) ? 'warn' : ''),
     ...meter('Dispatch', node.dispatch_bytes, node.dispatch_limit_bytes),
   );
 }

@@ -1,5 +1,5 @@
 import { call } from './api.js';
-import { $, el, focusedKey, link, redraw, row, typeName } from './dom.js';
+import { $, el, focusedKey, link, moveFocus, offerMore, redraw, row, typeName } from './dom.js';
 import { count, dateAndTime, plural } from './format.js';
 import { redriveOne, showJob } from './job.js';
 
@@ -43,7 +43,7 @@ async function load(more = false) {
     if (ticket !== view.loads) return;
     const unchanged = !more && jobs.length > 0 && `${jobs.map(({ key }) => key)}` === `${view.jobs.map(({ key }) => key)}`;
     Object.assign(view, { cursor, jobs: more ? [...view.jobs, ...jobs] : jobs });
-    $('#more-dead').hidden = !cursor;
+    offerMore($('#more-dead'), cursor);
     // Redrawing would only drop a selection of text.
     if (!unchanged) drawJobs();
   } catch ({ message }) {
@@ -91,7 +91,7 @@ function draw(summary) {
       ),
   );
   $('#dead-shown').textContent = summary;
-  $('#more-dead').hidden = !view.cursor;
+  offerMore($('#more-dead'), view.cursor);
   $('#redrive-all').disabled = view.jobs.length === 0;
 }
 
@@ -116,7 +116,10 @@ async function openRedrive() {
   const what = (total) =>
     `${plural(total, request.salvaged ? 'salvaged dead letter' : 'dead letter')} of ${request.all ? 'every type' : `${request.type} in ${request.queue}`}`;
   let open = true;
-  dialog.onclose = () => (open = false);
+  dialog.onclose = () => {
+    open = false;
+    if ($('#redrive-all').disabled) $('#dead-note').focus({ preventScroll: true });
+  };
   close.onclick = () => dialog.close();
   progress.value = 0;
   start.disabled = true;
@@ -141,6 +144,7 @@ async function openRedrive() {
   start.disabled = false;
   start.form.onsubmit = async (event) => {
     event.preventDefault();
+    moveFocus(start, close);
     start.disabled = true;
     close.textContent = 'Stop';
     await sweep(

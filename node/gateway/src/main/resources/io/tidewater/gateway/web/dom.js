@@ -43,6 +43,19 @@ export function redraw(parent, children) {
   else redraw(held, [...twin.children]);
 }
 
+/** For a focus whose own element is about to go. */
+export function moveFocus(from, to) {
+  if (!from.contains(document.activeElement)) return;
+  if (to.tabIndex < 0) to.tabIndex = -1;
+  to.focus({ preventScroll: true });
+}
+
+/** Shows or hides a button, which follows the count of what is shown. */
+export function offerMore(button, hasMore) {
+  if (!hasMore) moveFocus(button, button.previousElementSibling);
+  button.hidden = !hasMore;
+}
+
 export const focusedKey = (parent) => [...parent.children].find((child) => child.contains(focused()))?.key;
 
 export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, text);

@@ -1,5 +1,6 @@
 // Tells the history as incidents: the types that fell behind together, and the cluster's own faults.
 import { goesOn, SAMPLE_MS } from './past.js';
+import { keyOf } from './trends.js';
 
 /** Such a type can hold up others. */
 const CULPRITS = new Set(['slow_handlers', 'hung', 'backed_off']);
@@ -45,34 +46,48 @@ function leadOf(episodes) {
     .sort((a, b) => b.max_waiting - a.max_waiting)[0];
 }
 
-/** Each has its `episodes`, and the `lead` with which it began. */
-export function typeIncidents(episodes) {
+/** What was behind well before the lead is no doing of the lead's. */
+function splitAtLead(group) {
+  const lead = leadOf(group);
+  const at = group.findIndex((each) => lead.began_at_ms - each.began_at_ms <= SAMPLE_MS);
+  return at > 0 ? [group.slice(0, at), group.slice(at)] : [group];
+}
+
+/** Jobs that fail do not wait. */
+const jobsHit = (episode, type) =>
+  Math.max(episode.max_waiting, type?.cause === 'failing' ? Math.min(type.failed, type.dead + type.delayed) : 0);
+
+/** Each has its `episodes`, the `lead` with which it began, that type's `presentCause`, and how many `jobs` it still affects. */
+export function typeIncidents(episodes, types) {
+  const present = new Map(types.map((type) => [keyOf(type), type]));
   const groups = [];
   for (const episode of episodes.map(diagnose).sort((a, b) => a.began_at_ms - b.began_at_ms)) {
     const group = groups.findLast((each) => belongs(episode, each));
     if (group) group.push(episode);
     else groups.push([episode]);
   }
-  return groups.map((group) => ({
+  return groups.flatMap(splitAtLead).map((group) => ({
     from: group[0].began_at_ms,
     to: endOf(group),
     goesOn: group.some(goesOn),
     lead: leadOf(group),
+    presentCause: (present.get(keyOf(leadOf(group))) ?? leadOf(group)).cause,
+    jobs: group.filter(goesOn).reduce((total, each) => total + jobsHit(each, present.get(keyOf(each))), 0),
     episodes: group,
   }));
 }
 
-/** Each has a `fault`, in words. */
+/** Each has a `fault`, in words, and `isOutage` if work has stopped. */
 export function clusterIncidents(samples) {
   const all = [];
   let open = new Map();
-  for (const { time_ms, refusing, silent_nodes } of samples) {
+  for (const { time_ms, refusing, partial, silent_nodes } of samples) {
     const faults = [...(refusing ? ['Enqueues refused'] : []), ...silent_nodes.map((id) => `Node ${id} not answering`)];
     const before = open;
     open = new Map(faults.map((fault) => [fault, before.get(fault) ?? { fault, from: time_ms }]));
     for (const [fault, incident] of open) {
       if (!before.has(fault)) all.push(incident);
-      Object.assign(incident, { to: time_ms, goesOn: time_ms === samples.at(-1).time_ms });
+      Object.assign(incident, { to: time_ms, isOutage: refusing || partial, goesOn: time_ms === samples.at(-1).time_ms });
     }
   }
   return all;

@@ -56,6 +56,8 @@ async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
 
 export function showJob(job, onCancelled) {
   const { id, key, state, payload, payload_base64, headers = {}, behind, result, result_base64, ...rest } = job;
+  // Its turn decides that, and no time.
+  if (state === 'blocked') delete rest.next_attempt_at_ms;
   const fields = [
     ['state', pill(state, STATE_TONES[state] ?? 'accent')],
     ...(behind ? [['waits behind', link(behind, () => lookUp(behind, job.queue))]] : []),
@@ -76,10 +78,11 @@ export function showJob(job, onCancelled) {
   else if (!job.finished_at_ms) offer('Cancel job', () => cancel(job, onCancelled));
 }
 
-export function lookUp(id, queue, { orderKey, onCancelled } = {}) {
+/** With a `key`, no later job that has the ID will do. */
+export function lookUp(id, queue, { orderKey, key, onCancelled } = {}) {
   const query = new URLSearchParams({ queue, ...(orderKey && { order_key: orderKey }) });
   call('GET', `jobs/${segment(id)}?${query}`).then(
-    (job) => showJob(job, onCancelled),
+    (job) => (key && job.key !== key ? show(`The ID ${givenId(job)} now stands for another job`) : showJob(job, onCancelled)),
     ({ message }) => show(message),
   );
 }
@@ -91,7 +94,14 @@ $('#lookup textarea').onkeydown = (event) => {
   event.target.form.requestSubmit();
 };
 
+// The field turns a carriage return into a line feed.
+let pasted = '';
+$('#lookup textarea').onpaste = ({ clipboardData }) => void (pasted = clipboardData.getData('text/plain'));
+
 $('#lookup').onsubmit = (event) => {
   event.preventDefault();
-  lookUp(event.target.job.value, event.target.queue.value, { orderKey: event.target.order_key.value });
+  const typed = event.target.job.value;
+  lookUp(pasted.replaceAll(/\r\n?/g, '\n') === typed ? pasted : typed, event.target.queue.value, {
+    orderKey: event.target.order_key.value,
+  });
 };

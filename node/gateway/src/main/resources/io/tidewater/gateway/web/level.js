@@ -50,6 +50,7 @@ export class Level {
     const marks = [1, 2, 3, 4, 5, 6, 7, 8, 9].map((tenths) => this.#crossing(from, values[from] - ((values[from] - value) * tenths) / 10));
     const gapMs = Math.max(...marks.slice(1).map((mark, i) => mark - marks[i]));
     if (now - marks.at(-1) > Math.max(TREND_MS, patienceMs, 2.5 * gapMs)) return { endsInMs: Infinity, perSecond: 0 };
+    if (now - marks.at(-1) > Math.max(TREND_MS, 2.5 * gapMs)) return {};
     if (marks.at(-1) - marks[0] < Math.min(STEP_MS, (now - times[peak]) / 3)) return {};
 
     // A line through steps is truest if it begins midway between two, though not in the rise to the peak.

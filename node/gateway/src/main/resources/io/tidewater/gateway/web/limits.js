@@ -16,10 +16,9 @@ export async function pause(name) {
 
 /** Clearing, where that is enough, lets a later pause of the whole queue cover this type too. */
 export async function resume(name) {
-  const { paused } = await call('PUT', pathOf(name), { paused: null });
-  if (paused && confirm(`All of ${name.queue} is paused. Exempt ${name.type} from that pause, and from later ones?`)) {
-    await call('PUT', pathOf(name), { paused: false });
-  }
+  const { paused } = await call('GET', pathOf({ queue: name.queue, type: '*' }));
+  if (paused && !confirm(`All of ${name.queue} is paused. Exempt ${name.type} from that pause, and from later ones?`)) return;
+  await call('PUT', pathOf(name), { paused: paused ? false : null });
 }
 
 /** Reading a shared limit takes a wider right than naming it. */

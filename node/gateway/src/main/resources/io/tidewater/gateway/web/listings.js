@@ -1,9 +1,9 @@
 // Lists in a dialog. Workers and waiting jobs are read only when asked for, as they cost the cluster work.
 import { call } from './api.js';
 import { causePill } from './causes.js';
-import { $, boldName, el, link, pill, row } from './dom.js';
+import { $, boldName, el, link, offerMore, pill, row } from './dom.js';
 import { clock, count, dateAndTime, duration, plural } from './format.js';
-import { givenId, lookUp, showJob } from './job.js';
+import { givenId, lookUp } from './job.js';
 
 const PAGE = 20;
 const dialog = $('#listing');
@@ -28,7 +28,7 @@ function open({ title, noun, path, field, query, headings, cellsOf }) {
   const more = $('#listing-more');
 
   async function load(cursor) {
-    more.hidden = true;
+    offerMore(more, false);
     try {
       const page = await call('GET', `${path}?${new URLSearchParams({ ...query, limit: PAGE, ...(cursor && { cursor }) })}`);
       if (ticket !== opened) return;
@@ -37,6 +37,7 @@ function open({ title, noun, path, field, query, headings, cellsOf }) {
       for (const item of page[field]) {
         const drop = () => {
           line.remove();
+          $('#job').addEventListener('close', () => dialog.querySelector('[autofocus]').focus(), { once: true });
           sayCount();
         };
         const line = row(undefined, ...cellsOf(item, drop));
@@ -62,8 +63,8 @@ export function showWaiting({ queue, type }, tenant) {
     query: { queue, type, ...(tenant && { tenant }) },
     headings: ['Job', 'Order key', 'Tenant', 'Priority', 'State', 'Last error', 'Attempts', 'Due'],
     cellsOf: (job, drop) => [
-      // Only a look-up says what a job waits behind.
-      link(givenId(job), () => (job.state === 'blocked' ? lookUp(job.id, job.queue, { onCancelled: drop }) : showJob(job, drop))),
+      // The list may be old by now.
+      link(givenId(job), () => lookUp(job.id, job.queue, { key: job.key, onCancelled: drop })),
       job.order_key ?? '',
       job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant)) : '',
       job.priority,

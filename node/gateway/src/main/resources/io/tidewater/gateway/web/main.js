@@ -4,7 +4,7 @@ import { showCluster, showHealth } from './cluster.js';
 import { followDead } from './dead.js';
 import { duration } from './format.js';
 import { clusterIncidents, typeIncidents } from './incidents.js';
-import { chartPoints, followPast, past, recallCauses } from './past.js';
+import { chartPoints, followPast, past } from './past.js';
 import { showSummary } from './summary.js';
 import { headlineOf, showTimeline } from './timeline.js';
 import { Trends } from './trends.js';
@@ -26,10 +26,10 @@ function showStale(reason) {
   document.body.className = 'stale';
 }
 
-function showPast(now) {
-  const incidents = [...typeIncidents(past.episodes), ...clusterIncidents(past.samples)];
+function showPast({ time_ms, types }) {
+  const incidents = [...typeIncidents(past.episodes, types), ...clusterIncidents(past.samples)];
   showCharts(chartPoints(trends.history), headlineOf(incidents)?.from);
-  if (!pressed) showTimeline(incidents, now);
+  if (!pressed) showTimeline(incidents, time_ms);
 }
 
 async function refresh() {
@@ -40,11 +40,10 @@ async function refresh() {
     tookMs = performance.getEntriesByType('resource').findLast(({ name }) => name.includes('/stats?'))?.duration ?? 0;
     performance.clearResourceTimings();
     shownAt = Date.now();
-    recallCauses(stats.types);
     trends.add(stats);
     showSummary(stats);
-    showPast(stats.time_ms);
-    followPast().then((asked) => asked && showPast(stats.time_ms));
+    showPast(stats);
+    followPast().then((asked) => asked && showPast(stats));
     showCluster(stats);
     if (!pressed) showTypes(stats.types, stats.missing_shards.length === 0);
     if (!pressed) followDead(stats);

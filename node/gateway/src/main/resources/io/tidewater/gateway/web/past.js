@@ -1,6 +1,6 @@
 // The history that the cluster keeps, which reaches back to before this page was opened.
 import { call } from './api.js';
-import { keyOf, sum } from './trends.js';
+import { sum } from './trends.js';
 
 export const SAMPLE_MS = 10_000;
 
@@ -13,6 +13,7 @@ const OWN_MS = 120_000;
 export const past = { samples: [], episodes: [], error: undefined, isLoaded: false };
 let askedAt = -Infinity;
 let loadedAt = -Infinity;
+let mayHaveGap = false;
 
 /** Asks for news if some is due, and resolves to whether it did. */
 export async function followPast() {
@@ -21,12 +22,14 @@ export async function followPast() {
   askedAt = Infinity;
   const after = now - loadedAt < RELOAD_MS ? (past.samples.at(-1)?.time_ms ?? 0) : 0;
   try {
-    const { samples, episodes } = await call('GET', `history?after_ms=${after}`);
+    const { samples, episodes, partial } = await call('GET', `history?after_ms=${after}`);
     const isReplaced = (old) => episodes.some((each) => isSameType(each, old) && each.began_at_ms <= old.last_seen_at_ms);
     past.samples = [...(after ? past.samples : []), ...samples];
     past.episodes = [...(after ? past.episodes.filter((old) => !isReplaced(old)) : []), ...episodes];
     Object.assign(past, { error: undefined, isLoaded: true });
     if (!after) loadedAt = now;
+    else if (mayHaveGap && !partial) loadedAt = -Infinity;
+    mayHaveGap = partial;
   } catch ({ message }) {
     past.error = message;
   }
@@ -54,18 +57,6 @@ const pointOf = ({ time_ms, span_ms, queues }) => ({
   failed: sum(queues, 'failed_per_s'),
   oldest: Math.max(0, ...queues.map((queue) => queue.oldest_age_ms)),
 });
-
-/** A dispatcher that restarts in an incident takes the slow run times for normal, but the history remembers. */
-export function recallCauses(types) {
-  const latest = new Map(past.episodes.map((episode) => [keyOf(episode), episode]));
-  for (const type of types.filter(({ cause }) => cause === 'workers_busy')) {
-    const episode = latest.get(keyOf(type));
-    if (!episode || !goesOn(episode)) continue;
-    const was = (cause) => episode.causes.some((each) => each.cause === cause);
-    if (was('hung') && type.running > 0 && type.mean_run_us === 0) type.cause = 'hung';
-    else if (was('slow_handlers') && type.mean_run_us >= episode.max_mean_run_us / 2) type.cause = 'slow_handlers';
-  }
-}
 
 /** A sample that lacks a shard cannot show that a type has recovered. */
 export const goesOn = (episode) => episode.last_seen_at_ms >= (past.samples.findLast(({ partial }) => !partial)?.time_ms ?? 0);

@@ -39,7 +39,7 @@ function showClearing({ clearsInMs, growthPerSecond, types, atQuota }, behind) {
   const pace = `${growthPerSecond < 0 ? 'shrinking' : 'growing'} by ${count(Math.abs(growthPerSecond))} jobs a second`;
   if (stuck.length > 0) figure('#clears', 'Not clearing', `${stuck[0].type} · ${plural(stuck.length, 'type')} stuck`, 'warn');
   else if (behind.length === 0) figure('#clears', 'Clear', 'there is no backlog', 'good');
-  else if (atQuota) figure('#clears', 'Not clearing', 'senders are waiting for room', 'warn');
+  else if (atQuota) figure('#clears', 'Not clearing', 'new jobs are refused until there is room', 'warn');
   else if (clearsInMs === undefined) figure('#clears', '–', 'measuring');
   else if (clearsInMs < Infinity) figure('#clears', duration(clearsInMs), pace);
   else figure('#clears', 'Not clearing', growthPerSecond > 0 ? pace : 'holding steady', 'warn');

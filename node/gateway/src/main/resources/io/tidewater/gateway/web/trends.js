@@ -67,12 +67,15 @@ export class Trends {
     const jobBytes = sum(stats.types, 'bytes');
     for (const node of stats.nodes.filter(storesJobs)) {
       const room = node.disk_room_bytes;
+      // A fall that has reached the quota says nothing of what follows.
+      if (room === 0 || (stats.refusing && !stats.queue_quotas_only)) earlier.delete(node.id);
       // Jobs that have piled up may have come in bursts, of which the next is yet to come.
       const patienceMs = jobBytes > room / 100 ? PATIENCE_MS : 0;
       node.fillsInMs = outlookOf(node.id, room, { patienceMs, doubtMax: room / 10 }).endsInMs;
     }
     if (stats.refusing && !stats.queue_quotas_only) this.#refusedAt = stats.time_ms;
-    stats.atQuota = stats.time_ms - this.#refusedAt < REFUSAL_MS && stats.nodes.some(isNearlyFull);
+    const hasSenders = stats.refusing || stats.types.some((type) => stats.time_ms - type.enqueuedAt < TREND_MS);
+    stats.atQuota = hasSenders && stats.time_ms - this.#refusedAt < REFUSAL_MS && stats.nodes.some(isNearlyFull);
 
     const behind = stats.types.filter(isBehind);
     const busy = new Set(stats.types.filter((type) => type.running > 0 || type.completes).map(({ queue }) => queue));
@@ -107,12 +110,13 @@ function followCounters(type, before, time, spanMs) {
   for (const [rate, field] of Object.entries({ inRate: 'enqueued', outRate: 'completed', failRate: 'failed' })) {
     type[rate] = spanMs ? (1000 * gain(field)) / spanMs : before?.[rate];
   }
+  type.enqueuedAt = gain('enqueued') ? time : before?.enqueuedAt;
   type.completedAt = gain('completed') ? time : before?.completedAt;
   type.failedAt = gain('failed') ? time : before?.failedAt;
   type.completes = time - type.completedAt < TREND_MS;
   type.onlyFails = !type.completes && (type.cause === 'failing' || time - type.failedAt < TREND_MS);
   type.stuck = type.onlyFails && type.waiting + type.delayed > 0;
   // The cluster says so too, but only after many failures.
-  type.dies = type.dead > 0 && !type.completes && (before?.dies || (gain('failed') > 0 && gain('dead') > 0));
-  if (type.dies && type.cause === 'none') type.cause = 'failing';
+  type.fails = type.dead + type.delayed > 0 && !type.completes && (before?.fails || gain('failed') > 0);
+  if (type.fails && type.cause === 'none') type.cause = 'failing';
 }

@@ -1,6 +1,6 @@
 import { CAUSES, causePill } from './causes.js';
 import { showDeadOf } from './dead.js';
-import { $, el, focusedKey, link, pill, redraw, row, typeName } from './dom.js';
+import { $, el, focusedKey, link, offerMore, pill, redraw, row, typeName } from './dom.js';
 import { count, duration, plural } from './format.js';
 import { editLimits, pause, resume } from './limits.js';
 import { showWaiting, showWorkers } from './listings.js';
@@ -54,6 +54,8 @@ function draw(holdsStill) {
   // Waits of under a second would only shuffle the rows.
   const rank = (type) => (view.sort === 'oldest_age_ms' && !isBehind(type) ? 0 : (type[view.sort] ?? 0));
   shown.sort(view.sort === 'type' ? (a, b) => (a.type < b.type ? -1 : 1) : (a, b) => rank(b) - rank(a) || b.enqueued - a.enqueued);
+  const isExact = ({ queue, type }) => [type, `${queue}/${type}`].some((name) => words.includes(name.toLowerCase()));
+  if (words.some(Boolean)) shown.sort((a, b) => isExact(b) - isExact(a));
 
   redraw(
     $('#causes'),
@@ -75,7 +77,7 @@ function draw(holdsStill) {
   redraw($('#types tbody'), view.listed.map(rowOf));
   const note = holdsStill ? ' · the order is held while you use the table' : '';
   $('#types-shown').textContent = `${view.listed.length} of ${plural(Math.max(view.listed.length, shown.length), 'type')}${note}`;
-  $('#more-types').hidden = shown.length <= view.rows;
+  offerMore($('#more-types'), shown.length > view.rows);
 }
 
 /** Figures that are old, or lack a shard, cannot show that a type is doing well. */

@@ -1,0 +1,24 @@
+# The dashboard misled a new user in a dozen ways
+
+Fixed, but for the last two. **Found by** an independent, model-run test of the page in Chromium.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| "No workers" beside running jobs, after restarts | A poller that runs an earlier dispatcher's job sends no poll | The leases that shards report count as busy workers |
+| A Resume that was called off deleted the type's own pause | It wrote first, and asked after | It reads the queue's pause first |
+| One type's name with another's start time | An incident took its time from its first type, and its name from its culprit | What was behind well before the culprit is an incident of its own |
+| A steady backlog read "Slow handlers" | Every type that was held back in an overload was called slow | Only one whose runs have grown is |
+| A stray or paused job had the headline in an outage | Only waiting jobs counted, and the cluster's faults not at all | Outages come first, and failed jobs count |
+| "Keeping up" while ten jobs awaited retries | Only dead letters, or 20 failures in a row, counted | Delayed jobs do too, while none completes |
+| "Keeping up" while three jobs hung | A type with nothing waiting had no cause | It is hung ten seconds after its jobs are overdue |
+| "Disk fills in 39 s", and senders said to wait, during a drain | The fall to the quota stayed in the forecast | It is forgotten there, and senders must have been seen |
+| "Start one" after a worker had started | The advice was for the first cause | It is for the present one |
+| A click after a scroll did nothing | Only a move counted as aiming | A scroll does too, and an ignored click says so |
+| A finished job read "waiting" | The list's copy was shown | A click looks it up |
+| A blocked job's next attempt lay in the past | That is only when it fell due | It is not shown |
+| A pasted carriage return was lost; an exact match was not first; the focus was lost; a full disk's meter kept its colour | | Each is mended |
+
+**Open.** A type with a rate limit read "Workers busy" for seconds at a time beside a slow type, while nodes restarted. That was not reproduced. By reading it then has a permit and waits for a slot, so the cause is true.
+A type named `search.*` cannot be paused by itself. That was not attempted.
+
+**Tests.** `dashboard-faults.test.js`, whose 15 cases all fail on 0.3.0, and new cases in `CauseTest`, `CauseAfterRestartTest` and `TypeSummaryTest`. Only Chromium was used. The focus after a cancel or a full redrive has no test.
