@@ -41,14 +41,18 @@ final class EndWait {
   }
 
   void start(@Nullable String queue, @Nullable JobKey only) {
-    then(lookups.lookUp(queue, id, true, only), this::found);
+    // A slow read that began during the wait may be from before the job's end.
+    boolean isLast = millisLeft() <= 0;
+    then(lookups.lookUp(queue, id, true, only), job -> found(job, isLast));
   }
 
-  private void found(Optional<JobView> job) {
-    if (job.isPresent() && isUnfinished(job.get()) && millisLeft() > 0) {
+  private void found(Optional<JobView> job, boolean isLast) {
+    if (isLast || job.isEmpty() || !isUnfinished(job.get())) {
+      result.complete(job);
+    } else if (millisLeft() > 0) {
       await(job.get().job().queue(), job.get().key());
     } else {
-      result.complete(job);
+      start(job.get().job().queue(), job.get().key());
     }
   }
 
@@ -60,7 +64,7 @@ final class EndWait {
             await(queue, key);
           } else {
             // By its key, so that no other job with its ID is taken for it.
-            then(lookups.lookUp(queue, id, true, key), this::found);
+            start(queue, key);
           }
         });
   }
