@@ -1,5 +1,7 @@
 package io.tidewater.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Reporter;
 import io.tidewater.protocol.EnqueueResult;
@@ -86,6 +88,10 @@ final class ShardUser {
   }
 
   void report(Outcome outcome) {
+    assertThat(verdictOn(outcome)).isEqualTo(Outcome.Status.OK);
+  }
+
+  Outcome.Status verdictOn(Outcome outcome) {
     List<Outcome.Status> verdicts = new ArrayList<>();
     cluster
         .host(1)
@@ -93,8 +99,9 @@ final class ShardUser {
             Objects.requireNonNull(node.leader)
                 .settlement()
                 .settle(outcome, Reporter.dispatcher(_ -> true), verdicts::add));
-    cluster.world.await("an ok", () -> verdicts.contains(Outcome.Status.OK), 5_000);
+    cluster.world.await("a verdict", () -> !verdicts.isEmpty(), 5_000);
     cluster.world.runFor(5);
+    return verdicts.getFirst();
   }
 
   void run(String id, Outcome.Action action) {

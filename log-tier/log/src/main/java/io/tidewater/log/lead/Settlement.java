@@ -6,6 +6,7 @@ import io.tidewater.log.life.Decision;
 import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
+import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.Run;
@@ -268,6 +269,10 @@ public final class Settlement {
       return LimitGate.Verdict.PASS;
     }
     if (job.isInLine() && !job.isLeased()) {
+      // It starts only once its lease is on record, so it can still be kept from starting late.
+      if (transitions.decide(job, new TimeUp()).change() instanceof Become(JobState.Dead _)) {
+        return LimitGate.Verdict.REFUSE;
+      }
       LimitGate.Verdict turn = turns.check(job, () -> waiting.add(next));
       if (turn != LimitGate.Verdict.PASS) {
         return turn;
