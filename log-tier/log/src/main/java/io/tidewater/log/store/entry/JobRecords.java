@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.wire.Checksums;
@@ -86,7 +87,12 @@ public final class JobRecords {
 
   /** Of the job's record, with a seal. */
   public static int lengthOf(Job job) {
-    return JOB_AT + (job.standing() == null ? 1 : 2) * Long.BYTES + JOB.encode(job).length;
+    // A sequence follows the clock in microseconds, and an ordered job gets one as it is added.
+    Job stored =
+        job.sequence() == null && OrderedId.isOne(job.id())
+            ? job.withSequence(1_000 * job.enqueuedAtMillis())
+            : job;
+    return JOB_AT + (job.standing() == null ? 1 : 2) * Long.BYTES + JOB.encode(stored).length;
   }
 
   public static int lengthAt(byte[] bytes, int offset) {
