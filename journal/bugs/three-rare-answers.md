@@ -4,13 +4,13 @@
 
 ## A completed job's record has no result
 
-Open. Seed 507482921478.
+Fixed. Seed 507482921478.
 
 **Cause.** `keep_finished_ms` was being set. The dispatcher did not have it yet and dropped the result, and the shard had it and kept the record.
 
-**Options.** A dispatcher could pass on every result. That is one line and passes the test, but results that nobody keeps would then take its memory and cross the network. Or the shard could keep no record where the dispatcher knew of no policy. That was not tried, as it trades a missing result for a missing record.
+**Fix.** A dispatcher passes on every result, and the shard alone decides. Results that nobody keeps now take its memory and cross the network. The other way, to keep no record where the dispatcher knew of no policy, trades a missing result for a missing record.
 
-**Test.** `ResultsTest` pauses a dispatcher with a completion ahead of the policy in its queue, and is expected to fail.
+**Test.** `ResultsTest` pauses a dispatcher with a completion ahead of the policy in its queue.
 
 ## A running job was shown as `delayed`
 

@@ -449,9 +449,12 @@ public final class Leases {
       PendingReport report = extend(lease, endOf(lease, outcome, now));
       return repeat ? payForRepeat(report) : report;
     }
+    // The shard decides whether to keep it, and may have a newer policy.
+    byte[] result = outcome.action() == Action.COMPLETE ? outcome.result() : null;
     boolean isKept =
-        outcome.action() == Action.COMPLETE && lease.type().policy().keepFinishedMillis() > 0;
-    byte[] result = isKept ? outcome.result() : null;
+        result != null
+            || (outcome.action() == Action.COMPLETE
+                && lease.type().policy().keepFinishedMillis() > 0);
     if (result != null && !payForResult(lease.session(), result.length)) {
       lease.markSentToShard();
       return null;

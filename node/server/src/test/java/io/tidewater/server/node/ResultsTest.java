@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultsTest {
   private static final int SLOTS = 600;
@@ -69,7 +68,6 @@ class ResultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "three-rare-answers", withExceptions = AssertionError.class)
   void aCompletionThatReachesItsDispatcherBeforeThePolicyLeavesItsResultOrNoRecord() {
     SmallCluster cluster = new SmallCluster(1);
     cluster.world.runFor(3_000);
