@@ -43,6 +43,18 @@ The first two purges of a new cluster took 0.3 to 0.5 s each. While one shard ha
 - The first version left out jobs whose times were far ahead, as after a clock was put right or a restore. No bound could cover them, though a dry run counted them. They now count as of when their leader came by them.
 - The Java client keeps the bound in its cursor, and at first did so as an advisory extension. `HeldFormatTest` objected, which looked like a false alarm. But 18101d19 skips those only in messages, and refused a redrive's cursor in a real mixed cluster. Cursors over HTTP now hold no bound.
 
-## Limits
+## A bound is also a place
 
-A restored or salvaged job keeps its times, so a late copy can take it. If the whole cluster's time goes back by over a second, new jobs can fall within an earlier bound.
+A restored or salvaged job keeps its times, so [a late copy took it](bugs/late-purge-deletes-restored-jobs.md). And if the cluster's time went back by over a second, new jobs fell within an earlier bound. Only the last of these options was built.
+
+| Option | Why not |
+|---|---|
+| Give restored jobs new times | Merges, expiry and due order go by the old ones |
+| Log one job number with the latest bound | Every later purge of "older than a day" would miss the restored jobs |
+| Log a job number with each bound | A job dies under its old number, so a late deletion would still take it after a clock went back |
+| **Log a `Reach` for each request** | Chosen |
+
+A `Reach` is named by a hash of the request, and holds the numbers that it may still touch. The upper end is the shard's next number when the cluster gave the bound, or when the request first came if the bound is the caller's own.
+The lower end follows a removal's steps, so each job is passed once, and the copy of a removal that has succeeded touches nothing at all. An SQS purge is named by its SDK's call, so its copy is now known for longer than five minutes.
+
+A shard keeps its last 2,048, which is at least 1,024 requests. An older request goes by times alone.

@@ -11,4 +11,13 @@ The nodes get the same bytes at the same times in both. The job must stay in the
 
 **The limit that stays.** By the same argument, a late copy looks new if it is a cancel with no key, a redrive with no `to_ms`, a `retry-now`, an edit, a shortening of a lease, a `run_again` with no `Tidewater-Sender`, or a `PurgeQueue` with no SDK's headers.
 
-**Tests.** `AbandonedRequestsTest.aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob`, `BoundTest` and `HttpRemovalsTest`.
+A second look closed one case: an SDK's `PurgeQueue` that is over five minutes late. For the others these were weighed, and none was built:
+
+| Idea | Why not |
+|---|---|
+| Refuse a bare cancel or `run_again`, and supply the key | Programs that follow the manual would stop working |
+| Refuse one only if its ID was cancelled or replaced a short while ago | Cancel, enqueue, cancel is ordinary use, and so is a second edit |
+| Redirect a bare cancel to its keyed URL, which a dead caller would not follow | curl and many libraries do not follow it either, so their cancels would do nothing |
+| Go by a signed request's date | It has whole seconds, from a clock that may be 15 minutes off |
+
+**Tests.** `AbandonedRequestsTest.aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob`, `BoundTest` and `HttpRemovalsTest`. `AbandonedRequestsTest.soDoesALateCopyOfOneThatNamesNone` is expected to fail.

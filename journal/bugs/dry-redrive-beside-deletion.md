@@ -6,6 +6,8 @@
 
 **Cause.** A dry run leaves no sign of what it has counted, so it counts a letter if no earlier one has its ID. After the deletion that is true of the second too.
 
-**Open.** A fix would have to carry the counted IDs in the cursor. The model allows this count beside another bulk call, but not beside `keep_dead_ms`, so long runs still report that.
+**Fix.** From cluster format 6 the cursor carries the counted IDs that have records further on. The model no longer allows a higher count.
 
-**Test.** `BulkCountsTest.aDryRedriveCountsAnIdOnceThoughItsFirstLetterIsDeletedMeanwhile`, which is expected to fail.
+**Cost.** Each such ID lengthens a dry run's cursor. It carries 1,024 at most, and any others are counted as before.
+
+**Test.** `BulkCountsTest.aDryRedriveCountsAnIdOnceThoughItsFirstLetterIsDeletedMeanwhile`.

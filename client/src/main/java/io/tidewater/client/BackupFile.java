@@ -68,7 +68,8 @@ final class BackupFile {
       @Extension(204) @Nullable Long expiresFromMillis,
       @Extension(263) @Nullable Boolean snoozed,
       @Extension(423) JobView.@Nullable Cause cause,
-      @Extension(859) JobView.@Nullable End end) {
+      @Extension(859) JobView.@Nullable End end,
+      @Extension(value = 1306, advisory = true) JobView.@Nullable Sequel sequel) {
     static Kept of(JobView view) {
       return new Kept(
           view.job(),
@@ -80,7 +81,8 @@ final class BackupFile {
           view.expiresFromMillis(),
           view.snoozed(),
           view.cause(),
-          view.end());
+          view.end(),
+          view.sequel());
     }
 
     JobView toView() {
@@ -99,7 +101,8 @@ final class BackupFile {
           snoozed,
           cause,
           null,
-          end);
+          end,
+          sequel);
     }
   }
 

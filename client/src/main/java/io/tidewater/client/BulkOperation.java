@@ -28,6 +28,7 @@ public final class BulkOperation {
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final AtomicBoolean started = new AtomicBoolean();
   private final AtomicLong count = new AtomicLong();
+  private final AtomicLong skipped = new AtomicLong();
   private @Nullable Instant bound;
   private boolean dryRun;
   private double ratePerSecond = Double.POSITIVE_INFINITY;
@@ -114,6 +115,14 @@ public final class BulkOperation {
     return count.get();
   }
 
+  /**
+   * The dead letters that a redrive has left so far, as their IDs are in use or their payloads were
+   * replaced.
+   */
+  public long skipped() {
+    return skipped.get();
+  }
+
   private void step(Sweep sweep) {
     resting = false;
     if (result.isDone()) {
@@ -127,6 +136,7 @@ public final class BulkOperation {
         .sweep(sweep, limit, cursor)
         .thenAccept(page -> {
           cursor = page.cursor();
+          skipped.addAndGet(page.skipped());
           progress.accept(count.addAndGet(page.count()));
           if (cursor == null || stopping) {
             result.complete(count());

@@ -116,6 +116,7 @@ final class Sweeps {
     private final List<JobKey> keys;
     private final List<JobView> jobs = new ArrayList<>();
     private int count;
+    private int skipped;
     private long bytes;
     private int requests;
 
@@ -206,6 +207,7 @@ final class Sweeps {
         return from(left);
       }
       count += page.count();
+      skipped += Objects.requireNonNullElse(page.skipped(), 0);
       jobs.addAll(page.jobs());
       bytes += pageBytes;
       if (page.cursor().length > 0) {
@@ -220,7 +222,7 @@ final class Sweeps {
     }
 
     private CompletableFuture<JobPage> page(@Nullable String cursor) {
-      return CompletableFuture.completedFuture(new JobPage(count, jobs, cursor));
+      return CompletableFuture.completedFuture(new JobPage(count, jobs, cursor, skipped));
     }
   }
 }

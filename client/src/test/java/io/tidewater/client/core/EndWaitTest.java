@@ -20,7 +20,8 @@ final class EndWaitTest {
     assertThat(result).isNotDone();
     answerAfter(0, JobView.State.LEASED);
 
-    assertThat(result).isCompletedWithValueMatching(job -> job.orElseThrow().state() == JobView.State.LEASED);
+    assertThat(result)
+        .isCompletedWithValueMatching(job -> job.orElseThrow().state() == JobView.State.LEASED);
   }
 
   private void answerAfter(long millis, JobView.State state) {

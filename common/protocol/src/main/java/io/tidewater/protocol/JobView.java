@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param behind set if other jobs of its order key come first. In a look-up it is the ID of the
  *     first of them, and elsewhere empty
  * @param end set if it has finished. Its payload and headers are then gone
+ * @param sequel only for a restore: what has followed a dead letter, if anything has
  */
 public record JobView(
     JobKey key,
@@ -30,7 +31,8 @@ public record JobView(
     @Extension(value = 262, advisory = true) @Nullable Boolean snoozed,
     @Extension(value = 422, advisory = true) @Nullable Cause cause,
     @Extension(value = 707, advisory = true) @Nullable String behind,
-    @Extension(853) @Nullable End end) {
+    @Extension(853) @Nullable End end,
+    @Extension(value = 1300, advisory = true) @Nullable Sequel sequel) {
   /**
    * What is known of a finished job's end, besides its time.
    *
@@ -43,11 +45,11 @@ public record JobView(
   public static JobView finished(
       JobKey key, Job job, State state, int attempts, long atMillis, String lastError, End end) {
     return new JobView(
-        key, job, state, attempts, atMillis, lastError, null, null, null, null, null, end);
+        key, job, state, attempts, atMillis, lastError, null, null, null, null, null, end, null);
   }
 
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
-    this(key, job, state, attempts, atMillis, lastError, null, null, null, null, null, null);
+    this(key, job, state, attempts, atMillis, lastError, null, null, null, null, null, null, null);
   }
 
   public JobView(
@@ -70,6 +72,7 @@ public record JobView(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -86,7 +89,8 @@ public record JobView(
         snoozed,
         cause,
         behind,
-        end);
+        end,
+        sequel);
   }
 
   public JobView withState(State shown) {
@@ -102,7 +106,8 @@ public record JobView(
         snoozed,
         cause,
         behind,
-        end);
+        end,
+        sequel);
   }
 
   public JobView withLastError(String error) {
@@ -118,7 +123,8 @@ public record JobView(
         snoozed,
         cause,
         behind,
-        end);
+        end,
+        sequel);
   }
 
   public JobView withCause(Cause why) {
@@ -134,7 +140,8 @@ public record JobView(
         snoozed,
         why,
         behind,
-        end);
+        end,
+        sequel);
   }
 
   public JobView blockedBehind(String id) {
@@ -150,12 +157,21 @@ public record JobView(
         snoozed,
         cause,
         id,
-        end);
+        end,
+        sequel);
   }
 
   /** Whether it waits for its turn among the jobs of its order key, whatever its state says. */
   public boolean isBlocked() {
     return behind != null;
+  }
+
+  /** How a dead letter's ID has passed on. From cluster format 6. */
+  public enum Sequel {
+    /** The letter no longer holds the ID. */
+    ANOTHER_JOB,
+    /** By {@code run_again}, so the letter's payload never starts again either. */
+    REPLACEMENT
   }
 
   /** Why a job became a dead letter. */

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkCountsTest {
   private final ShardUser user = new ShardUser();
@@ -90,7 +89,6 @@ class BulkCountsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "dry-redrive-beside-deletion", withExceptions = AssertionError.class)
   void aDryRedriveCountsAnIdOnceThoughItsFirstLetterIsDeletedMeanwhile() {
     for (int i = 0; i < 2; i++) {
       user.enqueue("doc", "x");

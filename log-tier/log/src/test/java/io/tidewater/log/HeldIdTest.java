@@ -58,6 +58,36 @@ class HeldIdTest {
     assertThat(user.sweep(Operation.EXPORT, ALL)).as("with stand-ins").hasSize(2);
   }
 
+  @ParameterizedTest(name = "by a purge: {0}")
+  @ValueSource(booleans = {true, false})
+  void aFreedIdStaysFreeWhenThePolicyIsRaisedAndAfterARestore(boolean purges) {
+    leaveDeadLetter(0);
+    user.enqueue("doc", "cancelled");
+    if (purges) {
+      user.sweep(Operation.PURGE, ALL);
+    } else {
+      user.cluster.cancel("doc");
+    }
+    ShardUser restored = new ShardUser();
+    restored.restore(user.sweep(Operation.EXPORT, ALL));
+
+    for (ShardUser each : List.of(user, restored)) {
+      each.cluster.rememberRareIdsFor(HOUR);
+      assertThat(each.enqueue("doc", "third")).isEqualTo(EnqueueResult.Status.SAVED);
+    }
+  }
+
+  @Test
+  void andWhenItsNextJobHasFinished() {
+    leaveDeadLetter(HOUR);
+    user.edit("doc", "cancelled", 0);
+    user.cluster.cancel("doc");
+    user.cluster.enqueue(new NewJob("doc", "q", "other", 0, 0, Map.of(), new byte[0]));
+    user.run("doc", Action.COMPLETE);
+
+    assertThat(user.enqueue("doc", "fourth")).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
   @Test
   void theIdOfADeletedDeadLetterIsRememberedForAsLong() {
     leaveDeadLetter(5_000);

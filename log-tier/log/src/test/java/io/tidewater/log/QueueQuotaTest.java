@@ -9,6 +9,8 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Records;
 import io.tidewater.protocol.TypeName;
@@ -107,6 +109,36 @@ class QueueQuotaTest {
         .limit(15)
         .forEach(id ->
             assertThat(cluster.enqueue(jobOf(id, 1_000, 0))).isEqualTo(EnqueueResult.Status.SAVED));
+  }
+
+  @Test
+  void orderedJobsPassItByAJobAtMost() {
+    limitTo(20_000);
+
+    long saved =
+        savedOf(
+            IntStream.range(100, 600)
+                .mapToObj(i -> jobOf(new OrderedId("key", "job" + i).toString(), 0, 0))
+                .toList());
+
+    cluster.world.runFor(3_000);
+    long bytes = Objects.requireNonNull(cluster.host(1).program().leader).store().ownedBytes();
+    assertThat(bytes).isBetween(20_000L, 20_000 + bytes / saved);
+  }
+
+  @ParameterizedTest(name = "behind {0} other jobs")
+  @ValueSource(ints = {0, 500})
+  void replacedPayloadsDoNotFillAQueuesQuota(int others) {
+    limitTo(20_000);
+    IntStream.range(0, 5).forEach(i -> cluster.enqueue(jobOf("edited" + i, 2_500, 0)));
+    IntStream.range(0, others).forEach(i -> cluster.enqueueIn("other", "push" + i));
+    IntStream.range(0, 5)
+        .forEach(i -> cluster.enqueue(jobOf("edited" + i, 1_000, 0).withOptions(0, true)));
+    new ShardUser(cluster).run("edited0", Outcome.Action.FAIL_PERMANENTLY);
+    cluster.world.runFor(3_000);
+    cluster.lead(2);
+
+    assertThat(savedOf(batchOf(100, 1_000, 0))).isBetween(13L, 15L);
   }
 
   private void limitTo(long bytes) {

@@ -68,17 +68,27 @@ abstract class BulkCommand extends ClientCommand {
     } finally {
       boolean whole = ended && !stopped.get();
       output.print(
-          json ->
-              json.writeNumberProperty(verb, bulk.count())
-                  .writeBooleanProperty("dry_run", dryRun)
-                  .writeBooleanProperty("finished", whole),
+          json -> {
+            json.writeNumberProperty(verb, bulk.count())
+                .writeBooleanProperty("dry_run", dryRun)
+                .writeBooleanProperty("finished", whole);
+            if (bulk.skipped() > 0) {
+              json.writeNumberProperty("skipped", bulk.skipped());
+            }
+          },
           String.format(
               Locale.ROOT,
-              "%,d %s%s%s",
+              "%,d %s%s%s%s",
               bulk.count(),
               dryRun ? "would be " : "",
               verb,
-              whole ? "" : " before it stopped"));
+              whole ? "" : " before it stopped",
+              bulk.skipped() == 0
+                  ? ""
+                  : String.format(
+                      Locale.ROOT,
+                      "; %,d skipped, as the ID is in use or the payload was replaced",
+                      bulk.skipped())));
       reported.complete(null);
     }
     return true;

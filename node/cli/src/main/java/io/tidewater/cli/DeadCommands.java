@@ -25,7 +25,7 @@ final class DeadCommands {
   @Command(
       name = "redrive",
       header = "Run dead letters again, from attempt 1.",
-      description = "One whose ID is in use stays dead.")
+      description = "One whose ID is in use, or whose payload was replaced, stays dead.")
   static final class Redrive extends BulkCommand {
     Redrive() {
       super(Operation.REDRIVE, "redriven");

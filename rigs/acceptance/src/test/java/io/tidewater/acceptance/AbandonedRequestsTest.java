@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A change whose caller may have given up, and made it elsewhere, undoes nothing that followed. */
@@ -281,6 +282,21 @@ class AbandonedRequestsTest {
     api.send("DELETE", byKey, "").error(404);
     assertThat(api.send("DELETE", "/v1/jobs/" + id + "?key=", "").error(400)).contains("key");
     api.send("DELETE", "/v1/jobs/" + id, "").ok();
+  }
+
+  @Test
+  @ExpectedToFail(value = "delayed-http-copy-looks-new", withExceptions = AssertionError.class)
+  void soDoesALateCopyOfOneThatNamesNone(LocalCluster cluster) {
+    Api api = new Api(cluster);
+    String id = UUID.randomUUID().toString();
+    String job = "{'jobs':[{'id':%s,'queue':%s,'type':'t'}]}";
+    api.post("/v1/jobs", job, id, id).ok();
+    api.send("DELETE", "/v1/jobs/" + id, "").ok();
+    api.post("/v1/jobs", job, id, id).ok();
+
+    api.send("DELETE", "/v1/jobs/" + id, "");
+
+    assertThat(api.get("/v1/jobs/" + id).status()).isEqualTo(200);
   }
 
   private static int countOf(Api.Reply reply) {

@@ -2,8 +2,10 @@ package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard's leader answers, always after a majority has confirmed it. */
 public sealed interface ShardReply extends Reply {
@@ -15,9 +17,20 @@ public sealed interface ShardReply extends Reply {
    *
    * @param jobs left empty by sweeps that do not list
    * @param cursor empty once the shard has no more
+   * @param skipped how many selected dead letters a redrive has left, if any
    */
   @Tag(21)
-  record Page(long requestId, int count, List<JobView> jobs, byte[] cursor) implements ShardReply {}
+  record Page(
+      long requestId,
+      int count,
+      List<JobView> jobs,
+      byte[] cursor,
+      @Extension(value = 1305, advisory = true) @Nullable Integer skipped)
+      implements ShardReply {
+    public Page(long requestId, int count, List<JobView> jobs, byte[] cursor) {
+      this(requestId, count, jobs, cursor, null);
+    }
+  }
 
   /** Every job that was enqueued or died before the request has an earlier time. */
   @Tag(471)

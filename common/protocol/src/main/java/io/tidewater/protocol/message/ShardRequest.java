@@ -184,9 +184,21 @@ public sealed interface ShardRequest extends Request {
    * to end at. Answered by {@link ShardReply.Bound}. From cluster format 5.
    *
    * @param lastHash as in a sweep
+   * @param takenMillis in a second round, the latest of the shards' answers, which each is to tie
+   *     to a place in its log. From cluster format 6
    */
   @Tag(470)
-  record GetBound(long requestId, int shard, String queue, long lastHash) implements ShardRequest {}
+  record GetBound(
+      long requestId,
+      int shard,
+      String queue,
+      long lastHash,
+      @Extension(value = 1303, advisory = true) @Nullable Long takenMillis)
+      implements ShardRequest {
+    public GetBound(long requestId, int shard, String queue, long lastHash) {
+      this(requestId, shard, queue, lastHash, null);
+    }
+  }
 
   /**
    * Completes a leased job, and in the same log entry adds one with its type and payload to a

@@ -12,6 +12,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Tenants;
@@ -220,6 +221,7 @@ final class Admission {
       transitions.apply(replaced, new Replace(stored, proposals.nextSequence()));
     }
     if (job.runsAgain()) {
+      idHolders.followLetters(sameId, Sequel.REPLACEMENT);
       answerAfterDrops(next);
     }
     sqsRetries.saved(request.originOf(i));
@@ -266,6 +268,7 @@ final class Admission {
 
   private void add(Job job, List<JobRef> sameId) {
     proposals.add(job);
+    idHolders.followLetters(sameId, Sequel.ANOTHER_JOB);
     idHolders.forgetStandIns(sameId);
     counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
   }

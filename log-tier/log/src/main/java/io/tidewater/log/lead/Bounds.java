@@ -10,10 +10,14 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the time at which a bulk change ends divide this shard's jobs. Those that came before a
- * bound was asked for have earlier times, and none that comes after a step has one.
+ * bound was asked for have earlier times, and none that comes after a step has one. Restored jobs
+ * and clocks that go back break that rule, so a {@link Note.Reach} also ties each bound to a place
+ * in the log.
  */
 final class Bounds {
   /** A bound excludes its own millisecond, and a new payload may be given the next. */
@@ -22,7 +26,7 @@ final class Bounds {
   private record Waiting(long untilMillis, Runnable action) {}
 
   private final Proposals proposals;
-
+  private final Reaches reaches;
   private final ShardClock clock;
   private final Background background;
   private final PriorityQueue<Waiting> waiting =
@@ -31,7 +35,7 @@ final class Bounds {
 
   Bounds(Proposals proposals, ShardClock clock, Background background) {
     this.proposals = proposals;
-
+    reaches = new Reaches(proposals);
     this.clock = clock;
     this.background = background;
   }
@@ -48,31 +52,84 @@ final class Bounds {
       call.redirect();
       return;
     }
+    Long taken = request.takenMillis();
+    if (taken != null) {
+      tie(call, request.queue(), taken);
+      return;
+    }
     long predecessorAheadMillis =
         Math.max(0, ShardClock.SKEW_MILLIS_MAX - (clock.monotonicMillis() - openedAtMillis));
-    long bound = clock.wallMillis() + predecessorAheadMillis + MARGIN_MILLIS;
+    long bound =
+        firstUnused(request.queue(), clock.wallMillis() + predecessorAheadMillis + MARGIN_MILLIS);
     proposals.afterCommit(
         () -> at(bound, () -> call.reply(new ShardReply.Bound(call.id(), bound))));
   }
 
-  /** A sweep that names no end, or one that is far ahead, does not wait. */
-  void whenPassed(ShardRequest.Sweep sweep, Runnable step) {
+  /** A clock that has gone back comes to the same times again. */
+  private long firstUnused(String queue, long fromMillis) {
+    long bound = fromMillis;
+    while (reaches.of(Reaches.nameOf(queue, bound)) != null) {
+      bound++;
+    }
+    return bound;
+  }
+
+  private void tie(Call call, String queue, long bound) {
+    Runnable reply = () -> call.reply(new ShardReply.Bound(call.id(), bound));
+    if (isFarAhead(bound)) {
+      reply.run();
+    } else {
+      at(
+          bound,
+          () -> {
+            reaches.begin(Reaches.nameOf(queue, bound), queue, bound);
+            proposals.afterCommit(reply);
+          });
+    }
+  }
+
+  /** A sweep that names no end, or one that is far ahead, does not wait and has no reach. */
+  void whenPassed(ShardRequest.Sweep sweep, Consumer<Note.@Nullable Reach> step) {
     long bound = sweep.selection().toMillis();
-    if (sweep.dryRun()
-        || sweep.operation().lists()
-        || bound > clock.wallMillis() + Limits.BOUND_AHEAD_MILLIS_MAX) {
-      step.run();
+    String queue = sweep.selection().queue();
+    long name = Reaches.nameOf(sweep);
+    Note.Reach known = reaches.of(name);
+    if (known != null || sweep.dryRun() || sweep.operation().lists()) {
+      step.accept(known);
       return;
     }
-    at(
-        bound,
+    Runnable begin =
         () -> {
-          long logged = proposals.notes().passedMillis();
-          if (logged < bound || logged > clock.wallMillis()) {
-            proposals.note(new Note.TimePassed(bound));
+          if (sweep.selection().keys().isEmpty()) {
+            reaches.begin(name, queue, bound);
           }
-          step.run();
-        });
+          // A step sees only what is applied, and passes each job once.
+          proposals.afterCommit(() -> step.accept(reaches.of(name)));
+        };
+    if (reaches.of(Reaches.nameOf(queue, bound)) != null) {
+      notePassed(Math.min(bound, clock.wallMillis()));
+      begin.run();
+    } else if (isFarAhead(bound)) {
+      step.accept(null);
+    } else {
+      at(
+          bound,
+          () -> {
+            notePassed(bound);
+            begin.run();
+          });
+    }
+  }
+
+  private void notePassed(long millis) {
+    long logged = proposals.notes().passedMillis();
+    if (logged < millis || logged > clock.wallMillis()) {
+      proposals.note(new Note.TimePassed(millis));
+    }
+  }
+
+  private boolean isFarAhead(long bound) {
+    return bound > clock.wallMillis() + Limits.BOUND_AHEAD_MILLIS_MAX;
   }
 
   void flush() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -69,7 +70,31 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
         read -> done.accept(newestOf(jobs, read)));
   }
 
-  /** Likewise, for copies that a merge must know as the same jobs. */
+  /** Likewise, but a job's own record gives its ID if nothing can mend the newest. */
+  static void loadForRemoval(
+      Proposals proposals,
+      StoreReads reads,
+      List<CurrentJob> jobs,
+      BooleanSupplier isOnlyCopy,
+      Consumer<Map<Long, Job>> done) {
+    loadRecords(
+        proposals,
+        reads,
+        jobs.stream().flatMap(CurrentJob::records).toList(),
+        read -> {
+          Map<Long, Job> loaded = newestOf(jobs, read);
+          if (isOnlyCopy.getAsBoolean()) {
+            jobs.forEach(current -> loaded.computeIfAbsent(current.job.sequence(), read::get));
+          }
+          done.accept(loaded);
+        });
+  }
+
+  private Stream<JobRef> records() {
+    return newest == null || job.version() == null ? Stream.of(job) : Stream.of(job, newest);
+  }
+
+  /** Like {@link #load}, for copies that a merge must know as the same jobs. */
   static void loadWithLineage(
       Proposals proposals,
       StoreReads reads,

@@ -80,7 +80,7 @@ final class DeadLetterAging {
       if (letter == null || !isOverdue(letter)) {
         continue;
       }
-      if (!idHolders.isRemembered(letter)) {
+      if (!idHolders.deletionNeedsId(letter)) {
         idHolders.delete(letter);
         count(letter);
         // So that its stretch is dropped, if that is now empty.
@@ -92,7 +92,7 @@ final class DeadLetterAging {
         deadlines.note(letter.sequence(), clock.wallMillis());
       }
     }
-    // Only its record has the ID that is still to be held.
+
     reads.load(
         toLoad,
         loaded -> {

@@ -9,6 +9,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView.Sequel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,24 +48,28 @@ final class DeadLetterSweeps {
     reads = new StoreReads(store);
   }
 
-  /** Only its record has the ID that is still to be held. */
   boolean deleteLoads(JobRef dead) {
-    return idHolders.isRemembered(dead);
+    return idHolders.deletionNeedsId(dead);
   }
 
   void delete(SweepStep step, List<CurrentJob> chosen) {
     List<JobRef> letters = chosen.stream().map(CurrentJob::job).toList();
     step.notePurgeOf(letters);
-    CurrentJob.load(
+    CurrentJob.loadForRemoval(
         proposals,
         reads,
         chosen.stream().filter(dead -> deleteLoads(dead.job())).toList(),
+        isOnlyCopy,
         loaded -> step.findIdsOf(loaded, (ids, found) -> delete(step, letters, ids, found)));
   }
 
   private void delete(
       SweepStep step, List<JobRef> letters, Map<Long, ScopedId> ids, IdMatches found) {
-    if (!step.hasSameRange()) {
+    boolean meetsDamage =
+        isAnyInDoubt(ids, found)
+            || letters.stream()
+                .anyMatch(dead -> deleteLoads(dead) && !ids.containsKey(dead.sequence()));
+    if (!step.hasSameRange() || (meetsDamage && !isOnlyCopy.getAsBoolean())) {
       step.call().redirect();
       return;
     }
@@ -102,8 +107,7 @@ final class DeadLetterSweeps {
 
   private void redrive(
       SweepStep step, Map<Long, Job> loaded, Map<Long, ScopedId> ids, IdMatches found) {
-    boolean isAnyInDoubt = ids.values().stream().anyMatch(id -> !found.damagedWith(id).isEmpty());
-    if (!step.hasSameRange() || (isAnyInDoubt && !isOnlyCopy.getAsBoolean())) {
+    if (!step.hasSameRange() || (isAnyInDoubt(ids, found) && !isOnlyCopy.getAsBoolean())) {
       step.call().redirect();
       return;
     }
@@ -114,26 +118,51 @@ final class DeadLetterSweeps {
           proposals.withId(
               id, Stream.concat(found.of(id).stream(), found.damagedWith(id).stream()).toList());
       JobRef dead = step.ifSelectedAmong(sameId, sequence);
-      if (dead != null && canRedrive(step, dead, sameId) && redriven.add(id)) {
-        if (!step.isDryRun()) {
-          idHolders.redrive(dead, Objects.requireNonNull(loaded.get(sequence)), sameId);
-        }
-        step.countOne();
+      if (dead == null) {
+        return;
       }
+      if (!canRedrive(step, dead, id, sameId) || !redriven.add(id)) {
+        step.skipOne();
+        return;
+      }
+      if (step.isDryRun()) {
+        step.countedIds().add(id, sameId.stream().mapToLong(JobRef::sequence).max().orElseThrow());
+      } else {
+        idHolders.redrive(dead, Objects.requireNonNull(loaded.get(sequence)), sameId);
+      }
+      step.countOne();
     });
     step.reply();
   }
 
-  private static boolean canRedrive(SweepStep step, JobRef dead, List<JobRef> sameId) {
+  private static boolean canRedrive(SweepStep step, JobRef dead, ScopedId id, List<JobRef> sameId) {
     return sameId.stream().noneMatch(JobRef::isUnfinished)
-        && !(step.isDryRun() && followsAnother(step, dead, sameId));
+        && !isReplaced(dead, sameId)
+        && !(step.isDryRun()
+            && (step.countedIds().contains(id) || followsAnother(step, dead, sameId)));
   }
 
-  /** An ID is redriven once, but a dry run leaves no sign of that for its later steps. */
+  /** An enqueue marks only the last of very many letters, which then speaks for those before. */
+  private static boolean isReplaced(JobRef dead, List<JobRef> sameId) {
+    return dead.sequel() != null
+        && sameId.stream()
+            .anyMatch(job ->
+                job.sequel() == Sequel.REPLACEMENT
+                    && job.sequence() >= dead.sequence()
+                    && job.atMillis() >= dead.atMillis());
+  }
+
+  /** An ID is redriven once, and {@link CountedIds} may have had no room for it. */
   private static boolean followsAnother(SweepStep step, JobRef dead, List<JobRef> sameId) {
     List<JobKey> keys = step.request().selection().keys();
     return step.selectedAmong(sameId)
         .anyMatch(job ->
-            job.sequence() < dead.sequence() && (keys.isEmpty() || keys.contains(job.key())));
+            job.sequence() < dead.sequence()
+                && (keys.isEmpty() || keys.contains(job.key()))
+                && !isReplaced(job, sameId));
+  }
+
+  private static boolean isAnyInDoubt(Map<Long, ScopedId> ids, IdMatches found) {
+    return ids.values().stream().anyMatch(id -> !found.damagedWith(id).isEmpty());
   }
 }

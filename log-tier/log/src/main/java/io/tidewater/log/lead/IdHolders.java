@@ -15,6 +15,7 @@ import io.tidewater.log.life.Lease;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.SqsLabels;
 import java.util.List;
@@ -72,15 +73,20 @@ final class IdHolders {
     };
   }
 
-  boolean isRemembered(JobRef dead) {
-    return rememberedUntilMillis(dead) > clock.wallMillis();
-  }
-
   /** Until when a dead letter holds its ID, unless a cancellation has freed it. Else 0. */
   private long rememberedUntilMillis(JobRef job) {
     return job.state() instanceof Dead dead && !policies.get().isOfDeletedQueue(job)
         ? dead.holdsIdUntilMillis(policies.get().rememberMillis(job.name()))
         : 0;
+  }
+
+  /** Tells the ID's dead letters that it has passed on, so that none holds it again. */
+  void followLetters(List<JobRef> sameId, Sequel sequel) {
+    for (JobRef job : sameId) {
+      if (job.isDead() && policies.get().topology().map().hasFormat(6)) {
+        transitions.follow(job, sequel);
+      }
+    }
   }
 
   /** For when a new job takes the ID. One that has expired would hold it if the clock went back. */
@@ -99,7 +105,7 @@ final class IdHolders {
 
   /** Whether a cancellation leaves an epitaph, which takes the job's record. */
   boolean keepsFinished(JobRef job) {
-    return policies.get().keepsFinished(job.name());
+    return policies.get().keepsFinished(job.name()) || transitions.mayFollowRecord(job);
   }
 
   /** Without the record, as when that is damaged, it leaves no epitaph. */
@@ -135,6 +141,11 @@ final class IdHolders {
     return new Cancel(relay.get().mayBeDispatched(job.sequence()), idHeldUntilMillis);
   }
 
+  /** Only its record has the ID, which may still be held, or have an earlier job's epitaph. */
+  boolean deletionNeedsId(JobRef dead) {
+    return rememberedUntilMillis(dead) > clock.wallMillis() || transitions.mayFollowRecord(dead);
+  }
+
   void delete(JobRef dead, String id, List<JobRef> sameId) {
     long heldUntil = heldUntilMillis(dead, sameId);
     boolean isOutlasted =
@@ -152,6 +163,7 @@ final class IdHolders {
 
   void redrive(JobRef dead, Job payload, List<JobRef> sameId) {
     transitions.apply(dead, new Redrive(payload));
+    followLetters(sameId, Sequel.ANOTHER_JOB);
     forgetStandIns(sameId);
   }
 

@@ -6,6 +6,7 @@ import io.tidewater.protocol.JobView;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /** The latest record of a finished job that a shard keeps, for each ID of one restore request. */
 final class KnownEnds {
@@ -14,9 +15,13 @@ final class KnownEnds {
           .thenComparingLong(view -> view.job().enqueuedAtMillis());
 
   private final Map<ScopedId, JobView> latest = new HashMap<>();
+  private final Map<ScopedId, JobView> completed = new HashMap<>();
 
   /** False if this very end is known, or a later one, so that no look-up could show this. */
   boolean add(JobView finished) {
+    if (finished.state() == JobView.State.COMPLETED) {
+      completed.merge(idOf(finished.job()), finished, BinaryOperator.maxBy(BY_END));
+    }
     JobView known = latest.get(idOf(finished.job()));
     boolean isNews = known == null || BY_END.compare(finished, known) > 0;
     if (isNews) {
@@ -26,7 +31,7 @@ final class KnownEnds {
   }
 
   boolean showCompletionOf(Job job) {
-    JobView end = latest.get(idOf(job));
+    JobView end = completed.get(idOf(job));
     return end != null && completes(end, job.type(), job.enqueuedAtMillis());
   }
 

@@ -86,7 +86,7 @@ final class Lookups {
           List<JobRef> jobs = withSuccessors(request.id(), applied);
           List<JobRef> shown =
               jobs.stream()
-                  .filter(job -> job.isUnfinished() || (request.withDead() && job.isDead()))
+                  .filter(job -> job.isUnfinished() || (job.isDead() && showsLetter(request, job)))
                   .filter(job -> request.only() == null || job.key().equals(request.only()))
                   .toList();
           if (shown.stream().noneMatch(JobRef::isUnfinished)) {
@@ -119,6 +119,14 @@ final class Lookups {
         });
   }
 
+  /** Where ends are kept, a letter would pass for the end of the job that followed it. */
+  private boolean showsLetter(ShardRequest.Lookup request, JobRef letter) {
+    return request.withDead()
+        && (request.only() != null
+            || letter.sequel() == null
+            || !policies.get().keepsFinished(letter.name()));
+  }
+
   private void findFinished(@Nullable Search search, Consumer<List<JobView>> done) {
     if (search == null) {
       done.accept(List.of());
@@ -147,13 +155,11 @@ final class Lookups {
     call.reply(new ShardReply.Page(call.id(), shown.size(), shown, new byte[0]));
   }
 
-  /** Whether a finished job is a later one than a dead letter. A restored one has no number. */
+  /** Whether a finished job is a later one than a dead letter, which a merge may have numbered. */
   private static boolean follows(JobView finished, JobView other) {
-    long sequence = finished.key().sequence();
     return other.state() == JobView.State.DEAD
-        && (sequence == 0
-            ? finished.job().enqueuedAtMillis() > other.job().enqueuedAtMillis()
-            : sequence > other.key().sequence());
+        && (finished.key().sequence() > other.key().sequence()
+            || finished.job().enqueuedAtMillis() > other.job().enqueuedAtMillis());
   }
 
   /** A blocked job is shown with the ID of the one that it waits behind. */
@@ -236,11 +242,12 @@ final class Lookups {
                           Map.of(job.sequence(), Optional.ofNullable(loaded.get(job.sequence())))));
               return;
             }
-            idHolders.cancel(
-                job,
-                request.id(),
-                read.getOrDefault(job.sequence(), Optional.empty()).orElse(null),
-                jobs);
+            Job record = read.getOrDefault(job.sequence(), Optional.empty()).orElse(null);
+            if (record == null && read.containsKey(job.sequence()) && !isOnlyCopy.getAsBoolean()) {
+              call.redirect();
+              return;
+            }
+            idHolders.cancel(job, request.id(), record, jobs);
           }
           replyWithJobs(call, found, request.id(), false, new byte[0]);
         });

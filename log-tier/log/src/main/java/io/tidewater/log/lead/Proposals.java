@@ -39,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -121,9 +122,14 @@ public final class Proposals {
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
   private final Map<Name, Added> addedById = new HashMap<>();
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
+
+  /** By queue, the number of its last record of a finished job, until that is applied. */
+  private final Map<String, Long> lastKept = new HashMap<>();
+
   private final SequenceSet finishing = new SequenceSet();
   private final Notes notes;
   private final RecentOutcomes outcomes;
+  private final Supplier<Policies> policies;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
@@ -141,10 +147,12 @@ public final class Proposals {
       Group group,
       ShardStore store,
       Platform platform,
+      Supplier<Policies> policies,
       int entryBytes,
       Watcher watcher,
       Fronts fronts) {
     this.fronts = fronts;
+    this.policies = policies;
     this.watcher = watcher;
     this.group = group;
     clock = platform.clock();
@@ -183,8 +191,9 @@ public final class Proposals {
 
   void addToChange(Job job, @Nullable JobState first) {
     if (OrderedId.isOne(job.id()) && (first == null || first instanceof Waiting)) {
-      addToLine(job.withSequence(nextOrderSequence()), (Waiting) first);
+      addToLine(job.withSequence(orderSequenceOf(job)), (Waiting) first);
     } else {
+      useOrderSequence(Objects.requireNonNullElse(job.sequence(), 0L));
       addAs(job, first);
     }
   }
@@ -196,15 +205,26 @@ public final class Proposals {
   }
 
   /**
-   * They follow the clock, in microseconds, so that they also rise from one cluster to the next.
-   * The log has a bound on them, so that they rise whatever the clock does.
+   * A job keeps its own for life. New ones follow the clock, in microseconds, so that they also
+   * rise from one cluster to the next. The log has a bound on them, so that they rise whatever the
+   * clock does.
    */
-  private long nextOrderSequence() {
-    lastOrderSequence = Math.max(lastOrderSequence + 1, 1_000 * clock.wallMillis());
-    if (lastOrderSequence >= notes.numberedBelow()) {
-      note(new Note.Numbered(lastOrderSequence + SEQUENCES_LOGGED_AHEAD));
+  private long orderSequenceOf(Job job) {
+    long sequence =
+        job.sequence() != null
+            ? job.sequence()
+            : Math.max(lastOrderSequence + 1, 1_000 * clock.wallMillis());
+    useOrderSequence(sequence);
+    return sequence;
+  }
+
+  private void useOrderSequence(long sequence) {
+    if (sequence > lastOrderSequence) {
+      lastOrderSequence = sequence;
+      if (sequence >= notes.numberedBelow()) {
+        note(new Note.Numbered(sequence + SEQUENCES_LOGGED_AHEAD));
+      }
     }
-    return lastOrderSequence;
   }
 
   long lastOrderSequence() {
@@ -291,7 +311,8 @@ public final class Proposals {
   }
 
   void setState(JobRef job, JobState state) {
-    JobRef after = job.with(Status.of(state));
+    Status status = Status.of(state);
+    JobRef after = job.with(hasFormat(6) ? status.freeingFirstPayload() : status);
     addStatus(after);
     if (job.isInLine() && !after.isInLine()) {
       fronts.left(job);
@@ -338,12 +359,21 @@ public final class Proposals {
   private void keep(JobView finished, long sequence) {
     Finished record = Finished.of(nextFinished++, sequence, finished);
     open().ended.add(record);
+    if (record.keepMillis() > 0) {
+      lastKept.put(record.queue(), record.number());
+    }
     open().statusBytes += record.heapBytes();
   }
 
   void restoreFinished(JobView finished) {
     sealIfFull();
     keep(finished, 0);
+    useOrderSequence(Objects.requireNonNullElse(finished.job().sequence(), 0L));
+  }
+
+  /** Whether such a record of the queue is yet to be applied. */
+  boolean keepsAnyOf(String queue) {
+    return lastKept.containsKey(queue);
   }
 
   /** The number of the next such record. */
@@ -520,6 +550,10 @@ public final class Proposals {
     return nextSequence;
   }
 
+  boolean hasFormat(int version) {
+    return policies.get().topology().map().hasFormat(version);
+  }
+
   RecentOutcomes recentOutcomes() {
     return outcomes;
   }
@@ -627,6 +661,7 @@ public final class Proposals {
       changed.remove((Object) job.sequence(), job);
     }
     proposal.finished.forEachOrderedLong(finishing::remove);
+    proposal.ended.forEach(record -> lastKept.remove(record.queue(), record.number()));
     notes.forgetOld(clock.monotonicMillis());
     outcomes.forgetOld(clock.monotonicMillis());
     proposal.afterCommit.forEach(Runnable::run);

@@ -113,6 +113,7 @@ public final class Settlement {
         || job.version() != null
         || policies.get().rememberMillis(job.name()) > 0
         || policies.get().keepsFinished(job.name())
+        || transitions.mayFollowRecord(job)
         || !hashRange.serves(job.hash())) {
       return false;
     }
@@ -208,7 +209,7 @@ public final class Settlement {
       return;
     }
     Decision decision = transitions.decide(job, event);
-    if (needsRecord(decision)) {
+    if (needsRecord(job, decision)) {
       loads.add(new Completion(next, job));
       return;
     }
@@ -307,7 +308,7 @@ public final class Settlement {
     public void loaded(CurrentJob current, Job record) {
       JobRef job = current.job();
       Decision decision = transitions.decide(job, eventOf(next, job));
-      if (!needsRecord(decision) || !hashRange.serves(job.hash())) {
+      if (!needsRecord(job, decision) || !hashRange.serves(job.hash())) {
         changed();
         return;
       }
@@ -329,8 +330,10 @@ public final class Settlement {
     }
   }
 
-  private static boolean needsRecord(Decision decision) {
-    return decision.leavesStandIn() || decision.epitaph() != null;
+  private boolean needsRecord(JobRef job, Decision decision) {
+    return decision.leavesStandIn()
+        || decision.epitaph() != null
+        || (decision.change() instanceof Decision.Exit && transitions.mayFollowRecord(job));
   }
 
   private void reply(Pending next, boolean accepted) {

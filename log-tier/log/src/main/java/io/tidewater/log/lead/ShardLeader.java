@@ -180,11 +180,13 @@ public final class ShardLeader implements Issuer.Host {
     var letterDeadlines = new DeadLetterDeadlines(policies);
     Deadlines deadlines = new Deadlines(policies, letterDeadlines);
     fronts = new Fronts(store, policies);
-    proposals = new Proposals(group, store, platform, entryBytes, deadlines, fronts);
+    proposals = new Proposals(group, store, platform, policies, entryBytes, deadlines, fronts);
     fences = new Fences(store, proposals, policies, clock, platform.network());
     formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     endWaits = new EndWaits(reads, proposals, clock);
-    transitions = new Transitions(proposals, policies, clock, counters, endWaits, formatFourSlots);
+    transitions =
+        new Transitions(
+            proposals, store.finished(), policies, clock, counters, endWaits, formatFourSlots);
 
     var removals = new Removals(proposals, this::relay, clock);
     idHolders = new IdHolders(proposals, transitions, removals, policies, this::relay, clock);
@@ -365,8 +367,12 @@ public final class ShardLeader implements Issuer.Host {
         if (sweep.operation() == Operation.PURGE) {
           call.answeredThrough(relay::afterDrops);
         }
-        var step = new SweepStep(call, sweep, reads, proposals, bulkCalls, hashRange, clock);
-        bounds.whenPassed(sweep, () -> sweeps.take(step));
+        bounds.whenPassed(
+            sweep,
+            reach ->
+                sweeps.take(
+                    new SweepStep(
+                        call, sweep, reach, reads, proposals, bulkCalls, hashRange, clock)));
       }
     }
   }

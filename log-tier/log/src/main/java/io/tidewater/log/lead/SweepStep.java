@@ -8,6 +8,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
@@ -35,18 +36,23 @@ import org.jspecify.annotations.Nullable;
 final class SweepStep {
   private final Call call;
   private final Sweep request;
+  private final Note.@Nullable Reach reach;
   private final StoreReads reads;
   private final Proposals proposals;
   private final BulkCalls bulkCalls;
   private final HashRange hashRange;
   private final ShardClock clock;
   private final @Nullable Long tenant;
-  private byte[] nextCursor = new byte[0];
+  private final CountedIds countedIds = new CountedIds();
+  private long fromSequence;
+  private Sweeps.Cursor next = new Sweeps.Cursor(0, 0);
   private int count;
+  private int skipped;
 
   SweepStep(
       Call call,
       Sweep request,
+      Note.@Nullable Reach reach,
       StoreReads reads,
       Proposals proposals,
       BulkCalls bulkCalls,
@@ -54,6 +60,7 @@ final class SweepStep {
       ShardClock clock) {
     this.call = call;
     this.request = request;
+    this.reach = reach;
     this.reads = reads;
     this.proposals = proposals;
     this.bulkCalls = bulkCalls;
@@ -102,6 +109,7 @@ final class SweepStep {
     long time = job.isUnfinished() ? current.enqueuedAtMillis() : job.atMillis();
     return hashRange.serves(job.hash())
         && appliesTo(job)
+        && (reach == null || reach.covers(job))
         && names(job.name())
         && (tenant == null || tenant == job.tenant())
         && (selection.salvagedFromMillis() == null || job.statusOrInitial().isSalvaged())
@@ -110,8 +118,11 @@ final class SweepStep {
   }
 
   boolean selects(Finished record) {
-    return hashRange.serves(JobKey.hashOf(record.id()))
-        && record.untilMillis() > clock.wallMillis();
+    return hashRange.serves(JobKey.hashOf(record.id()));
+  }
+
+  long nowMillis() {
+    return clock.wallMillis();
   }
 
   private boolean appliesTo(JobRef job) {
@@ -213,12 +224,35 @@ final class SweepStep {
     return Math.max(count, bulkCalls.countOf(request.attempt()));
   }
 
-  void leaveOffAt(byte[] cursor) {
-    nextCursor = cursor;
+  void skipOne() {
+    skipped++;
+  }
+
+  CountedIds countedIds() {
+    return countedIds;
+  }
+
+  void runBetween(Sweeps.Cursor start, Sweeps.Cursor end) {
+    fromSequence = start.from();
+    next = end;
+    if (start.counted() != null) {
+      start.counted().forEach(countedIds::add);
+    }
+  }
+
+  byte[] nextCursor() {
+    return new Sweeps.Cursor(
+            next.from(), next.to(), proposals.hasFormat(6) ? countedIds.from(next.from()) : null)
+        .toBytes();
   }
 
   void reply() {
-    var page = new ShardReply.Page(call.id(), count(), List.of(), nextCursor);
+    if (hasSameRange()) {
+      new Reaches(proposals).advance(request, fromSequence, next.from());
+    }
+    var page =
+        new ShardReply.Page(
+            call.id(), count(), List.of(), nextCursor(), skipped == 0 ? null : skipped);
     proposals.afterCommit(() -> call.reply(page));
   }
 }

@@ -14,6 +14,7 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Walks a shard's jobs by number, and gives each bounded step's jobs to its bulk operation. */
 final class Sweeps {
@@ -29,7 +31,15 @@ final class Sweeps {
   private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
 
   /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
-  record Cursor(long from, long to) {}
+  record Cursor(long from, long to, @Extension(1304) @Nullable List<CountedIds.Entry> counted) {
+    Cursor(long from, long to) {
+      this(from, to, null);
+    }
+
+    byte[] toBytes() {
+      return from < to ? CURSOR.encode(this) : new byte[0];
+    }
+  }
 
   private final ShardStore store;
   private final Proposals proposals;
@@ -84,10 +94,10 @@ final class Sweeps {
   private void exportFinished(SweepStep step, Cursor cursor) {
     store
         .finished()
-        .read(
+        .export(
             cursor.from(),
             stepBytes,
-            _ -> true,
+            step.nowMillis(),
             read -> {
               if (!step.mayAct()) {
                 step.call().redirect();
@@ -109,7 +119,8 @@ final class Sweeps {
     }
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
-    act(step, chosen, next.from() < next.to() ? CURSOR.encode(next) : new byte[0]);
+    step.runBetween(cursor, next);
+    act(step, chosen);
   }
 
   /** A job that is redriven or moved during a backup gets a new number, and must not be missed. */
@@ -165,8 +176,7 @@ final class Sweeps {
         if (loads(request, current.job())) {
           bytes +=
               switch (request.operation()) {
-                case PURGE -> current.job().length();
-                case EXPORT, REDRIVE -> current.lengthWithLineage();
+                case EXPORT, REDRIVE, PURGE, DELETE_DEAD -> current.lengthWithLineage();
                 default -> current.length();
               };
         }
@@ -184,8 +194,7 @@ final class Sweeps {
     };
   }
 
-  private void act(SweepStep step, List<CurrentJob> chosen, byte[] cursor) {
-    step.leaveOffAt(cursor);
+  private void act(SweepStep step, List<CurrentJob> chosen) {
     Operation operation = step.request().operation();
     switch (operation) {
       // These two may pass over a job that is selected, so their dry runs must decide too.
@@ -195,10 +204,11 @@ final class Sweeps {
         chosen.forEach(_ -> step.countOne());
         step.reply();
       }
-      case PURGE -> unfinished.purge(step, chosen.stream().map(CurrentJob::job).toList());
+      case PURGE -> unfinished.purge(step, chosen);
       case DELETE_DEAD -> deadLetters.delete(step, chosen);
       case LIST_DEAD, LIST_WAITING, EXPORT, EXPORT_FINISHED ->
-          lookups.replyWithJobs(step.call(), chosen, "", operation == Operation.EXPORT, cursor);
+          lookups.replyWithJobs(
+              step.call(), chosen, "", operation == Operation.EXPORT, step.nextCursor());
     }
   }
 }

@@ -10,13 +10,19 @@ import io.tidewater.log.life.Decision.TakePayload;
 import io.tidewater.log.life.Invariants;
 import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobEvent.Discard;
+import io.tidewater.log.life.JobEvent.Follow;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.finished.FinishedJobs;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Lineage;
@@ -32,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transitions {
   private final Proposals proposals;
+  private final FinishedJobs finished;
   private final Supplier<Policies> policies;
   private final Clock clock;
   private final Counters counters;
@@ -40,12 +47,14 @@ final class Transitions {
 
   Transitions(
       Proposals proposals,
+      FinishedJobs finished,
       Supplier<Policies> policies,
       Clock clock,
       Counters counters,
       EndWaits endWaits,
       FormatFourSlots formatFourSlots) {
     this.proposals = proposals;
+    this.finished = finished;
     this.policies = policies;
     this.clock = clock;
     this.counters = counters;
@@ -73,6 +82,23 @@ final class Transitions {
     return decision.accepted();
   }
 
+  /** It commits with the change before it. */
+  void follow(JobRef found, Sequel sequel) {
+    JobRef letter = proposals.current(found);
+    if (letter != null
+        && decide(letter, new Follow(sequel)).change() instanceof Become(var state)) {
+      proposals.setState(letter, state);
+    }
+  }
+
+  /** Whether a look-up could take an earlier job's record for this one's, once it has gone. */
+  boolean mayFollowRecord(JobRef job) {
+    String queue = job.name().queue();
+    return (finished.mayKeepAnyOf(queue) || proposals.keepsAnyOf(queue))
+        && job.state() instanceof Whole whole
+        && !(whole instanceof Dead dead && dead.sequel() != null);
+  }
+
   void discard(JobRef record) {
     apply(record, new Discard());
   }
@@ -92,6 +118,7 @@ final class Transitions {
   /** For a removal. Its stand-in names no payload, so that a restore brings the job back. */
   void propose(CurrentJob job, String id, Decision decision) {
     propose(job.job(), decision, decision.leavesStandIn() ? standInFor(job, id) : null);
+    hideEarlierRecords(job, id, decision);
   }
 
   /** For a completion. Its stand-in names the payload, so that a restore leaves the job out. */
@@ -104,6 +131,26 @@ final class Transitions {
         isWanted
             ? SqsMessage.namedLike(payload, standInFor(job, payload.id())).with(lineage)
             : null);
+    hideEarlierRecords(job, payload.id(), decision);
+  }
+
+  /** A job that leaves no epitaph gets one that has already expired. */
+  private void hideEarlierRecords(CurrentJob current, String id, Decision decision) {
+    JobRef job = current.job();
+    if (decision.change() instanceof Exit exit && exit.epitaph() == null && mayFollowRecord(job)) {
+      // A letter may be from a merge, and older than those records, so it goes by its time.
+      JobKey key = job.isDead() ? new JobKey(job.hash(), 0) : job.key();
+      long atMillis = job.isDead() ? job.atMillis() : clock.wallMillis();
+      proposals.keep(
+          JobView.finished(
+              key,
+              standInFor(current, id),
+              JobView.State.CANCELLED,
+              0,
+              atMillis,
+              "",
+              new JobView.End(/* keptUntilMillis= */ 0, null, null)));
+    }
   }
 
   /** Follows the proposal of a decision, and keeps its epitaph if it has one. */

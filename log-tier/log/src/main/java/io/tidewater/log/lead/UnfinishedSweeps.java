@@ -8,7 +8,6 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Job;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,50 +40,67 @@ final class UnfinishedSweeps {
     return idHolders.mayShareId(job) || idHolders.keepsFinished(job);
   }
 
-  void purge(SweepStep step, List<JobRef> jobs) {
-    step.notePurgeOf(jobs);
-    List<JobRef> toLoad = jobs.stream().filter(this::purgeLoads).toList();
+  void purge(SweepStep step, List<CurrentJob> jobs) {
+    step.notePurgeOf(jobs.stream().map(CurrentJob::job).toList());
+    List<CurrentJob> toLoad = new ArrayList<>();
+    for (CurrentJob current : jobs) {
+      if (purgeLoads(current.job())) {
+        toLoad.add(current);
+      } else {
+        idHolders.cancel(current.job());
+        step.countOne();
+      }
+    }
     if (toLoad.isEmpty()) {
-      cancel(step, jobs);
+      step.reply();
       return;
     }
-    // A job's own record stays even if its payload is replaced during the read.
-    reads.load(
+    List<JobRef> asRead = toLoad.stream().map(CurrentJob::job).toList();
+    CurrentJob.loadForRemoval(
+        proposals,
+        reads,
         toLoad,
-        loaded -> step.findIdsOf(loaded, (ids, found) -> purge(step, jobs, loaded, ids, found)));
+        isOnlyCopy,
+        loaded -> step.findIdsOf(loaded, (ids, found) -> purge(step, asRead, loaded, ids, found)));
   }
 
+  /** A job whose payload was replaced during the read is read anew. */
   private void purge(
       SweepStep step,
-      List<JobRef> jobs,
+      List<JobRef> asRead,
       Map<Long, Job> loaded,
       Map<Long, ScopedId> ids,
       IdMatches found) {
-    if (!step.mayAct()) {
+    boolean meetsDamage =
+        loaded.size() < asRead.size()
+            || ids.values().stream().anyMatch(id -> !found.damagedWith(id).isEmpty());
+    if (!step.mayAct() || (meetsDamage && !isOnlyCopy.getAsBoolean())) {
       step.call().redirect();
       return;
     }
-    Set<Long> cancelled = new HashSet<>();
+    Set<Long> read = asRead.stream().map(JobRef::newestSequence).collect(Collectors.toSet());
     ids.forEach((sequence, id) -> {
       List<JobRef> sameId = proposals.withId(id, found.of(id));
       JobRef job = step.ifSelectedAmong(sameId, sequence);
-      if (job != null) {
+      if (job != null && read.remove(job.newestSequence())) {
         idHolders.cancel(job, id.id(), loaded.get(sequence), sameId);
-        cancelled.add(sequence);
         step.countOne();
       }
     });
     step.findAgain(
-        jobs.stream().filter(job -> !cancelled.contains(job.sequence())),
-        rest -> cancel(step, rest.stream().map(CurrentJob::job).toList()));
-  }
-
-  private void cancel(SweepStep step, List<JobRef> jobs) {
-    for (JobRef job : jobs) {
-      idHolders.cancel(job);
-      step.countOne();
-    }
-    step.reply();
+        asRead.stream().filter(job -> read.contains(job.newestSequence())),
+        rest -> {
+          List<CurrentJob> replaced = new ArrayList<>();
+          for (CurrentJob current : rest) {
+            if (read.contains(current.job().newestSequence())) {
+              idHolders.cancel(current.job());
+              step.countOne();
+            } else {
+              replaced.add(current);
+            }
+          }
+          purge(step, replaced);
+        });
   }
 
   /** Only a payload's record has its due time. */

@@ -2,6 +2,7 @@ package io.tidewater.log.life;
 
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView.Sequel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,9 @@ public sealed interface JobEvent {
 
   /** Enqueues a dead letter's newest payload again. */
   record Redrive(Job payload) implements JobEvent {}
+
+  /** A later job or payload takes a dead letter's ID. */
+  record Follow(Sequel sequel) implements JobEvent {}
 
   /** A restore or a salvage brings a later job with its ID. */
   record Displace(String error) implements JobEvent {}

@@ -2,6 +2,7 @@ package io.tidewater.log.life;
 
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.Sequel;
 import org.jspecify.annotations.Nullable;
 
 /** Where one of a shard's records stands. docs/lifecycle.md has the diagram. */
@@ -138,6 +139,7 @@ public sealed interface JobState {
    *
    * @param dueAtMillis only for a salvaged job: when it was due, which its redrive keeps
    * @param lease only for a job that was displaced while it ran, until that run is over
+   * @param sequel null while no later job has had its ID
    */
   record Dead(
       Cause cause,
@@ -145,10 +147,21 @@ public sealed interface JobState {
       @Nullable Long dueAtMillis,
       @Nullable Lease lease,
       Past past,
-      Payload payload)
+      Payload payload,
+      @Nullable Sequel sequel)
       implements Whole {
     public Dead {
       past = past.withPlace(null);
+    }
+
+    public Dead(
+        Cause cause,
+        long diedAtMillis,
+        @Nullable Long dueAtMillis,
+        @Nullable Lease lease,
+        Past past,
+        Payload payload) {
+      this(cause, diedAtMillis, dueAtMillis, lease, past, payload, null);
     }
 
     /** For a death that is no failure of the job's. It keeps its attempts. */
@@ -175,16 +188,22 @@ public sealed interface JobState {
 
     @Override
     public Dead with(Payload changed) {
-      return new Dead(cause, diedAtMillis, dueAtMillis, lease, past, changed);
+      return new Dead(cause, diedAtMillis, dueAtMillis, lease, past, changed, sequel);
+    }
+
+    Dead followedBy(Sequel later) {
+      return new Dead(cause, diedAtMillis, dueAtMillis, lease, past, payload, later);
     }
 
     Dead under(@Nullable Lease open) {
-      return new Dead(cause, diedAtMillis, dueAtMillis, open, past, payload);
+      return new Dead(cause, diedAtMillis, dueAtMillis, open, past, payload, sequel);
     }
 
     /** Until when it holds its ID, under a policy that remembers IDs for so long. */
     public long holdsIdUntilMillis(long rememberMillis) {
-      return rememberMillis > 0 && cause != Cause.SALVAGED ? diedAtMillis + rememberMillis : 0;
+      return rememberMillis > 0 && cause != Cause.SALVAGED && sequel == null
+          ? diedAtMillis + rememberMillis
+          : 0;
     }
   }
 

@@ -15,6 +15,7 @@ import io.tidewater.log.life.JobEvent.Delete;
 import io.tidewater.log.life.JobEvent.Discard;
 import io.tidewater.log.life.JobEvent.Displace;
 import io.tidewater.log.life.JobEvent.Extend;
+import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Move;
 import io.tidewater.log.life.JobEvent.OfLease;
@@ -39,6 +40,7 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.Sequel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +97,7 @@ public final class Lifecycle {
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
       case Block(var isOvertaken) -> become(new Blocked(job, isOvertaken));
-      case Delete _, Redrive _, Unblock _ -> REFUSED;
+      case Delete _, Redrive _, Follow _, Unblock _ -> REFUSED;
     };
   }
 
@@ -118,7 +120,7 @@ public final class Lifecycle {
       case Supersede _ -> exit(null, null, null);
       case Discard _ -> GONE;
       // A job with an order key has no later payloads.
-      case Replace _, Mend _, Delete _, Redrive _ -> REFUSED;
+      case Replace _, Mend _, Delete _, Redrive _, Follow _ -> REFUSED;
     };
   }
 
@@ -134,7 +136,7 @@ public final class Lifecycle {
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case RetryNow _, Delete _, Redrive _, Block _, Unblock _ -> REFUSED;
+      case RetryNow _, Delete _, Redrive _, Follow _, Block _, Unblock _ -> REFUSED;
     };
   }
 
@@ -146,6 +148,11 @@ public final class Lifecycle {
       case OfLease report -> leases.judge(job, report);
       case TimeUp _ -> isOver(job.lease()) ? become(job.under(null)) : REFUSED;
       case Delete delete -> delete(job, delete);
+      case Follow(var sequel) ->
+          job.sequel() == sequel || job.sequel() == Sequel.REPLACEMENT
+              ? REFUSED
+              : become(job.followedBy(sequel));
+      case Redrive _ when job.sequel() == Sequel.REPLACEMENT -> REFUSED;
       case Redrive(var payload) -> exit(endingOf(job), null, redriven(job, payload));
       case Supersede _ -> exit(endingOf(job), null, null);
       case Mend mend -> PayloadRules.mend(mend);

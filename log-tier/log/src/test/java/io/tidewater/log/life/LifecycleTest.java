@@ -236,7 +236,8 @@ class LifecycleTest {
         null,
         null,
         null,
-        null);
+        null,
+        status.sequel());
   }
 
   private static List<Step> steps(Predicate<Step> test) {

@@ -12,6 +12,7 @@ import io.tidewater.log.life.JobEvent.Discard;
 import io.tidewater.log.life.JobEvent.Displace;
 import io.tidewater.log.life.JobEvent.Extend;
 import io.tidewater.log.life.JobEvent.Fail;
+import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobEvent.Lose;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Move;
@@ -31,6 +32,7 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import java.util.ArrayList;
@@ -114,7 +116,7 @@ final class Lives {
   private JobEvent event(JobState state) {
     Run run = run(state);
     boolean either = random.nextBoolean();
-    return switch (random.nextInt(random.nextInt(4) == 0 ? 19 : 8)) {
+    return switch (random.nextInt(random.nextInt(4) == 0 ? 20 : 8)) {
       case 0, 1 ->
           new Extend(run, perhaps(1_000L), perhaps(500L), either, !either && !run.fromHolder());
       // The shard's own words must mean nothing in a worker's mouth.
@@ -138,6 +140,7 @@ final class Lives {
           new Mend(job(), ++lastNumber, state instanceof Whole own ? own : Waiting.of(job()));
       case 16 -> new Block(/* isOvertaken= */ true);
       case 17 -> new Unblock();
+      case 18 -> new Follow(either ? Sequel.ANOTHER_JOB : Sequel.REPLACEMENT);
       default -> new Discard();
     };
   }

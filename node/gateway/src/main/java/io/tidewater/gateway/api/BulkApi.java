@@ -53,7 +53,7 @@ enum BulkApi {
     Order order = call.request().json(this::read);
     Selection selection = order.selection();
     if (selection == null) {
-      return completedFuture(reply(order, 0, null));
+      return completedFuture(reply(order, 0, 0, null));
     }
     if (!removes || order.dryRun()) {
       AsyncAdmin guarded = call.cluster().admin();
@@ -117,7 +117,7 @@ enum BulkApi {
             .thenRun(bulk::stop);
     call.request().whenAbandoned(bulk::stop);
     return counted.thenCompose(count -> {
-      Response reply = reply(order, count, bulk.cursor());
+      Response reply = reply(order, count, bulk.skipped(), bulk.cursor());
       // Resting before the reply keeps the rate across a caller's consecutive requests.
       long restNanos =
           (long) (count * 1e9 / order.ratePerSecond()) - (System.nanoTime() - startNanos);
@@ -128,9 +128,12 @@ enum BulkApi {
     });
   }
 
-  private Response reply(Order order, long count, @Nullable String cursor) {
+  private Response reply(Order order, long count, long skipped, @Nullable String cursor) {
     return Response.json(out -> {
       out.writeNumberProperty(countField, count);
+      if (skipped > 0) {
+        out.writeNumberProperty("skipped", skipped);
+      }
       if (order.dryRun()) {
         out.writeBooleanProperty("dry_run", true);
       }

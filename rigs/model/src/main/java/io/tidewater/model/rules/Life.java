@@ -69,7 +69,7 @@ final class Life {
               && due(job, waiting).mayBeBy(now)
               && slots.isPolled(queue, exchange);
       Stream<Job> replaced = Stream.concat(replace(job, payload, now), when(mayBeOut, rerun));
-      return (call.runAgain() ? replaced.map(state::with) : Stream.of(state))
+      return (call.runAgain() ? replaced.map(state.followingLetters(true)::with) : Stream.of(state))
           .filter(_ -> exchange.allows(new Answer.Duplicate(job.type())));
     }
     Span held = heldUntil(state, state.dead(), now);
@@ -83,7 +83,9 @@ final class Life {
                 && (exchange.answer() instanceof Answer.Duplicate
                     || exchange.answer() instanceof Answer.Accepted),
             state),
-        when(mayBeFree && exchange.allows(new Answer.Saved()), state.takenBy(fresh)));
+        when(
+            mayBeFree && exchange.allows(new Answer.Saved()),
+            state.takenBy(fresh).followingLetters(call.runAgain())));
   }
 
   private Stream<Job> replace(Job job, Payload payload, Span now) {
@@ -240,11 +242,17 @@ final class Life {
 
   /** A completion that says whether it finished the job. */
   Stream<State> forward(State state, Call.Forward call, Exchange exchange) {
-    boolean moves =
-        state.jobs().anyMatch(job -> job.payload().leases().contains(call.offer().token()));
-    return moves
+    Job moved =
+        state
+            .jobs()
+            .filter(job -> job.payload().leases().contains(call.offer().token()))
+            .findAny()
+            .orElse(null);
+    return moved != null
         ? report(state, call.completion(), exchange)
-            .map(next -> new State(next.live(), next.dead(), next.heldUntil(), state.ended()))
+            .map(next ->
+                new State(next.live(), next.dead(), next.heldUntil(), state.ended())
+                    .hidingEnds(moved))
         : when(exchange.allows(new Answer.Stale()), state);
   }
 
@@ -310,7 +318,7 @@ final class Life {
 
   private Stream<State> bury(State state, Job job, Span now) {
     return Stream.of(
-        state.with(null).withDead(State.plus(state.dead(), job.in(new Dead(now, null)))));
+        state.with(null).withDead(State.plus(state.dead(), job.in(new Dead(now, false, false)))));
   }
 
   private Stream<State> finish(State rest, Job job, Call.Report call, Span now) {
@@ -323,7 +331,9 @@ final class Life {
   Stream<State> keep(State rest, Job job, Call.@Nullable Report completion, Span now) {
     return setting(job, Field.KEEP_FINISHED, now)
         .map(millis ->
-            millis == 0 ? rest : rest.keeping(new State.Ended(job, completion, now, millis)));
+            millis == 0
+                ? rest.hidingEnds(job)
+                : rest.keeping(new State.Ended(job, completion, now, millis)));
   }
 
   // What time does.
@@ -480,21 +490,18 @@ final class Life {
 
   // Terms.
 
-  /**
-   * Dead letters hold their ID by the policy of the moment, and a cancel frees it from that one.
-   */
+  /** Dead letters hold their ID by the policy of the moment, until a later job takes it. */
   Span heldUntil(State state, List<Job> letters, Span now) {
     Span until = state.heldUntil();
     for (Job letter : letters) {
       Dead dead = (Dead) letter.phase();
-      Span freed = dead.freed();
+
       var millis =
           policies
               .during(queue, letter.type(), Field.REMEMBER, now)
-              .mapToLong(period ->
-                  freed == null || period.surely().from() > freed.from() ? period.number() : 0)
+              .mapToLong(period -> dead.isFollowed() ? 0 : period.number())
               .summaryStatistics();
-      long least = freed == null ? millis.getMin() : 0;
+      long least = millis.getMin();
       until =
           until.orLater(
               new Span(
@@ -530,7 +537,7 @@ final class Life {
     return asked != null ? Stream.of(asked) : setting(job, Field.LEASE, now);
   }
 
-  private Stream<Long> setting(Job job, Field field, Span now) {
+  Stream<Long> setting(Job job, Field field, Span now) {
     return policies.numbers(queue, job.type(), field, now);
   }
 

@@ -18,31 +18,36 @@ import org.jspecify.annotations.Nullable;
 /** Which of an ID's jobs a look-up shows, and what it shows of one that has finished. */
 record LookUps(Timeline timeline, Views views, Slots slots) {
   /**
-   * The unfinished job, else the later of the last to die and the last to finish that is still
-   * kept.
+   * The unfinished job, else the later of the last to die and the last to finish, if that is still
+   * kept. Where ends are kept, a letter that another job has followed is not shown.
    */
-  Stream<State> latest(State state, @Nullable View view, Span now) {
+  Stream<State> latest(Life life, State state, @Nullable View view, Span now) {
     if (state.live() != null) {
       return see(state, state.live(), view, now);
     }
     Job letter = state.dead().isEmpty() ? null : state.dead().getLast();
-    Stream<State> states = Stream.of();
-    boolean mayShowLetter = timeline.mayDropFinished();
-    boolean mayAllBeOver = true;
-    for (Ended ended : state.ended().reversed()) {
-      Span until = ended.at().plus(ended.keepMillis());
-      Span enqueued = ended.job().payload().enqueued();
-      if (mayAllBeOver && until.mayBeAfter(now)) {
-        mayShowLetter |= letter != null && enqueued.mayBeBy(letter.payload().enqueued());
-        boolean mayBeLater = letter == null || letter.payload().enqueued().mayBeBy(enqueued);
-        states =
-            Stream.concat(states, when(mayBeLater && view != null && mayShow(ended, view), state));
-      }
-      mayAllBeOver &= until.mayBeBy(now);
+    return letter == null || !((State.Dead) letter.phase()).isFollowed()
+        ? later(state, letter, view, now)
+        : life.setting(letter, Call.Field.KEEP_FINISHED, now)
+            .flatMap(millis -> later(state, millis > 0 ? null : letter, view, now));
+  }
+
+  private Stream<State> later(State state, @Nullable Job letter, @Nullable View view, Span now) {
+    if (state.ended().isEmpty()) {
+      return see(state, letter, view, now);
     }
-    return mayShowLetter || mayAllBeOver
-        ? Stream.concat(states, see(state, letter, view, now))
-        : states;
+    Ended ended = state.ended().getLast();
+    Span until = ended.at().plus(ended.keepMillis());
+    Span enqueued = ended.job().payload().enqueued();
+    boolean mayShowLetter =
+        timeline.mayDropFinished()
+            || until.mayBeBy(now)
+            || (letter != null && enqueued.mayBeBy(letter.payload().enqueued()));
+    boolean mayShowEnd =
+        until.mayBeAfter(now) && (letter == null || letter.payload().enqueued().mayBeBy(enqueued));
+    return Stream.concat(
+        when(mayShowEnd && view != null && mayShow(ended, view), state),
+        mayShowLetter ? see(state, letter, view, now) : Stream.of());
   }
 
   /** The end of a wait, which keeps to the job that it first found, whatever has followed that. */

@@ -143,7 +143,7 @@ public final class Model {
               exchange,
               state ->
                   Operations.bulk(life, state, call, scan(call.filter(), exchange, state), now));
-      case Call.LookUp call when known && call.name().equals(name) -> lookUp(call, exchange);
+      case Call.LookUp call when known && call.name().equals(name) -> lookUp(life, call, exchange);
       case Call.Listing call when known && covers(call.filter(), name) ->
           plain(
               exchange,
@@ -166,7 +166,7 @@ public final class Model {
     };
   }
 
-  private Effect lookUp(Call.LookUp call, Exchange exchange) {
+  private Effect lookUp(Life life, Call.LookUp call, Exchange exchange) {
     Span now = timeline.of(exchange);
     View view = viewsOf(call.name(), exchange).stream().findAny().orElse(null);
     if (view != null) {
@@ -177,7 +177,7 @@ public final class Model {
         exchange.startNanos(),
         state ->
             Stream.concat(
-                lookUps.latest(state, view, now).map(next -> new Counted(next, 0)),
+                lookUps.latest(life, state, view, now).map(next -> new Counted(next, 0)),
                 Life.when(
                     call.waitMillis() > 0 && state.live() != null,
                     new Counted(state, Possibilities.HALFWAY))),

@@ -10,7 +10,6 @@ import io.tidewater.model.rules.State.Job;
 import io.tidewater.model.rules.State.Payload;
 import io.tidewater.model.rules.State.Waiting;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +20,13 @@ final class Operations {
   private Operations() {}
 
   static Stream<Counted> cancel(Life life, State state, @Nullable String key, Span now) {
-    List<Job> freed =
-        state.dead().stream()
-            .map(job -> job.in(new Dead(((Dead) job.phase()).since(), now)))
-            .toList();
     return state.live() == null || (key != null && !key.equals(state.live().key()))
         ? Stream.of(new Counted(state, 0))
-        : life.keep(new State(null, freed, Span.LONG_AGO, state.ended()), state.live(), null, now)
+        : life.keep(
+                new State(null, state.dead(), Span.LONG_AGO, state.ended()),
+                state.live(),
+                null,
+                now)
             .map(next -> new Counted(next, 1));
   }
 
@@ -46,13 +45,6 @@ final class Operations {
           case DELETE_DEAD ->
               choices(state.dead(), scan).map(jobs -> delete(life, state, jobs, now));
         };
-    if (call.dryRun() && call.sweep() == Call.Sweep.REDRIVE && scan.mayCrossAnother()) {
-      // The other may delete a letter once it is counted, and the next is then its ID's first.
-      done =
-          done.flatMap(each ->
-              LongStream.rangeClosed(each.count, each.count * state.dead().size())
-                  .mapToObj(count -> new Counted(state, count)));
-    }
     return call.dryRun() ? done.map(each -> new Counted(state, each.count)) : done;
   }
 
@@ -81,8 +73,10 @@ final class Operations {
             new Counted(state.with(Life.hold(job, Hold.NONE, now, now)), 1)));
   }
 
-  /** Any one of the letters may go first, and its ID is then live. */
-  private static Stream<Counted> redrive(State state, List<Job> letters, Span now) {
+  /** Any one of the letters that are not replaced may go first, and its ID is then live. */
+  private static Stream<Counted> redrive(State state, List<Job> selected, Span now) {
+    List<Job> letters =
+        selected.stream().filter(job -> !((Dead) job.phase()).isReplaced()).toList();
     if (letters.isEmpty() || state.live() != null) {
       return Stream.of(new Counted(state, 0));
     }
@@ -98,6 +92,9 @@ final class Operations {
 
   static Counted delete(Life life, State before, List<Job> letters, Span now) {
     State state = holdingFor(life, before, letters, now);
+    for (Job letter : letters) {
+      state = state.hidingEnds(letter);
+    }
     List<Job> rest = state.dead().stream().filter(job -> !letters.contains(job)).toList();
     return new Counted(state.withDead(rest), letters.size());
   }

@@ -23,14 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** The rules of order keys, which ask what may have become of the other IDs with a key. */
 final class Order {
   /** An offer, with each way in which its job may have been saved. */
-  private record Start(Exchange poll, Offer offer, List<Payload> saved) {}
-
   private final List<Exchange> history;
+
   private final Timeline timeline;
   private final Policies policies;
   private final Slots slots;
   private final Map<Name, Possibilities> ids;
-  private final List<Start> starts = new ArrayList<>();
+  private final List<Offer> starts = new ArrayList<>();
 
   Order(
       List<Exchange> history,
@@ -71,36 +70,46 @@ final class Order {
     if (ahead.size() >= concurrency(offer.name(), timeline.of(poll)).getMax()) {
       throw new Mismatch(poll, offer.name() + " went ahead of " + ahead);
     }
-    Start start = new Start(poll, offer, saved);
-    for (Start earlier : starts) {
-      if (earlier.offer.name().sharesKeyWith(offer.name()) && !hasRisen(earlier, start)) {
-        throw new Mismatch(poll, "its sequence does not fit that of " + earlier.offer);
+
+    for (Offer earlier : starts) {
+      if (earlier.name().sharesKeyWith(offer.name()) && !hasRisen(earlier, offer)) {
+        throw new Mismatch(poll, "its sequence does not fit that of " + earlier);
       }
     }
-    starts.add(start);
+    starts.add(offer);
   }
 
-  /** A job keeps its sequence, but a restore gives it one above all before. */
-  private boolean hasRisen(Start earlier, Start later) {
+  /** A job keeps its sequence for life, and is known through redrives by its ID and payload. */
+  private boolean hasRisen(Offer earlier, Offer later) {
     int order =
         Long.compare(
-            Objects.requireNonNull(later.offer.sequence()),
-            Objects.requireNonNull(earlier.offer.sequence()));
-    if (history.stream()
-        .anyMatch(each ->
-            each.call().equals(new Call.Disturb(Call.Upset.RESTORE))
-                && earlier.poll.precedes(each)
-                && each.precedes(later.poll))) {
-      return order > 0;
-    }
-    String key = earlier.offer.key();
-    boolean tellsJobsApart =
-        (key == null || later.offer.key() == null)
-            ? order != 0 || earlier.offer.payload().equals(later.offer.payload())
-            : (order == 0) == key.equals(later.offer.key());
-    return tellsJobsApart
-        && (order > 0 || !allPrecede(earlier.saved, later.saved))
-        && (order < 0 || !allPrecede(later.saved, earlier.saved));
+            Objects.requireNonNull(later.sequence()), Objects.requireNonNull(earlier.sequence()));
+    return (order == 0) == (earlier.name().equals(later.name()) && earlier.payload().equals(later.payload()))
+        && (order > 0 || !wasSavedBefore(earlier, later))
+        && (order < 0 || !wasSavedBefore(later, earlier));
+  }
+
+  private boolean wasSavedBefore(Offer one, Offer other) {
+    List<Exchange> first = arrivalsOf(one);
+    List<Exchange> second = arrivalsOf(other);
+    return !first.isEmpty()
+        && !second.isEmpty()
+        && first.stream().allMatch(each -> second.stream().allMatch(each::precedes));
+  }
+
+  /** The calls that may have brought a job into its queue. */
+  private List<Exchange> arrivalsOf(Offer job) {
+    return history.stream()
+        .filter(each ->
+            switch (each.call()) {
+              case Call.Enqueue call ->
+                  call.name().equals(job.name()) && call.payload().equals(job.payload());
+              case Call.Forward call ->
+                  !call.offer().name().equals(job.name())
+                      && call.offer().payload().equals(job.payload());
+              default -> false;
+            })
+        .toList();
   }
 
   private void checkView(Exchange exchange, View view) {

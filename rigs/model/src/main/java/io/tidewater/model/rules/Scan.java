@@ -14,9 +14,6 @@ import java.util.stream.Stream;
  * @param racedFromMillis it may miss the jobs that other calls bring about from then on
  */
 record Scan(Filter filter, long racedFromMillis) {
-  boolean mayCrossAnother() {
-    return racedFromMillis == 0;
-  }
 
   /** Yes, no, or both where the job's time is too near a bound to tell. */
   Stream<Boolean> selects(Job job) {

@@ -115,8 +115,10 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> end
 
   record Running(Lease lease, Span ends, boolean renewed) implements Phase {}
 
-  /** It was freed when a later job with its ID was last cancelled. */
-  record Dead(Span since, @Nullable Span freed) implements Phase {}
+  /**
+   * It is followed once a later job has had its ID, and replaced by any later {@code run_again}.
+   */
+  record Dead(Span since, boolean isFollowed, boolean isReplaced) implements Phase {}
 
   record Lease(String token, Span since, long millis, Call.Taker taker, Tries before) {}
 
@@ -124,16 +126,27 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> end
     return new State(job, dead, heldUntil, ended);
   }
 
-  /** Once this job has finished, any dead letter's {@code remember_ms} may hold the ID again. */
   State takenBy(Job job) {
-    List<Job> letters =
+    return new State(job, dead, Span.LONG_AGO, ended).followingLetters(false);
+  }
+
+  State followingLetters(boolean replaces) {
+    return withDead(
         dead.stream()
-            .map(letter ->
-                letter.phase instanceof Dead(var since, var freed) && freed != null
-                    ? letter.in(new Dead(since, Span.LONG_AGO))
-                    : letter)
-            .toList();
-    return new State(job, letters, Span.LONG_AGO, ended);
+            .map(letter -> {
+              Dead was = (Dead) letter.phase;
+              return letter.in(new Dead(was.since, true, was.isReplaced || replaces));
+            })
+            .toList());
+  }
+
+  /** A job that goes without a record hides those before it, unless another has followed it. */
+  State hidingEnds(Job gone) {
+    return ended.isEmpty()
+            || ended.getLast().keepMillis == 0
+            || (gone.phase instanceof Dead letter && letter.isFollowed)
+        ? this
+        : keeping(new Ended(gone, null, Span.LONG_AGO, 0));
   }
 
   State withDead(List<Job> letters) {

@@ -6,6 +6,7 @@ import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.Lease;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
@@ -35,9 +36,15 @@ public record JobRef(
   public static final Comparator<JobRef> BY_DUE_TIME =
       Comparator.comparingLong(JobRef::atMillis).thenComparingLong(JobRef::sequence);
 
-  /** Of several jobs with one ID, the greatest is the one that the ID stands for. */
+  /**
+   * Of several jobs with one ID, the greatest is the one that the ID stands for. A merge gives old
+   * jobs new numbers.
+   */
   public static final Comparator<JobRef> UNFINISHED_THEN_LATEST =
-      Comparator.comparing(JobRef::isUnfinished).thenComparingLong(JobRef::sequence);
+      Comparator.comparing(JobRef::isUnfinished)
+          .thenComparing(job -> job.sequel() == null)
+          .thenComparingLong(JobRef::enqueuedAtMillis)
+          .thenComparingLong(JobRef::sequence);
 
   public JobKey key() {
     return new JobKey(hash, sequence);
@@ -108,6 +115,10 @@ public record JobRef(
 
   public boolean isDead() {
     return is(Status.Kind.DEAD);
+  }
+
+  public @Nullable Sequel sequel() {
+    return status == null ? null : status.sequel();
   }
 
   public boolean isEnding() {

@@ -78,7 +78,8 @@ public final class JobViews {
       case Waiting sent -> imported(sent, view, nowMillis);
       case Dead sent -> {
         Long dueAt = sent.cause() == Cause.SALVAGED ? dueAtMillisOfSalvaged(view) : null;
-        yield new Dead(sent.cause(), sent.diedAtMillis(), dueAt, null, sent.past(), payload);
+        yield new Dead(
+            sent.cause(), sent.diedAtMillis(), dueAt, null, sent.past(), payload, view.sequel());
       }
       case JobState standIn -> standIn;
     };

@@ -11,6 +11,7 @@ public sealed interface Note
     permits Allowance,
         Note.BulkCall,
         Note.TimePassed,
+        Note.Reach,
         Note.Cancelled,
         Note.CancelsDropped,
         Note.SqsSend,
@@ -42,6 +43,19 @@ public sealed interface Note
   /** A bulk change counts on no job getting an earlier time from now on. */
   @Tag(473)
   record TimePassed(long millis) implements Note {}
+
+  /**
+   * The numbers of the records that a bulk change, or any with one bound, may still touch. From
+   * cluster format 6.
+   *
+   * @param lastHash where the shard's range ended then
+   */
+  @Tag(1300)
+  record Reach(long name, long lastHash, long fromSequence, long belowSequence) implements Note {
+    public boolean covers(JobRef job) {
+      return job.sequence() >= fromSequence && job.newestSequence() < belowSequence;
+    }
+  }
 
   /** A dispatcher may still start the cancelled job whose hash has these low bits. */
   @Tag(474)

@@ -21,6 +21,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ public record Status(
     @Extension(420) @Nullable Cause cause,
     @Extension(421) @Nullable After after,
     @Extension(424) @Nullable Lease leaseOfDead,
-    @Extension(830) @Nullable Place place) {
+    @Extension(830) @Nullable Place place,
+    @Extension(1301) @Nullable Sequel sequel) {
   /**
    * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} is
    * {@linkplain Blocked#isOvertaken overtaken}.
@@ -63,7 +65,9 @@ public record Status(
     BLOCKED_AGAIN
   }
 
-  record Version(long sequence, long rerunAtMillis) {}
+  /** {@code freesFirst} takes the job's own record out of its queue's quota. */
+  record Version(
+      long sequence, long rerunAtMillis, @Extension(1302) @Nullable Boolean freesFirst) {}
 
   /** {@code dueAtMillis} is null until the job is back there. */
   record Place(long millis, @Nullable Long dueAtMillis) {}
@@ -122,14 +126,15 @@ public record Status(
         past.error(),
         past.losses() == 0 ? null : past.losses(),
         payload.expiresInMillis(),
-        payload.version() == null ? null : new Version(payload.version(), rerunAt),
+        payload.version() == null ? null : new Version(payload.version(), rerunAt, null),
         expiryClockOf(payload),
         heldUntilMillis,
         lease == null ? null : lease.lengthMillis(),
         job instanceof Dead dead ? dead.cause() : null,
         null,
         job instanceof Dead ? lease : null,
-        place);
+        place,
+        job instanceof Dead dead ? dead.sequel() : null);
   }
 
   private static long leaseIdOf(Whole job) {
@@ -147,7 +152,22 @@ public record Status(
     Long length = lease == null ? null : lease.lengthMillis();
     long at = job.overAtMillis();
     return new Status(
-        Kind.ENDING, 0, at, id, "", null, null, null, null, null, length, null, null, null, null);
+        Kind.ENDING,
+        0,
+        at,
+        id,
+        "",
+        null,
+        null,
+        null,
+        null,
+        null,
+        length,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   private static Status ofStandIn(StandIn standIn, @Nullable Long dueAtMillis) {
@@ -166,6 +186,7 @@ public record Status(
         null,
         standIn instanceof Remembered remembered ? remembered.after() : null,
         null,
+        null,
         null);
   }
 
@@ -173,7 +194,7 @@ public record Status(
       Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
     return new Status(
         kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null, null,
-        null);
+        null, null);
   }
 
   /** That of a new job which is due after it was enqueued. Any other starts with none. */
@@ -186,6 +207,29 @@ public record Status(
   /** That of a new job which only waits for its turn. The index keeps just a bit for it. */
   public static Status justBlocked(long enqueuedAtMillis) {
     return bare(Kind.BLOCKED, 0, enqueuedAtMillis, "", null, null);
+  }
+
+  /** From cluster format 6, since earlier sums count a replaced first payload. */
+  public Status freeingFirstPayload() {
+    return version == null
+        ? this
+        : new Status(
+            kind,
+            attempts,
+            atMillis,
+            leaseId,
+            error,
+            sharedLosses,
+            expiresInMillis,
+            new Version(version.sequence(), version.rerunAtMillis(), true),
+            fellDueAtMillis,
+            heldUntilMillis,
+            leaseMillis,
+            cause,
+            after,
+            leaseOfDead,
+            place,
+            sequel);
   }
 
   public JobState state() {
@@ -203,7 +247,8 @@ public record Status(
               heldUntilMillis,
               leaseOfDead,
               past(),
-              payload());
+              payload(),
+              sequel);
       case ENDING -> new Ending(leaseId == NO_LEASE ? null : lease());
       case REMEMBERED -> {
         if (atMillis == FOR_EVER) {
@@ -288,7 +333,8 @@ public record Status(
         leaseId == SNOOZED ? true : null,
         leaseId == SALVAGED ? Cause.SALVAGED : cause,
         null,
-        null);
+        null,
+        sequel);
   }
 
   /** Without its hold. Its lease is void, but it waits for that to end. */
@@ -350,7 +396,9 @@ public record Status(
    * Stand-ins from before cluster format 4 are not, as the sums that were stored then lack them.
    */
   public boolean isFreeOfQueueQuota() {
-    return kind == Kind.ENDING || (kind == Kind.REMEMBERED && leaseId == TALLIED_APART);
+    return kind == Kind.ENDING
+        || (kind == Kind.REMEMBERED && leaseId == TALLIED_APART)
+        || (version != null && version.freesFirst() != null);
   }
 
   /** See {@link Payload#version}. */

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,14 @@ public final class FinishedJobs {
   /** Oldest first. It is replaced and never changed, since reads hold it. */
   private List<FinishedTable> tables = List.of();
 
+  /**
+   * By queue, when the last of its records expires. The tables in {@link #unsurveyed} may have
+   * more.
+   */
+  private final Map<String, Long> keptUntil = new HashMap<>();
+
+  private final ArrayDeque<FinishedTable> unsurveyed = new ArrayDeque<>();
+  private boolean surveying;
   private long nextNumber;
   private long nextTable;
   private long unwrittenBytes;
@@ -90,6 +100,7 @@ public final class FinishedJobs {
   /** Blocks. */
   public void recover() throws IOException {
     setTables(FinishedTable.all(index, keys));
+    unsurveyed.addAll(tables);
     Set<Long> listed = tables.stream().map(table -> table.row().id()).collect(Collectors.toSet());
     index.scan(
         keys.of(Keys.FINISHED_BLOB),
@@ -114,6 +125,7 @@ public final class FinishedJobs {
         known++;
       } else {
         unwrittenBytes += record.heapBytes();
+        keptUntil.merge(record.queue(), record.untilMillis(), Math::max);
       }
     }
     nextNumber = Math.max(nextNumber, ended.below());
@@ -126,6 +138,12 @@ public final class FinishedJobs {
 
   public long nextNumber() {
     return nextNumber;
+  }
+
+  /** Whether a look-up may show any record of the queue. */
+  public boolean mayKeepAnyOf(String queue) {
+    return !unsurveyed.isEmpty()
+        || (!keptUntil.isEmpty() && keptUntil.getOrDefault(queue, 0L) > clock.passedMillis());
   }
 
   /** Whether records come faster than the disk takes them, so that more should wait. */
@@ -197,6 +215,32 @@ public final class FinishedJobs {
     gate.run(Pool.READ, () -> page.fill(stored, recent), done);
   }
 
+  /**
+   * Like {@link #read}, for a backup: with only those that are still {@linkplain Lifetimes needed}.
+   */
+  public void export(long from, int bytesMax, long nowMillis, Consumer<Note.Ended> done) {
+    List<FinishedTable> stored = tables;
+    List<List<Finished>> recent = List.copyOf(unwritten);
+    Page page = new Page(from, nextNumber, bytesMax, _ -> true);
+    gate.run(
+        Pool.READ,
+        () -> {
+          Note.Ended read = page.fill(stored, recent);
+          List<Finished> records =
+              Stream.concat(
+                      recent.stream()
+                          .flatMap(List::stream)
+                          .filter(record -> record.number() < from),
+                      read.records().stream())
+                  .toList();
+          List<Finished> needed =
+              Lifetimes.needed(records, Lifetimes.ofExpired(records, stored, nowMillis), nowMillis);
+          return new Note.Ended(
+              needed.stream().filter(record -> record.number() >= from).toList(), read.below());
+        },
+        done);
+  }
+
   /** Runs the action once the log is no longer needed for the records so far. */
   public void afterWritten(Runnable action) {
     if (unwritten.isEmpty()) {
@@ -210,7 +254,24 @@ public final class FinishedJobs {
   /** Records with higher hashes are another shard's, and it has taken them. */
   public void tick(long ownThroughHash) {
     lastHash = ownThroughHash;
+    surveyNext();
     writeIfDue();
+  }
+
+  private void surveyNext() {
+    FinishedTable table = unsurveyed.peek();
+    if (table != null && !surveying && !stopped) {
+      surveying = true;
+      gate.run(
+          Pool.READ,
+          table::survey,
+          found -> {
+            found.forEach((queue, until) -> keptUntil.merge(queue, until, Math::max));
+            unsurveyed.remove(table);
+            surveying = false;
+            surveyNext();
+          });
+    }
   }
 
   /** Runs the action once nothing more is being read or written. */
@@ -264,9 +325,11 @@ public final class FinishedJobs {
     next.removeAll(Set.copyOf(going));
     if (coming != null) {
       next.add(coming);
+      coming.forEachQueue((queue, until) -> keptUntil.merge(queue, until, Math::max));
       next.sort(Comparator.comparingLong(FinishedTable::lastNumber));
     }
     setTables(next);
+    unsurveyed.removeAll(going);
     garbageBytes += bytesOf(going);
   }
 
@@ -311,6 +374,7 @@ public final class FinishedJobs {
     long now = clock.passedMillis();
     List<FinishedTable> expired =
         tables.stream().filter(table -> table.row().expiry().allMillis() <= now).toList();
+    keptUntil.values().removeIf(until -> until <= now);
     retire(expired, null);
     deleteOnceUnread(expired);
     List<FinishedTable> due = budget.hasRoom() ? rewrites.due(tables, lastHash, now) : List.of();
@@ -330,10 +394,11 @@ public final class FinishedJobs {
     long now = clock.passedMillis();
     long ownThrough = lastHash;
     boolean mayWrite = budget.hasRoom() || batches.isEmpty();
+    List<FinishedTable> all = tables;
     writing = write;
     gate.run(
         Pool.MAINTENANCE,
-        () -> mayWrite ? write.run(now, ownThrough) : TableWrite.NO_ROOM,
+        () -> mayWrite ? write.run(all, now, ownThrough) : TableWrite.NO_ROOM,
         result -> adopt(write, result));
   }
 

@@ -17,8 +17,14 @@ import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -58,18 +64,21 @@ public final class FinishedTable {
    * When the time is over for the first of a table's records, for half their bytes, and for all.
    */
   public record Expiry(long firstMillis, long halfMillis, long allMillis) {
-    static Expiry of(List<Finished> records) {
-      List<Finished> inOrder = new ArrayList<>(records);
-      inOrder.sort(Comparator.comparingLong(Finished::untilMillis));
+    static Expiry of(List<Finished> records, long[] untilMillis) {
+      List<Integer> inOrder =
+          IntStream.range(0, records.size())
+              .boxed()
+              .sorted(Comparator.comparingLong(i -> untilMillis[i]))
+              .toList();
       int half = 0;
       long bytes = records.stream().mapToLong(Finished::heapBytes).sum() / 2;
-      for (; bytes > inOrder.get(half).heapBytes(); half++) {
-        bytes -= inOrder.get(half).heapBytes();
+      for (; bytes > records.get(inOrder.get(half)).heapBytes(); half++) {
+        bytes -= records.get(inOrder.get(half)).heapBytes();
       }
       return new Expiry(
-          inOrder.getFirst().untilMillis(),
-          inOrder.get(half).untilMillis(),
-          inOrder.getLast().untilMillis());
+          untilMillis[inOrder.getFirst()],
+          untilMillis[inOrder.get(half)],
+          untilMillis[inOrder.getLast()]);
     }
   }
 
@@ -77,6 +86,9 @@ public final class FinishedTable {
   private final Keys keys;
   private final Row row;
   private volatile @Nullable IntBuffer cachedSlots;
+
+  /** By queue. A table that was there at the start has none until its {@link #survey}. */
+  private volatile @Nullable Map<String, Long> keptUntil;
 
   private FinishedTable(Index index, Keys keys, Row row) {
     this.index = index;
@@ -95,9 +107,16 @@ public final class FinishedTable {
     return tables;
   }
 
-  /** Makes a table, which exists once the changes are written. */
+  /**
+   * Makes a table, which exists once the changes are written. See {@link Lifetimes} for the times.
+   */
   static FinishedTable make(
-      Index index, Keys keys, long id, List<Finished> records, List<Index.Change> changes) {
+      Index index,
+      Keys keys,
+      long id,
+      List<Finished> records,
+      long[] untilMillis,
+      List<Index.Change> changes) {
     int[] newest = new int[records.size() * 3 / 2 + 1];
     Arrays.fill(newest, NONE);
     int[] starts = new int[records.size()];
@@ -131,10 +150,37 @@ public final class FinishedTable {
             ends.toLongArray(),
             records.stream().mapToLong(record -> JobKey.hashOf(record.id())).max().orElseThrow(),
             records.stream().mapToLong(Finished::atMillis).max().orElseThrow(),
-            Expiry.of(records));
+            Expiry.of(records, untilMillis));
     changes.add(new Index.PutBlob(keys.of(Keys.FINISHED_BLOB, id), ByteBufUtil.getBytes(blob)));
     changes.add(new Index.Put(keys.of(Keys.FINISHED_TABLE, id), ROWS.encode(row)));
-    return new FinishedTable(index, keys, row);
+    var table = new FinishedTable(index, keys, row);
+    table.keptUntil =
+        records.stream()
+            .collect(Collectors.toMap(Finished::queue, Finished::untilMillis, Math::max));
+    return table;
+  }
+
+  /** None of the queue's records here is shown from then on. */
+  long keptUntilMillis(String queue) {
+    Map<String, Long> known = keptUntil;
+    return known == null ? row.expiry.allMillis : known.getOrDefault(queue, 0L);
+  }
+
+  /** For a table that was made here. */
+  void forEachQueue(BiConsumer<String, Long> keptUntilMillis) {
+    Objects.requireNonNull(keptUntil).forEach(keptUntilMillis);
+  }
+
+  Map<String, Long> survey() throws IOException {
+    Map<String, Long> found = new HashMap<>();
+    visitFrom(
+        0,
+        record -> {
+          found.merge(record.queue(), record.untilMillis(), Math::max);
+          return true;
+        });
+    keptUntil = found;
+    return found;
   }
 
   /** The slot that has its queue and ID, or else the free one that is to. */
@@ -208,6 +254,10 @@ public final class FinishedTable {
         }
       }
     }
+  }
+
+  boolean hasSlots() {
+    return cachedSlots != null;
   }
 
   void forgetSlots() {

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks, from one ID's records as they come from the newest, the one to show for each queue. */
@@ -19,6 +21,7 @@ public final class Search {
   private final long below;
   private final long nowMillis;
   private final Map<String, JobView> best = new TreeMap<>();
+  private final Map<String, JobView> bestKept = new TreeMap<>();
   private final Set<String> settled = new HashSet<>();
 
   /**
@@ -51,7 +54,17 @@ public final class Search {
       bytesLeft -= tables.get(i).slotBytes();
       tables.get(i).visit(id, hash, bytesLeft >= 0, this::consider);
     }
-    return List.copyOf(best.values());
+    // The latest hides the others even once it has expired.
+    return best.values().stream().filter(this::isKept).toList();
+  }
+
+  /** After a run: each queue's latest, expired or not, and the kept one that it hides, if any. */
+  List<JobView> ends() {
+    return Stream.concat(best.values().stream(), bestKept.values().stream()).distinct().toList();
+  }
+
+  private boolean isKept(JobView view) {
+    return Objects.requireNonNull(view.end()).keptUntilMillis() > nowMillis;
   }
 
   String id() {
@@ -68,19 +81,25 @@ public final class Search {
     if (settled.contains(queue) || !(queues.isEmpty() || queues.contains(queue))) {
       return false;
     }
-    if (record.number() >= below || record.untilMillis() <= nowMillis) {
+    if (record.number() >= below) {
       return true;
     }
     JobView view = record.toView();
-    if (only == null || only.equals(view.key())) {
-      best.merge(
-          queue, view, (newer, older) -> older.atMillis() > newer.atMillis() ? older : newer);
+    if (only != null && !only.equals(view.key())) {
+      return true;
     }
-    // A restore may have added its record after that of a later job.
-    long sequence = view.key().sequence();
-    if (sequence != 0 && (only == null || sequence <= only.sequence())) {
-      settled.add(queue);
+    best.merge(queue, view, Search::later);
+    if (isKept(view)) {
+      bestKept.merge(queue, view, Search::later);
+      if (view.key().sequence() != 0) {
+        settled.add(queue);
+      }
     }
     return !settled.contains(queue);
+  }
+
+  /** A record with no job number may have been added after that of a later job. */
+  private static JobView later(JobView newer, JobView older) {
+    return newer.key().sequence() == 0 && older.atMillis() > newer.atMillis() ? older : newer;
   }
 }

@@ -7,6 +7,7 @@ import io.tidewater.platform.Index;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ record TableWrite(
   /** There is no table if no record was left for it. */
   record Result(boolean isDone, @Nullable FinishedTable table) {}
 
-  /** Leaves out the records that have expired, or have higher hashes. Blocks. */
-  Result run(long nowMillis, long lastHash) throws IOException {
+  /** Leaves out the records that are no longer needed, or have higher hashes. Blocks. */
+  Result run(List<FinishedTable> all, long nowMillis, long lastHash) throws IOException {
     List<Index.Change> changes = new ArrayList<>(orphans);
     List<Finished> records = new ArrayList<>();
     for (FinishedTable table : merged) {
@@ -38,13 +39,17 @@ record TableWrite(
     }
     records.removeIf(record -> JobKey.hashOf(record.id()) > lastHash);
     batches.forEach(records::addAll);
-    records.removeIf(record -> record.untilMillis() <= nowMillis);
+    long[] lifetimes =
+        Lifetimes.of(
+            records, all.stream().filter(table -> !merged.contains(table)).toList(), nowMillis);
+    List<Finished> kept = Lifetimes.needed(records, lifetimes, nowMillis);
+    long[] untilMillis = Arrays.stream(lifetimes).filter(until -> until > nowMillis).toArray();
     for (FinishedTable table : deleted) {
       changes.add(new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())));
       changes.add(new Index.Delete(keys.of(Keys.FINISHED_BLOB, table.row().id())));
     }
     FinishedTable table =
-        records.isEmpty() ? null : FinishedTable.make(index, keys, id, records, changes);
+        kept.isEmpty() ? null : FinishedTable.make(index, keys, id, kept, untilMillis, changes);
     try {
       if (!changes.isEmpty()) {
         index.write(changes);

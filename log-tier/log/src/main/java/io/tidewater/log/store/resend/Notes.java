@@ -8,10 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What memory holds of a shard's marks and {@link Note}s. {@link SqsCalls} has the SQS sends. */
 public final class Notes {
+  private static final int REACHES_MAX = 2_048;
+
   /** All of it, for a checkpoint or a peer. */
   public record Stored(List<Changes.Mark> marks, List<Note> notes) {}
 
@@ -21,6 +25,7 @@ public final class Notes {
   private final RestoredParts restoredParts = new RestoredParts();
   private final Set<Note.Cancelled> cancelled = new LinkedHashSet<>();
   private final Map<String, Allowance> allowances = new LinkedHashMap<>();
+  private final SequencedMap<Long, Note.Reach> reaches = new LinkedHashMap<>();
   private long droppedBelowRound;
   private long passedMillis;
   private long numberedBelow;
@@ -55,6 +60,12 @@ public final class Notes {
       case Note.CancelsDropped(long round) -> {
         droppedBelowRound = Math.max(droppedBelowRound, round);
         cancelled.removeIf(job -> job.round() < round);
+      }
+      case Note.Reach reach -> {
+        reaches.putLast(reach.name(), reach);
+        if (reaches.size() > REACHES_MAX) {
+          reaches.pollFirstEntry();
+        }
       }
       case Note.SqsSend _ -> {}
       case Note.RestoredPart part -> restoredParts.apply(part);
@@ -98,6 +109,10 @@ public final class Notes {
     return droppedBelowRound;
   }
 
+  public Note.@Nullable Reach reach(long name) {
+    return reaches.get(name);
+  }
+
   public long passedMillis() {
     return passedMillis;
   }
@@ -122,6 +137,7 @@ public final class Notes {
   public Stored stored() {
     List<Note> notes = new ArrayList<>(bulkCalls.all());
     notes.addAll(cancelled);
+    notes.addAll(reaches.values());
     notes.addAll(restoredParts.all());
     notes.addAll(allowances.values());
     if (droppedBelowRound > 0) {
