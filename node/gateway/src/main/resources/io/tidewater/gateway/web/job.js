@@ -38,7 +38,7 @@ function offer(textContent, action) {
 /** Resolves to whether it was done, and a sentence that says so. */
 export async function redriveOne({ id, key, queue }) {
   const { redriven } = await call('POST', 'dead/redrive', { queue, keys: [key] });
-  return [redriven > 0, redriven ? `Redrove ${id}` : `${id} was not redriven: it is no longer a dead letter, or a live job has its ID`];
+  return [redriven > 0, redriven ? `Redrove ${id}` : `${id} was not redriven: it has gone or was replaced, or a live job has its ID`];
 }
 
 /** By key, since the ID may be another job's by now, and by time, since a later payload keeps the key. */

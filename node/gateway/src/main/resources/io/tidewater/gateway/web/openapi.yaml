@@ -520,6 +520,7 @@ components:
               deleted: {$ref: "#/components/schemas/Long"}
               purged: {$ref: "#/components/schemas/Long"}
               retried: {$ref: "#/components/schemas/Long"}
+              skipped: {$ref: "#/components/schemas/Long"}
               dry_run: {type: boolean}
               cursor: {type: string, description: Send the same request with this to go on}
   schemas:
