@@ -84,7 +84,8 @@ final class Order {
     int order =
         Long.compare(
             Objects.requireNonNull(later.sequence()), Objects.requireNonNull(earlier.sequence()));
-    return (order == 0) == (earlier.name().equals(later.name()) && earlier.payload().equals(later.payload()))
+    return (order == 0)
+            == (earlier.name().equals(later.name()) && earlier.payload().equals(later.payload()))
         && (order > 0 || !wasSavedBefore(earlier, later))
         && (order < 0 || !wasSavedBefore(later, earlier));
   }
