@@ -18,9 +18,11 @@ final class Helpers implements Proxies {
   private static final int CONNECTED_MAX = 2;
   private static final int SPARES = 3;
 
+  private record Proxy(Peer peer, int detours) {}
+
   private final Cluster cluster;
   private final int home;
-  private final Map<Integer, Peer> proxiesByDetour = new HashMap<>();
+  private final Map<Integer, Proxy> proxiesByShard = new HashMap<>();
 
   Helpers(Cluster cluster, int home) {
     this.cluster = cluster;
@@ -35,12 +37,18 @@ final class Helpers implements Proxies {
   /** It keeps to one until that has failed, since a change sends every open request again. */
   @Override
   public @Nullable Peer of(int shard, int detours) {
-    return proxiesByDetour.compute(
-        detours % (CONNECTED_MAX + SPARES),
-        (turn, last) ->
-            last != null && last.equals(cluster.peer(last.id)) && last.isUsable()
-                ? last
-                : pick(null, turn));
+    Proxy last = proxiesByShard.get(shard);
+    if (last != null
+        && last.detours == detours
+        && last.peer.equals(cluster.peer(last.peer.id))
+        && last.peer.isUsable()) {
+      return last.peer;
+    }
+    Peer next = pick(null, detours % (CONNECTED_MAX + SPARES));
+    if (next != null) {
+      proxiesByShard.put(shard, new Proxy(next, detours));
+    }
+    return next;
   }
 
   /** A higher {@code turn} gives the next one. Null if every other node is known to have failed. */
