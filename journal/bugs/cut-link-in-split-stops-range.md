@@ -8,6 +8,6 @@
 
 **Not chosen.** If the child's leader handed over, its preferred leader would soon take the group back.
 
-**What it leaves.** With one copy there is no follower to go through.
+**Since then** [`Detours`](cut-link-stops-limited-jobs.md) has replaced that. It goes through any node, so it also serves a cluster with one copy, as `soDoesOneWithASingleCopy` shows.
 
 **Test.** `SplitFaultsTest.aSplitEndsThoughTheLinkBetweenItsLeadersBreaksInTheLastPass`.

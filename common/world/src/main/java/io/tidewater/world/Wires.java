@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Wires {
   private static final class Route {
     final long[] lastArrivalNanos = new long[Message.Traffic.values().length];
     long cutAtNanos = -1;
+    long busyUntilNanos;
   }
 
   private final World world;
@@ -32,6 +34,7 @@ public final class Wires {
   private final List<Tap> taps = new ArrayList<>();
   private final Map<Integer, Long> distanceNanos = new HashMap<>();
   private final Map<Integer, Integer> nodesOfDoubles = new TreeMap<>();
+  private final Map<Integer, Long> bulkBytesPerSecond = new HashMap<>();
   private @Nullable Codec<Message> codec;
   private long latencyNanos = 200_000;
   private double loss;
@@ -72,6 +75,11 @@ public final class Wires {
   /** Adds this much to each message between the host and any other. */
   public void setDistanceMillis(int host, long millis) {
     distanceNanos.put(host, millis * World.MILLI);
+  }
+
+  /** Bulk messages to the host queue for a link of this speed. It needs a codec. */
+  public void setBulkBytesPerSecond(int host, long bytes) {
+    bulkBytesPerSecond.put(host, bytes);
   }
 
   public void setLoss(double probability) {
@@ -180,6 +188,13 @@ public final class Wires {
     long arrivalNanos = world.nowNanos() + (remote ? delayNanos() : 1_000);
     if (remote) {
       arrivalNanos += distanceNanos.getOrDefault(from, 0L) + distanceNanos.getOrDefault(to, 0L);
+    }
+    Long speed = message.traffic() == Message.Traffic.BULK ? bulkBytesPerSecond.get(to) : null;
+    if (remote && speed != null) {
+      long bytes = Objects.requireNonNull(codec).encode(message).length;
+      route.busyUntilNanos =
+          Math.max(route.busyUntilNanos, world.nowNanos()) + bytes * 1_000 * World.MILLI / speed;
+      arrivalNanos += route.busyUntilNanos - world.nowNanos();
     }
     if (remote && world.chance(reordering)) {
       arrivalNanos += world.latencyNanos(reorderingNanos);

@@ -208,6 +208,12 @@ final class Replica implements StateMachine {
   void receive(int from, LogMessage message) {
     switch (message) {
       case LogMessage.PageRequest request -> serve(from, request);
+      case LogMessage.PagesSent sent -> {
+        catchUp.receive(sent);
+        if (splitImport != null) {
+          splitImport.receive(sent);
+        }
+      }
       case LogMessage.Page page -> {
         catchUp.receive(page);
         if (splitImport != null) {
@@ -242,6 +248,11 @@ final class Replica implements StateMachine {
   }
 
   private void serve(int from, LogMessage.PageRequest request) {
+    Long check = request.check();
+    if (check != null) {
+      platform.network().send(from, new LogMessage.PagesSent(request.asker(), request.id(), check));
+      return;
+    }
     // An elected node cannot start leading until its followers have caught up from it.
     if (leader == null && request.asker() != shard) {
       return;

@@ -2,7 +2,12 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +30,30 @@ class FarCatchUpTest {
     for (long seed = 1; seed <= 16; seed++) {
       assertThat(getsMostPagesAhead(seed, 0, 40_000, 1_000)).as("seed %d", seed).isTrue();
     }
+  }
+
+  @Test
+  void aLinkThatNeedsSecondsForAPageCarriesEachOnce() {
+    LogCluster cluster = new LogCluster(1, 24_000_000);
+    cluster.lead(1);
+    cluster.enqueueBacklog(PREFIX, JOBS);
+    cluster.host(3).powerLoss();
+    cluster.host(3).drive().wipe();
+    List<Long> sent = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap(
+            (_, _, message) -> !(message instanceof LogMessage.Page page) || sent.add(page.from()));
+    cluster
+        .world
+        .network()
+        .useCodec(
+            Codec.ofFamilies(Message.class, List.of(ConsensusMessage.class, LogMessage.class)));
+    cluster.world.network().setBulkBytesPerSecond(3, 10_000);
+    cluster.host(3).start();
+    cluster.world.runFor(40_000);
+    assertThat(sent).hasSizeBetween(3, 30).doesNotHaveDuplicates();
   }
 
   private static boolean getsMostPagesAhead(

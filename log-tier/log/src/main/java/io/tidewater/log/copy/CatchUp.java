@@ -95,6 +95,12 @@ public final class CatchUp {
     }
   }
 
+  public void receive(LogMessage.PagesSent sent) {
+    if (pass != null) {
+      pass.receive(sent);
+    }
+  }
+
   public void receive(Page page) {
     Pass current = pass;
     if (current == null

@@ -36,6 +36,7 @@ public sealed interface LogMessage extends Message {
    * @param giveAway the child is nearly level, so the parent should stop serving its hashes
    * @param window so many pages may be on their way, counting this one
    * @param finishedBelow the asker needs no record of a finished job below this; null for 0
+   * @param check if present, the page was asked for before, and only a {@link PagesSent} is wanted
    */
   @Tag(160)
   record PageRequest(
@@ -49,8 +50,25 @@ public sealed interface LogMessage extends Message {
       long firstHash,
       boolean giveAway,
       @Extension(value = 601, advisory = true) @Nullable Integer window,
-      @Extension(858) @Nullable Long finishedBelow)
+      @Extension(858) @Nullable Long finishedBelow,
+      @Extension(value = 1114, advisory = true) @Nullable Long check)
       implements LogMessage {
+    PageRequest asCheck(long number) {
+      return new PageRequest(
+          shard,
+          asker,
+          id,
+          from,
+          haveBelow,
+          sinceIndex,
+          wantJobs,
+          firstHash,
+          giveAway,
+          window,
+          finishedBelow,
+          number);
+    }
+
     PageRequest startingAt(long first) {
       return new PageRequest(
           shard,
@@ -63,7 +81,8 @@ public sealed interface LogMessage extends Message {
           firstHash,
           giveAway,
           window,
-          finishedBelow);
+          finishedBelow,
+          check);
     }
   }
 
@@ -93,6 +112,15 @@ public sealed interface LogMessage extends Message {
       @Nullable Ending ending,
       @Extension(474) @Nullable List<Note> notes)
       implements LogMessage {}
+
+  /** Queues behind the pages that were sent, so one that has not come by then is lost. */
+  @Tag(1111)
+  record PagesSent(int shard, long id, long check) implements LogMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
 
   record Ending(
       List<Changes.Mark> marks,

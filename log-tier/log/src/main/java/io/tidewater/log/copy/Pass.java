@@ -32,6 +32,8 @@ final class Pass {
   private long from;
   private long requestId;
   private int askedNode;
+  private long asks;
+  private boolean mayBeOnItsWay;
   private LogMessage.@Nullable PageRequest asked;
   private long retryAtMillis = Long.MIN_VALUE;
   private @Nullable Checkpoint place;
@@ -49,7 +51,13 @@ final class Pass {
   /** Asks for the next page, unless this node was asked just now. */
   void ask(int node, int source, int asker, boolean wantJobs, long firstHash, boolean giveAway) {
     long now = platform.clock().monotonicMillis();
-    if (now >= retryAtMillis || (requestId != 0 && node != askedNode)) {
+    if (now >= retryAtMillis && mayBeOnItsWay && node == askedNode && asked != null) {
+      // On a thin link a second copy would only delay the next page.
+      retryAtMillis = now + RETRY_MILLIS;
+      platform.network().send(node, asked.asCheck(asks));
+    } else if (now >= retryAtMillis || (requestId != 0 && node != askedNode)) {
+      asks++;
+      mayBeOnItsWay = true;
       if (retryAtMillis != Long.MIN_VALUE) {
         // The link may be thin and not long, and pages sent ahead would then only be sent twice.
         windowMax = Math.ceilDiv(windowMax, 2);
@@ -75,7 +83,8 @@ final class Pass {
               firstHash,
               giveAway,
               window > 1 ? (int) window : null,
-              store.finished().nextNumber() == 0 ? null : store.finished().nextNumber());
+              store.finished().nextNumber() == 0 ? null : store.finished().nextNumber(),
+              /* check= */ null);
       platform.network().send(node, asked);
     }
   }
@@ -91,7 +100,14 @@ final class Pass {
 
   /** Its page came and could not be used. */
   void askAgainWithin(long millis) {
+    mayBeOnItsWay = false;
     retryAtMillis = Math.min(retryAtMillis, platform.clock().monotonicMillis() + millis);
+  }
+
+  void receive(LogMessage.PagesSent sent) {
+    if (sent.id() == requestId && sent.check() == asks && mayBeOnItsWay) {
+      askAgainWithin(0);
+    }
   }
 
   boolean awaits(Page page) {
@@ -100,6 +116,7 @@ final class Pass {
 
   /** Moves past the page, and returns the jobs here that the source no longer has. */
   long[] advance(Page page) {
+    mayBeOnItsWay = false;
     if (pages % PAGES_PER_WIDENING == 0) {
       windowMax = Math.min(windowMax + 1, PageStreams.WINDOW_MAX);
     }

@@ -76,6 +76,10 @@ public final class SplitImport {
     }
   }
 
+  public void receive(LogMessage.PagesSent sent) {
+    pass.receive(sent);
+  }
+
   public void receive(int from, Page page) {
     if (!pass.awaits(page)) {
       return;

@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.rehearsal.HostedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +37,19 @@ class SplitFaultsTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void aSplitEndsThoughTheLinkBetweenItsLeadersBreaksInTheLastPass(long seed) {
-    SmallCluster cluster = growing(seed);
+    cutTheLinkInTheLastPass(growing(seed));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void soDoesOneWithASingleCopy(long seed) {
+    SmallCluster cluster = new SmallCluster(seed, 1, HostedNode::on);
+    IDS.forEach(id -> assertThat(cluster.enqueue(id)).isEqualTo(EnqueueResult.Status.SAVED));
+    IntStream.rangeClosed(2, 3).forEach(cluster::start);
+    cutTheLinkInTheLastPass(cluster);
+  }
+
+  private static void cutTheLinkInTheLastPass(SmallCluster cluster) {
     List<Integer> children = new ArrayList<>();
     cluster
         .world
