@@ -249,6 +249,9 @@ final class Election {
 
   /** A node that would lead badly lets the others try first. */
   private long handicapMillis() {
+    if (host.shunsTheLead()) {
+      return HANDICAP_MILLIS_MAX;
+    }
     return Math.min(HANDICAP_MILLIS_MAX, host.wal().lagMillis())
         + (host.isLeaving() || replica.hasMuchToApply() ? JITTER_MILLIS : 0);
   }

@@ -138,11 +138,12 @@ final class Leader {
 
   void tick(long beat) {
     if (!log.membership().hasQuorum(this::isPresent)) {
-      LOG.warn(
-          "Node {} stops leading group {}: its majority is silent", host.self(), store.group());
-      peers.forEach(
-          peer -> replica.send(peer.node(), new RaftMessage.Resign(store.group(), store.term())));
-      replica.stepDown();
+      resign("its majority is silent");
+      return;
+    }
+    if (isBlocked() && log.membership().hasQuorum(this::couldTakeOver)) {
+      host.shunTheLead();
+      resign("its entries reach no majority");
       return;
     }
     if (lastActiveIndex != log.last()) {
@@ -156,6 +157,29 @@ final class Leader {
     }
     handover.tick();
     reconfiguration.step();
+  }
+
+  /** Heartbeats are small and have their own connection, so they may pass where entries do not. */
+  boolean isBlocked() {
+    return peers.stream().anyMatch(Progress::isBlocked)
+        && !log.membership().hasQuorum(this::getsEntries);
+  }
+
+  private boolean getsEntries(int node) {
+    Progress peer = peer(node);
+    return isPresent(node) && (peer == null || !peer.isBlocked());
+  }
+
+  private boolean couldTakeOver(int node) {
+    Progress peer = peer(node);
+    return peer != null && peer.health().ready();
+  }
+
+  private void resign(String reason) {
+    LOG.warn("Node {} stops leading group {}: {}", host.self(), store.group(), reason);
+    peers.forEach(
+        peer -> replica.send(peer.node(), new RaftMessage.Resign(store.group(), store.term())));
+    replica.stepDown();
   }
 
   void flush() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Progress {
   private static final long UNKNOWN_LAG_MILLIS = Long.MAX_VALUE;
+  private static final long BLOCKED_MILLIS = 2_000;
 
   private final int node;
   private final RoundTrip roundTrip;
@@ -37,6 +38,8 @@ final class Progress {
   private long streamStart;
   private long received;
   private long receivedAtLastBeat;
+  private long mostReceived;
+  private long awaitedSinceMillis = Long.MAX_VALUE;
   private long durable;
   private long heardMillis;
   private boolean hasAnswered;
@@ -102,6 +105,13 @@ final class Progress {
 
   boolean isPresent() {
     return silentMillis() < leadership.silenceLimitMillis();
+  }
+
+  /** It answers heartbeats and would take entries, but none of them gets there. */
+  boolean isBlocked() {
+    return !probing
+        && host.now() - awaitedSinceMillis >= BLOCKED_MILLIS
+        && host.now() - host.deliveredAtMillis(node) >= BLOCKED_MILLIS;
   }
 
   Health health() {
@@ -179,6 +189,15 @@ final class Progress {
   }
 
   void tick() {
+    if (received > mostReceived) {
+      mostReceived = received;
+      awaitedSinceMillis = Long.MAX_VALUE;
+      host.deliveredTo(node);
+    } else if (!isPresent() || !health.accepting()) {
+      awaitedSinceMillis = Long.MAX_VALUE;
+    } else if (!probing && sent > mostReceived) {
+      awaitedSinceMillis = Math.min(awaitedSinceMillis, host.now());
+    }
     if (durable >= markIndex) {
       lagMillis = host.now() - markMillis;
       markIndex = log.last();
@@ -329,6 +348,8 @@ final class Progress {
     probe(log.last());
     firstValidRound = round;
     durable = 0;
+    mostReceived = 0;
+    awaitedSinceMillis = Long.MAX_VALUE;
     health = Health.UNKNOWN;
     markIndex = log.last();
     markMillis = host.now();

@@ -4,11 +4,15 @@ import io.tidewater.consensus.wal.Wal;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.RunningTime;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What the replicas on one node share. */
 public final class RaftNode {
   private static final long WINDOW_BYTES_MAX = 16 << 20;
   private static final long LEAVING_MILLIS = 10_000;
+  private static final long SHUN_MILLIS_MIN = 30_000;
+  private static final long SHUN_MILLIS_MAX = 600_000;
 
   private final Platform platform;
   private final int self;
@@ -17,7 +21,10 @@ public final class RaftNode {
   private final Outbox outbox;
   private final Wal wal;
   private final SharedSync sharedSync;
+  private final Map<Integer, Long> deliveredAtMillis = new HashMap<>();
   private long leavingUntilMillis;
+  private long shunMillis;
+  private long shunsUntilMillis;
   private boolean sayingFarewell;
 
   public RaftNode(Platform platform, long walBytesMax) throws IOException {
@@ -96,6 +103,28 @@ public final class RaftNode {
 
   public void startLeaving() {
     leavingUntilMillis = now() + LEAVING_MILLIS;
+  }
+
+  /** Groups share the connection to a node, so one's entries may wait long behind another's. */
+  void deliveredTo(int node) {
+    deliveredAtMillis.put(node, now());
+  }
+
+  long deliveredAtMillis(int node) {
+    return deliveredAtMillis.getOrDefault(node, 0L);
+  }
+
+  /** Only leading shows whether its entries get through again, so each failed try waits longer. */
+  void shunTheLead() {
+    if (!shunsTheLead()) {
+      boolean isRepeat = now() - shunsUntilMillis < SHUN_MILLIS_MAX;
+      shunMillis = Math.clamp(isRepeat ? 2 * shunMillis : 0, SHUN_MILLIS_MIN, SHUN_MILLIS_MAX);
+      shunsUntilMillis = now() + shunMillis;
+    }
+  }
+
+  boolean shunsTheLead() {
+    return now() < shunsUntilMillis;
   }
 
   public void startSayingFarewell() {

@@ -464,7 +464,11 @@ public final class Replica implements Group {
         room == Room.AVAILABLE && host.wal().ring().isShortOfSpace() ? Room.RECLAIMING : room,
         host.wal().lagMillis(),
         accepting,
-        accepting && !hasMuchToApply() && !host.isLeaving() && !hasUnmendedDamage(),
+        accepting
+            && !hasMuchToApply()
+            && !host.isLeaving()
+            && !host.shunsTheLead()
+            && !hasUnmendedDamage(),
         host.wal().repeatedStallMillis());
   }
 
@@ -670,6 +674,9 @@ public final class Replica implements Group {
   public String trouble() {
     if (host.wal().isBusy() && host.wal().lagMillis() >= STUCK_WRITE_MILLIS) {
       return "a write to its log has waited for %d s".formatted(host.wal().lagMillis() / 1000);
+    }
+    if (leadership != null && leadership.isBlocked()) {
+      return "its entries reach no majority, though its heartbeats do; check its links and their MTU";
     }
     if (leadership != null) {
       return servingTerm() != 0 ? "" : "elected, and waiting for a majority to take its log";

@@ -1,7 +1,9 @@
 package io.tidewater.server.net;
 
 import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.control.ControlMessage;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.server.node.RouteMessage;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
@@ -15,6 +17,8 @@ final class PeerChannel {
   private static final long REDIAL_MILLIS_MAX = 500;
   private static final long IDLE_MILLIS_MAX = 60_000;
   private static final int MESSAGES_WHILE_DIALLING_MAX = 512;
+  private static final Message PADDING = new RouteMessage.Padding(new byte[9_216]);
+  private static final long PADDING_GAP_MILLIS = 4_000;
 
   private final Peers peers;
   private final Peers.Peer peer;
@@ -25,6 +29,7 @@ final class PeerChannel {
   private long usedAtMillis;
   private long redialAtMillis;
   private long redialMillis;
+  private long padAtMillis;
 
   PeerChannel(Peers peers, Peers.Peer peer, Message.Traffic traffic) {
     this.peers = peers;
@@ -39,8 +44,17 @@ final class PeerChannel {
         && (current.isOpen()
             ? peers.hasRoomBehind(current.unsentBytes())
             : sentWhileDialling++ < MESSAGES_WHILE_DIALLING_MAX)) {
+      if (vouchesForLink(message) && nowMillis >= padAtMillis) {
+        padAtMillis = nowMillis + PADDING_GAP_MILLIS;
+        current.send(PADDING);
+      }
       current.send(message);
     }
+  }
+
+  /** A leader that no large enqueue reaches has nothing to commit, and would never find out. */
+  private static boolean vouchesForLink(Message message) {
+    return message instanceof ConsensusMessage.Urgent || message instanceof ControlMessage.Echo;
   }
 
   /** The present connection, or a new one if it is time to try. */
@@ -54,6 +68,7 @@ final class PeerChannel {
     }
     if (address != null && connection == null && nowMillis >= redialAtMillis) {
       sentWhileDialling = 0;
+      padAtMillis = Long.MIN_VALUE;
       connection = peers.connect(peer.id, address, traffic, new Events());
     }
     return connection;

@@ -8,6 +8,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.server.node.DispatchSide;
+import io.tidewater.server.node.RouteMessage;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.transport.Connection;
@@ -164,6 +165,8 @@ public final class Peers implements Network {
         for (Message message : messages) {
           if (message instanceof Introduction introduction) {
             address = introduction.address();
+            handled.run();
+          } else if (message instanceof RouteMessage.Padding) {
             handled.run();
           } else {
             if (message instanceof ConsensusMessage.Urgent urgent && !urgent.acknowledges()) {

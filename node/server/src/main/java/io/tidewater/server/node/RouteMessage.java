@@ -71,6 +71,15 @@ public sealed interface RouteMessage extends Message {
     }
   }
 
+  /** Fills the largest packet, so that a link which drops those is as silent as a cut one. */
+  @Tag(1110)
+  record Padding(byte[] bytes) implements RouteMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
   /** The sender hands out jobs, and lacks the CPU for that. It repeats this while it lasts. */
   @Tag(110)
   record ShortOfCpu() implements RouteMessage {
