@@ -71,7 +71,10 @@ final class StatusCommand extends ClientCommand {
     output.print(
         StatsForms.of(stats, topology).and(StatsForms.typesOf(types, now)),
         String.join("\n\n", sections));
-    return unowned.isEmpty() && stats.shardsMissing().isEmpty() && Refusals.describe(stats) == null;
+    return unowned.isEmpty()
+        && stats.shardsMissing().isEmpty()
+        && leadersCommit(stats)
+        && Refusals.describe(stats) == null;
   }
 
   /** The figures cover only the shards that the map lists as owners. */
@@ -85,6 +88,14 @@ final class StatusCommand extends ClientCommand {
             "Shard %d has no leader, and may already have taken over part of shard %d."
                 .formatted(split.child(), split.parent()))
         .toList();
+  }
+
+  /** A replica's trouble is also what readiness and ok-to-stop go by. */
+  private static boolean leadersCommit(ClusterStats stats) {
+    return stats.nodes().stream()
+        .allMatch(node ->
+            node.replicas().stream()
+                .allMatch(replica -> replica.leader() != node.id() || replica.trouble().isEmpty()));
   }
 
   private static boolean hasLeader(int shard, ClusterStats stats) {

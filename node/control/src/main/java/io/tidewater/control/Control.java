@@ -48,6 +48,7 @@ public final class Control implements Component {
   private final Witnesses witnesses;
   private final Forwarder forwarder;
   private final MapWatchers watchers;
+  private final LinkCheck linkCheck;
   private final StatsTree statsTree;
   private final Inquiries inquiries;
   private final Historian historian;
@@ -85,7 +86,8 @@ public final class Control implements Component {
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
     watchers = new MapWatchers(platform, cache, replicas);
-    statsTree = new StatsTree(platform, tiers, cache);
+    linkCheck = new LinkCheck(platform, cache);
+    statsTree = new StatsTree(platform, tiers, cache, linkCheck);
     inquiries = new Inquiries(platform, cache, statsTree);
     historian = new Historian(platform, cache, inquiries);
     statsTree.correctCausesBy(historian::recallCauses);
@@ -113,6 +115,10 @@ public final class Control implements Component {
   /** Whether a shard here has a leader or, on a node without shards, the control group has. */
   public boolean hearsLeader() {
     return replicas.hasShards() ? !replicas.leaders().isEmpty() : heartbeats.leader() != 0;
+  }
+
+  public boolean hearsControl() {
+    return heartbeats.leader() != 0;
   }
 
   /** Clients that ask for the map are told of it. */
@@ -165,7 +171,10 @@ public final class Control implements Component {
       }
       case ControlMessage.WhoIsThere question -> addressClaims.receive(question);
       case ControlMessage.StillHere answer -> addressClaims.receive(from, answer);
-      case ControlMessage.Echo echo -> probes.receive(from, echo);
+      case ControlMessage.Echo echo -> {
+        probes.receive(from, echo);
+        linkCheck.receive(from, echo);
+      }
       case ControlMessage.Probe probe -> founding.receive(probe);
       case ControlMessage.Probed probed -> {
         founding.receive(probed);
@@ -277,6 +286,7 @@ public final class Control implements Component {
     probes.tick();
     forwarder.tick();
     watchers.tick();
+    linkCheck.tick();
     statsTree.tick();
     historian.tick();
   }

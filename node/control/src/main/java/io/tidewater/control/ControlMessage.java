@@ -213,7 +213,8 @@ public sealed interface ControlMessage extends Message {
   /**
    * Asks for the receiver's figures, summed with those of {@code others}, within the time given.
    *
-   * @param checksDisks present if a node is to be left out unless its disk takes a write first
+   * @param checksDisks present if a node is to be left out unless its disk takes a write first.
+   *     Each also tries its links
    * @param watched present if each node is to take a census, which includes these types
    */
   @Tag(84)

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -31,24 +32,45 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unlistedFrom as in a {@link TypeList}
  * @param readings present if a census was asked for
+ * @param unreached by node, the peers that did not answer it, if links were tried and any failed
  */
 public record Figures(
     List<NodeStats> nodes,
     List<LogType> logTypes,
     List<DispatchType> dispatchTypes,
     @Extension(value = 545, advisory = true) byte @Nullable [] unlistedFrom,
-    @Extension(976) @Nullable List<Reading> readings) {
+    @Extension(976) @Nullable List<Reading> readings,
+    @Extension(value = 1113, advisory = true) @Nullable Map<Integer, List<Integer>> unreached) {
 
   Figures(
       List<NodeStats> nodes,
       List<LogType> logTypes,
       List<DispatchType> dispatchTypes,
       byte @Nullable [] unlistedFrom) {
-    this(nodes, logTypes, dispatchTypes, unlistedFrom, null);
+    this(nodes, logTypes, dispatchTypes, unlistedFrom, null, null);
   }
 
   static Figures of(List<Reading> readings) {
-    return new Figures(List.of(), List.of(), List.of(), null, readings);
+    return new Figures(List.of(), List.of(), List.of(), null, readings, null);
+  }
+
+  static Figures ofLinks(int node, List<Integer> unreached) {
+    return new Figures(
+        List.of(),
+        List.of(),
+        List.of(),
+        null,
+        null,
+        unreached.isEmpty() ? null : Map.of(node, unreached));
+  }
+
+  boolean areLinked(int one, int other) {
+    return !unreachedOrNone().getOrDefault(one, List.of()).contains(other)
+        && !unreachedOrNone().getOrDefault(other, List.of()).contains(one);
+  }
+
+  private Map<Integer, List<Integer>> unreachedOrNone() {
+    return unreached == null ? Map.of() : unreached;
   }
 
   static Figures of(TypeList types) {
@@ -62,6 +84,8 @@ public record Figures(
 
   /** The result's nodes are in order of ID, and its types in order of name. */
   static Figures sum(List<Figures> parts) {
+    Map<Integer, List<Integer>> unreached = new TreeMap<>();
+    parts.forEach(part -> unreached.putAll(part.unreachedOrNone()));
     TypeList logTypes =
         TypeSums.ofLogs(
             parts.stream().map(part -> new TypeList(part.logTypes, part.unlistedFrom)).toList());
@@ -69,7 +93,9 @@ public record Figures(
         inOrder(parts.stream().flatMap(part -> part.nodes.stream())),
         logTypes.rows(),
         TypeSums.ofDispatchers(parts.stream().flatMap(part -> part.dispatchTypes.stream())),
-        logTypes.unlistedFrom());
+        logTypes.unlistedFrom(),
+        null,
+        unreached.isEmpty() ? null : unreached);
   }
 
   static Figures sumOfCensuses(List<Figures> parts, List<TypeName> watched) {
@@ -97,7 +123,8 @@ public record Figures(
   }
 
   Figures correctedBy(UnaryOperator<List<DispatchType>> correction) {
-    return new Figures(nodes, logTypes, correction.apply(dispatchTypes), unlistedFrom, readings);
+    return new Figures(
+        nodes, logTypes, correction.apply(dispatchTypes), unlistedFrom, readings, unreached);
   }
 
   /** Adds nodes that have no types. */
@@ -107,7 +134,8 @@ public record Figures(
         logTypes,
         dispatchTypes,
         unlistedFrom,
-        readings);
+        readings,
+        unreached);
   }
 
   private static List<NodeStats> inOrder(Stream<NodeStats> nodes) {

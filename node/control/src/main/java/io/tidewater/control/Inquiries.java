@@ -86,7 +86,7 @@ final class Inquiries {
             client.send(
                 new ControlReply.StopVerdict(
                     request.requestId(),
-                    new StopCheck(figures.nodes(), stopping, cache.topology()).objections())));
+                    new StopCheck(figures, stopping, cache.topology()).objections())));
   }
 
   private void ask(Scope scope, Request request, Link client, Consumer<Figures> answer) {

@@ -38,6 +38,10 @@ final class Replicas {
   private List<Integer> departing = List.of();
 
   private Map<Integer, ClusterMap.Shard> listed = new TreeMap<>();
+
+  /** Listed here since before this life, so they may have a vote that the disk does not show. */
+  private @Nullable Set<Integer> inherited;
+
   private @Nullable ControlMachine control;
   private @Nullable ControlMachine formerControl;
   private @Nullable Topology seen;
@@ -118,6 +122,9 @@ final class Replicas {
   /** The control group's leader has nothing later than this node's map. */
   void confirm() {
     confirmed = true;
+    if (inherited == null) {
+      inherited = new TreeSet<>(groupsHere(cache.map()).keySet());
+    }
   }
 
   /** Nearly free unless the map has changed. */
@@ -147,6 +154,9 @@ final class Replicas {
         consensus.allowStoringRuns();
       }
       listed = groupsHere(cache.map());
+      if (inherited != null) {
+        inherited.retainAll(listed.keySet());
+      }
       founded = cache.map().coversAllHashes() && !cache.isOutdated();
       if (cache.version() > 0 && !cache.isOutdated()) {
         tiers.topologyChanged(cache.topology());
@@ -228,7 +238,7 @@ final class Replicas {
 
   /**
    * Whether the cluster is founded and each replica here is caught up, leaving aside groups that
-   * are forming or moving.
+   * are forming, and replicas that have no vote.
    *
    * @param controlIsUp jobs flow without the control group, so its replica counts only then
    */
@@ -236,15 +246,27 @@ final class Replicas {
     for (ClusterMap.Shard shard : listed.values()) {
       boolean counts = shard.id() == CONTROL_GROUP ? controlIsUp : !isForming(shard);
       Group group = open.get(shard.id());
-      boolean arrivingOrLeaving =
-          !shard.leaving().isEmpty()
-              && (shard.leaving().contains(platform.self())
-                  || shard.replicas().getLast() == platform.self());
-      if (counts && !arrivingOrLeaving && (group == null || !group.trouble().isEmpty())) {
+      if (counts && mayBeVoter(shard, group) && (group == null || !group.trouble().isEmpty())) {
         return false;
       }
     }
     return founded;
+  }
+
+  /** In a move the old replica votes until the new one has caught up. */
+  private boolean mayBeVoter(ClusterMap.Shard shard, @Nullable Group group) {
+    int self = platform.self();
+    boolean isRegrouping = group != null && group.isRegrouping();
+    if (shard.leaving().contains(self)) {
+      // It is not sent the entry that votes it out. Its leader just falls silent.
+      return group == null || !isRegrouping || group.leader() != 0;
+    }
+    boolean isNew =
+        !shard.leaving().isEmpty()
+            && shard.replicas().getLast() == self
+            && inherited != null
+            && !inherited.contains(shard.id());
+    return !isNew || (group != null && group.voters().contains(self));
   }
 
   private boolean isForming(ClusterMap.Shard shard) {

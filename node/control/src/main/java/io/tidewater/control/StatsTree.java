@@ -72,10 +72,12 @@ final class StatsTree {
   private final MapCache cache;
   private final DiskCheck diskCheck;
   private UnaryOperator<List<DispatchType>> recall = types -> types;
+  private final LinkCheck linkCheck;
   private final Map<Long, Branch> branches = new LinkedHashMap<>();
   private final Set<Long> serving = new HashSet<>();
 
-  StatsTree(Platform platform, Tiers tiers, MapCache cache) {
+  StatsTree(Platform platform, Tiers tiers, MapCache cache, LinkCheck linkCheck) {
+    this.linkCheck = linkCheck;
     this.cache = cache;
     this.platform = platform;
     this.tiers = tiers;
@@ -206,6 +208,11 @@ final class StatsTree {
     sum.branchesOpen++;
     trees.forEach(nodes -> fanOut(sum, nodes));
     if (withOwn && wanted.checksDisks()) {
+      sum.branchesOpen++;
+      linkCheck.ask(silent -> {
+        sum.parts.add(Figures.ofLinks(platform.self(), silent));
+        closeBranch(sum);
+      });
       sum.branchesOpen++;
       diskCheck.ask(works -> {
         if (works) {

@@ -14,12 +14,14 @@ import java.util.Set;
 final class StopCheck {
   private final Set<Integer> stopping;
   private final Topology topology;
+  private final Figures figures;
   private final Map<Integer, NodeStats> nodes = new HashMap<>();
 
-  StopCheck(List<NodeStats> answers, Set<Integer> stopping, Topology topology) {
+  StopCheck(Figures figures, Set<Integer> stopping, Topology topology) {
     this.stopping = stopping;
     this.topology = topology;
-    answers.forEach(node -> nodes.put(node.id(), node));
+    this.figures = figures;
+    figures.nodes().forEach(node -> nodes.put(node.id(), node));
   }
 
   List<String> objections() {
@@ -49,14 +51,27 @@ final class StopCheck {
     int size = group.replicas().size();
     if (left(healthy) < needed) {
       objections.add(objection.formatted(name, left(healthy), size, "in good health", needed));
-    } else if (!control && left(roomy) < needed && roomy.size() >= needed) {
+    } else if (linked(healthy) < needed) {
+      objections.add(
+          objection.formatted(name, linked(healthy), size, "within reach of one another", needed));
+    } else if (!control && linked(roomy) < needed && roomy.size() >= needed) {
       // A shard that is full already loses nothing, and a restart is how its nodes get more quota.
-      objections.add(objection.formatted(name, left(roomy), size, "with room for jobs", needed));
+      objections.add(objection.formatted(name, linked(roomy), size, "with room for jobs", needed));
     }
   }
 
   private long left(List<Integer> replicas) {
     return replicas.stream().filter(node -> !stopping.contains(node)).count();
+  }
+
+  /** The most of those that stay which one of them could lead, itself included. */
+  private long linked(List<Integer> replicas) {
+    return replicas.stream()
+        .filter(node -> !stopping.contains(node))
+        .mapToLong(leader ->
+            left(replicas.stream().filter(node -> figures.areLinked(leader, node)).toList()))
+        .max()
+        .orElse(0);
   }
 
   private boolean isWell(int node, ClusterMap.Shard group) {

@@ -2,6 +2,8 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -57,6 +59,52 @@ class OkToStopTest {
 
     assertThat(objectionsTo(2)).anyMatch(text -> text.contains("1 of its 3 replicas in good"));
     assertThat(objectionsTo(node)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "both ways: {0}")
+  @ValueSource(booleans = {true, false})
+  void followersThatCannotReachEachOtherAreNotCountedOn(boolean bothWays) {
+    cluster.start(4);
+    cluster.world.runFor(60_000);
+    for (int from = 2; from <= 4; from++) {
+      int to = from == 4 ? 2 : from + 1;
+      assertThat(objectionsTo(1)).isEmpty();
+      cluster.world.network().cutOneWay(from, to);
+      if (bothWays) {
+        cluster.world.network().cutOneWay(to, from);
+      }
+      cluster.world.runFor(3_000);
+      for (var shard : cluster.node(1).topology().map().shards()) {
+        if (shard.replicas().containsAll(List.of(1, from, to))) {
+          assertThat(objectionsTo(1))
+              .anyMatch(text -> text.startsWith("shard " + shard.id() + " "));
+        }
+      }
+      cluster.world.network().heal();
+      cluster.world.runFor(10_000);
+    }
+  }
+
+  @Test
+  void anEmptyNodeIsNotReadyWhileTheReplicasThatLeaveItStillVote() {
+    saveForSomeSeconds();
+    cluster.host(3).powerLoss();
+    cluster.host(3).drive().wipe();
+    cluster
+        .world
+        .network()
+        .tap((_, to, sent) ->
+            to < 3
+                || !(sent instanceof LogMessage.Page
+                    || (sent instanceof ConsensusMessage.Replication entries
+                        && entries.messages().stream().anyMatch(each -> each.group() != 0))));
+    cluster.world.runFor(4_000);
+    List.of(4, 5).forEach(cluster::start);
+    cluster.world.runFor(40_000);
+    assertThat(cluster.node(1).topology().map().shards())
+        .allMatch(shard -> shard.leaving().contains(3));
+    cluster.host(3).start();
+    assertThat(cluster.world.runUntil(() -> cluster.node(3).ready(), 5_000)).isFalse();
   }
 
   @Test
