@@ -24,7 +24,8 @@ The limits' code is unchanged: it already had to bear repeated and reordered mes
 **What it leaves.**
 
 - It needs cluster format 4, so `PageDetours` stays for splits before that.
-- Where only one direction is cut, the sender may learn of it only when its connection times out, after 5 s.
 - Both ends fail `/readyz` if one has a replica that the other leads. That replica is not caught up, and a rolling restart must wait for it.
+
+**A later fix.** Where only one direction was cut, the sender still heard the other node, and so permits went round only once the connection had timed out. For them, only a pong or an acknowledgement now ends the doubt. The first message is still lost, and waits for its repeat. The test is `permitsGoRoundAOneWayCutBeforeTheConnectionBreaks`.
 
 **Test.** `CutLinkTest`. Without the detour, 20 of its first 29 cases failed.

@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage;
 import io.tidewater.log.copy.LogMessage;
@@ -44,6 +45,7 @@ final class Detours implements Network {
   /** Of a node that has been sent something since it was last heard. */
   private static final class Silence {
     long pingAtMillis;
+    volatile boolean needsAnswer;
     long doubtAtMillis = Long.MAX_VALUE;
 
     Silence(long nowMillis) {
@@ -113,9 +115,21 @@ final class Detours implements Network {
     return direct.isBroken(node);
   }
 
+  /** Has the doubt settled by the time that a lost message is sent again. */
+  synchronized void tick() {
+    silences.forEach((node, silence) -> {
+      if (silence.needsAnswer && silence.doubtAtMillis == Long.MAX_VALUE) {
+        pingIfDue(node, silence, clock.monotonicMillis());
+      }
+    });
+  }
+
   /** Notes what has come straight from a node, and hands on what is for this one. */
   void receive(int from, Message message, BiConsumer<Integer, Message> receiver) {
-    silences.remove(from);
+    Silence silence = silences.get(from);
+    if (silence != null && (!silence.needsAnswer || isAnswer(message))) {
+      silences.remove(from);
+    }
     if (!(message instanceof Detour detour)) {
       receiver.accept(from, message);
     } else if (detour.destination() != self) {
@@ -123,6 +137,12 @@ final class Detours implements Network {
     } else {
       unwrap(detour, receiver);
     }
+  }
+
+  /** Anything else also comes over a link that is cut only on the way there. */
+  private static boolean isAnswer(Message message) {
+    return message instanceof RouteMessage.Pong
+        || (message instanceof ConsensusMessage batch && batch.acknowledges());
   }
 
   private void unwrap(Detour detour, BiConsumer<Integer, Message> receiver) {
@@ -146,7 +166,7 @@ final class Detours implements Network {
 
   private void copyIfInDoubt(int node, Message message) {
     long now = clock.monotonicMillis();
-    boolean unheard = isSilent(node, now) || direct.isBroken(node);
+    boolean unheard = isSilent(node, message, now) || direct.isBroken(node);
     boolean repeats = repeatsNews(node, message);
     if (!unheard && !repeats && now >= unheardUntilMillis.getOrDefault(node, Long.MIN_VALUE)) {
       return;
@@ -177,14 +197,24 @@ final class Detours implements Network {
   }
 
   /** Not every message has an answer, so only a ping's silence counts. */
-  private synchronized boolean isSilent(int node, long now) {
+  private synchronized boolean isSilent(int node, Message message, long now) {
     Silence silence = silences.computeIfAbsent(node, _ -> new Silence(now));
+    // Jobs wait for these. The rest are not worth the pings, and can wait for the link to break.
+    if (message instanceof LimitMessage
+        || message instanceof DispatchMessage
+        || message instanceof QuotaMessage) {
+      silence.needsAnswer = true;
+    }
+    pingIfDue(node, silence, now);
+    return now >= silence.doubtAtMillis;
+  }
+
+  private void pingIfDue(int node, Silence silence, long now) {
     if (now >= silence.pingAtMillis) {
       silence.pingAtMillis = now + PATIENCE_MILLIS;
       silence.doubtAtMillis = Math.min(silence.doubtAtMillis, now + PATIENCE_MILLIS);
       direct.send(node, new RouteMessage.Ping());
     }
-    return now >= silence.doubtAtMillis;
   }
 
   /** The members after this one, so that no node carries for all. */

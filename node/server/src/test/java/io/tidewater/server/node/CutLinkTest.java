@@ -11,6 +11,8 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -59,6 +61,37 @@ class CutLinkTest {
     cut(cluster, from, to, bothWays);
     cluster.world.runFor(3_000);
     IntStream.rangeClosed(1, 3).forEach(node -> assertWholeStatistics(cluster, node));
+  }
+
+  @ParameterizedTest(name = "{0} to {1}")
+  @CsvSource({"1, 2", "2, 1", "1, 3", "3, 1", "2, 3", "3, 2"})
+  void permitsGoRoundAOneWayCutBeforeTheConnectionBreaks(int from, int to) {
+    SmallCluster cluster = settledCluster();
+    var change = new PolicyChange(Policy.EMPTY.withRate(50.0), List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName("default", "*"), change));
+    new Traffic(cluster.world, 100, List.of("1", "2", "3"), 1, 8).setRate(40);
+    cluster.world.runFor(2_000);
+    cut(cluster, from, to, false);
+    cluster.world.runFor(700);
+    List<Message> lost = new ArrayList<>();
+    List<Message> carried = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((sender, receiver, message) -> {
+          if (sender == from && receiver == to && message instanceof LimitMessage) {
+            lost.add(message);
+          } else if (sender == from
+              && message instanceof RouteMessage.Detour detour
+              && detour.destination() == to
+              && Node.codec().decode(detour.message()) instanceof LimitMessage copy) {
+            carried.add(copy);
+          }
+          return true;
+        });
+    cluster.world.runFor(1_000);
+    // It takes one lost message to raise the doubt.
+    assertThat(carried).hasSizeGreaterThanOrEqualTo(lost.size() - 1);
   }
 
   @Test
