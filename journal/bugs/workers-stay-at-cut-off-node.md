@@ -18,6 +18,9 @@ Readiness and the control group's majority would both be the wrong test: the fir
 
 **Cost.** Where every shard loses its majority, HTTP requests fail after about 2 s instead of waiting 15 s for one.
 
-**Still open.** A minority that holds one shard's majority is not cut off. Its HTTP workers stay, and get only that shard's jobs. Refusing there would also stop the healthy shards where the others are really down. `CutOffTest.nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty` is expected to fail.
+**A later fix.** A minority that held one shard's majority was not cut off, and still told its workers that the queue was empty. Refusing everything there would also stop the healthy shards where the others are really down.
+So a node that reaches neither the control group nor some shard (`Isolation`) goes on giving out the jobs that it has, but ends a poll without any by a redirect. `nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty` failed without that.
+
+**What it leaves.** The side with the control group still answers "empty" beside a shard that it cannot reach.
 
 **Tests.** `CutOffTest` and `CutOffGatewayTest`.

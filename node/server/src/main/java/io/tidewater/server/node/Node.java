@@ -75,6 +75,7 @@ public final class Node implements Side {
   private final Network network;
   private final Witness witness;
   private final Reach reach;
+  private final Isolation isolation;
   private final Router router;
   private final RoutedCalls routedCalls;
   private final CpuShortage shortage;
@@ -118,6 +119,9 @@ public final class Node implements Side {
     network = platform.network();
     witness = new Witness(platform, control::topology);
     reach = new Reach(platform, control::topology, control::hearsLeader, this::setCutOff);
+    isolation =
+        new Isolation(
+            platform, control::topology, control::hearsControl, this::tellDispatcherOfReach);
     router = new Router(platform, control::topology, witness);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     shortage = new CpuShortage(platform, control::topology, dispatcher::lagNanosBorne);
@@ -292,7 +296,11 @@ public final class Node implements Side {
 
   private void setCutOff(boolean cutOff) {
     control.setCutOff(cutOff);
-    dispatcher.setCutOff(cutOff);
+    tellDispatcherOfReach();
+  }
+
+  private void tellDispatcherOfReach() {
+    dispatcher.setCutOff(reach.isCutOff() || isolation.isIsolated());
   }
 
   /** One that the map shows as down may be back already. */
@@ -315,6 +323,7 @@ public final class Node implements Side {
           && censuses.isAtRest()
           && witness.isAtRest()
           && reach.isAtRest()
+          && isolation.isAtRest()
           && shortage.isAtRest();
     }
 
@@ -344,6 +353,7 @@ public final class Node implements Side {
         case RouteMessage.Pong _ -> {
           witness.answered(from);
           reach.answered(from);
+          isolation.answered(from);
         }
         case RouteMessage.ShortOfCpu _ -> shortage.peerIsShort();
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
@@ -397,8 +407,10 @@ public final class Node implements Side {
       control.tick();
       relays.tick();
       censuses.tick();
+      detours.tick();
       witness.tick();
       reach.tick();
+      isolation.tick();
       router.tick();
       shortage.tick();
     }

@@ -30,7 +30,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that lose some or all of their peers, while clients still reach them. */
 class CutOffTest {
@@ -50,7 +49,6 @@ class CutOffTest {
   }
 
   @Test
-  @ExpectedToFail(value = "workers-stay-at-cut-off-node", withExceptions = AssertionError.class)
   void nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty() {
     SmallCluster cluster = new SmallCluster(1);
     IntStream.rangeClosed(4, 5).forEach(cluster::start);

@@ -246,7 +246,7 @@ final class SilentShardLimitTest {
     var renewal = new ShardRequest.Settle(1, shard.id(), false, List.of(extension(lease, 900_000)));
     side.forEach(node -> cluster.host(node).connect(replies::add).send(renewal));
 
-    while (cluster.lease(0).isEmpty()) {
+    while (!cluster.startsAJobBesideASilentShard()) {
       assertThat(cluster.world.nowMillis()).isLessThan(endMillis + 20_000);
     }
     assertThat(cluster.world.nowMillis()).isGreaterThan(endMillis);
@@ -431,7 +431,7 @@ final class SilentShardLimitTest {
   }
 
   private void assertNextStartFollows(long endMillis) {
-    while (cluster.lease(0).isEmpty()) {
+    while (!cluster.startsAJobBesideASilentShard()) {
       assertThat(cluster.world.nowMillis()).isLessThan(endMillis + 30_000);
     }
     assertThat(cluster.world.nowMillis()).isGreaterThan(endMillis);

@@ -17,6 +17,7 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -185,14 +186,30 @@ final class SmallCluster {
     return deliveries(types, jobsMax, leaseMillis).stream().map(Delivery::lease).toList();
   }
 
+  /** A dispatcher that cannot know that the queue is empty ends a poll with a redirect. */
+  boolean startsAJobBesideASilentShard() {
+    List<Message> replies = new ArrayList<>();
+    host(dispatcher())
+        .connect(replies::add)
+        .send(new WorkerRequest.Poll(1, QUEUE, List.of(), 1, 3_000, 0));
+    world.await(
+        "the poll ends",
+        () -> !replies.isEmpty() && !(replies.getLast() instanceof WorkerReply.Recheck),
+        10_000);
+    return !(replies.getLast() instanceof Refusal.Redirect)
+        && !((WorkerReply.Deliveries) replies.getLast()).jobs().isEmpty();
+  }
+
+  private int dispatcher() {
+    return anyNode().topology().dispatchersOf(QUEUE, 1).stream()
+        .filter(id -> host(id).isUp())
+        .findFirst()
+        .orElseThrow();
+  }
+
   List<Delivery> deliveries(List<String> types, int jobsMax, long leaseMillis) {
-    int dispatcher =
-        anyNode().topology().dispatchersOf(QUEUE, 1).stream()
-            .filter(id -> host(id).isUp())
-            .findFirst()
-            .orElseThrow();
     var poll = new WorkerRequest.Poll(1, QUEUE, types, jobsMax, 3_000, leaseMillis);
-    return ((WorkerReply.Deliveries) ask(dispatcher, poll)).jobs();
+    return ((WorkerReply.Deliveries) ask(dispatcher(), poll)).jobs();
   }
 
   Outcome.Status tellDispatcher(Outcome outcome) {
