@@ -1,10 +1,13 @@
 package io.tidewater.recipes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +75,7 @@ public record FanOut(Tidewater tidewater, JdbcClient db, Chat chat) {
   private static JobRequest job(String type, String post, String member) {
     return JobRequest.of(type, member)
         .queue("posts")
-        .id(type + "/" + post + "/" + member)
+        .id(type + "/" + URLEncoder.encode(post, UTF_8) + "/" + member)
         .tenant(post);
   }
 

@@ -1,9 +1,12 @@
 package io.tidewater.recipes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.Priority;
+import java.net.URLEncoder;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +32,7 @@ public record WorkspaceImport(Tidewater tidewater) {
   private static JobRequest indexJob(String workspace, String message) {
     return JobRequest.of("index", message)
         .queue("search")
-        .id(workspace + "/" + message)
+        .id(URLEncoder.encode(workspace, UTF_8) + "/" + message)
         .tenant(workspace);
   }
 }

@@ -41,6 +41,14 @@ final class WorkspaceImportTest {
         .isEqualTo(100);
   }
 
+  @Test
+  void namesWithASlashDoNotShareAnId() {
+    search.posted("acme/eu", "1");
+    search.posted("acme", "eu/1");
+    assertThat(node.client().admin().purge(Selections.queue("search")).dryRun(true).run())
+        .isEqualTo(2);
+  }
+
   /** Works until these have started, or else a quarter of the history has. */
   private Set<String> startsUntil(List<String> awaited) {
     Set<String> started = ConcurrentHashMap.newKeySet();
