@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.SqsException;
@@ -77,7 +79,7 @@ class TokensTest {
                 new TokenFile.Entry(
                     "lead",
                     LEAD,
-                    List.of(),
+                    List.of("led"),
                     List.of(),
                     List.of("led"),
                     List.of(),
@@ -229,6 +231,27 @@ class TokensTest {
     admin.post("/v1/jobs", both).ok();
     admin.call("DELETE", "/v1/jobs/x?key=" + key, "").ok();
     assertThat(admin.get("/v1/jobs/x").ok().get("queue").asString()).isEqualTo("led");
+  }
+
+  @Test
+  @ExpectedToFail(value = "token-affects-anothers-resends", withExceptions = AssertionError.class)
+  void aTokenThatHasLearntAnothersSenderCannotHaveItsJobDropped() {
+    Api admin = as(cluster.access().token());
+    Function<String, Api> numbered =
+        secret ->
+            anonymous
+                .with("authorization", "Bearer " + secret, "tidewater-sender", "0123456789abcdef")
+                .with("tidewater-serials", "1");
+    numbered
+        .apply(cluster.access().token())
+        .post("/v1/jobs", "{'jobs':[{'id':'resent','queue':'first','type':'t'}]}")
+        .ok();
+
+    numbered
+        .apply(LEAD)
+        .post("/v1/jobs", "{'jobs':[{'id':'resent','queue':'led','type':'t'}]}")
+        .ok();
+    admin.get("/v1/jobs/resent?queue=led").ok();
   }
 
   @Test
