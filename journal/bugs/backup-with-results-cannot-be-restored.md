@@ -6,6 +6,6 @@
 
 **Cause.** A part was bounded by its jobs' weight, which leaves out results, and so reached 256 MiB. The reader took any part over 48 MiB for damage.
 
-**Fix.** A part holds one shard's page of finished jobs, which is bounded in bytes. The reader takes the large parts of existing files if they fit in an eighth of its heap, and else says how much it needs.
+**Fix.** Results and errors count toward that bound. The reader takes the large parts of existing files if they fit in an eighth of its heap, and else says how much it needs.
 
 **Tests.** `BackupTest.largeResultsAreBackedUpInSmallParts` and `LargePartTest`.

@@ -60,9 +60,7 @@ final class Export implements BackedUpLines.Source {
   }
 
   private JobPage read(Sweep sweep, String cursor) {
-    // A shard gives finished jobs by the page, whatever the limit, and bounds that in bytes.
-    int limit = sweep.operation() == Operation.EXPORT_FINISHED ? 1 : JOBS_PER_PART;
-    return engine.await(() -> engine.call(core -> core.sweep(sweep, limit, cursor)));
+    return engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
   }
 
   private void write(List<JobView> page) throws IOException {

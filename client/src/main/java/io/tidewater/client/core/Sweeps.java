@@ -102,6 +102,14 @@ final class Sweeps {
     }
   }
 
+  private static long bytesOf(JobView view) {
+    byte[] result = view.end() == null ? null : view.end().result();
+    return (long) view.job().weightBytes()
+        + view.job().plainBytes()
+        + view.lastError().length()
+        + (result == null ? 0 : result.length);
+  }
+
   /** What is left from this hash on. */
   private static List<Position> skipTo(long hash, List<Position> left) {
     List<Position> rest = new ArrayList<>(left.stream().filter(next -> next.hash > hash).toList());
@@ -197,10 +205,7 @@ final class Sweeps {
     }
 
     private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {
-      long pageBytes =
-          page.jobs().stream()
-              .mapToLong(view -> view.job().weightBytes() + view.job().plainBytes())
-              .sum();
+      long pageBytes = page.jobs().stream().mapToLong(Sweeps::bytesOf).sum();
       if (sweep.operation().lists() && pageBytes > 4 * BYTES_PER_STEP_MAX) {
         // A shard bounds a page by its stored size, and compressed jobs may expand far past that.
         jobsPerRequestMax = (int) Math.max(1, page.jobs().size() * BYTES_PER_STEP_MAX / pageBytes);

@@ -326,6 +326,30 @@ class MergeTest {
     assertThat(target.contents()).containsExactly("moved WAITING");
   }
 
+  @ParameterizedTest(name = "{0}, which comes first: {1}")
+  @CsvSource({
+    "FAIL, false",
+    "FAIL, true",
+    "RELEASE, false",
+    "RELEASE, true",
+    "FAIL_PERMANENTLY, false",
+    "FAIL_PERMANENTLY, true"
+  })
+  void aJobIsKeptAtItsLaterStage(Action action, boolean laterFirst) {
+    source.enqueue("doc", "once");
+    List<JobView> first = allOf(source);
+    source.report(source.lease("doc"), action, HOUR);
+
+    target.restore(laterFirst ? allOf(source) : first);
+    target.restore(laterFirst ? first : allOf(source));
+
+    assertThat(target.show("doc"))
+        .usingRecursiveComparison()
+        .ignoringFields("key")
+        .isEqualTo(source.show("doc"));
+    assertThat(target.contents()).hasSize(1);
+  }
+
   @Test
   void aRememberedIdEndsNoJob() {
     source.cluster.rememberRareIdsFor(HOUR);

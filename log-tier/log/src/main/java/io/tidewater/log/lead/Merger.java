@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobEvent.Advance;
 import io.tidewater.log.life.JobEvent.Displace;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Replace;
@@ -69,12 +70,26 @@ final class Merger {
         case ANOTHER_JOB -> others.add(here);
         case EARLIER_STAGE -> earlierStages.add(record);
         case SAME_OR_LATER_STAGE -> {
+          if (!salvaged && kin.isTwin(here, view.job())) {
+            advance(record, view);
+          }
           return;
         }
       }
     }
     fitIn(view, others);
     earlierStages.forEach(this::supersede);
+  }
+
+  private void advance(JobRef job, JobView view) {
+    // A lease's own attempt may yet be given back, and so shows no progress.
+    if (job.state() instanceof Whole own
+        && (view.state() != JobView.State.LEASED || view.attempts() > own.past().attempts() + 1)
+        && JobViews.imported(view, clock.wallMillis()) instanceof Whole elsewhere
+        && transitions.apply(job, new Advance(elsewhere))
+        && elsewhere instanceof Waiting) {
+      proposals.afterCommit(() -> relay.get().withdraw(job));
+    }
   }
 
   /** Removes the job here that has completed elsewhere. False if that must be asked again. */

@@ -268,6 +268,11 @@ public final class Proposals {
   /** Adds a job that carries on for one that ends. */
   void addSuccessor(JobRef job, Job successor) {
     addToChange(successor, firstStateOf(successor));
+    noteSuccessorOf(job);
+  }
+
+  /** The record that was added last carries on for this job, or for its hold on its ID. */
+  void noteSuccessorOf(JobRef job) {
     successorsBelow = nextSequence;
     succeededBelow = Math.max(succeededBelow, job.sequence() + 1);
   }

@@ -91,6 +91,9 @@ public final class ShardLeader implements Issuer.Host {
       return version;
     }
 
+    /** The job must not start as a dispatcher may have it. */
+    default void withdraw(JobRef job) {}
+
     /** Asks dispatchers to return the jobs that they have not started. */
     void recallBuffered();
 
@@ -281,7 +284,8 @@ public final class ShardLeader implements Issuer.Host {
     var deadLetters =
         new DeadLetterSweeps(
             group, store, proposals, idHolders, removals, policies, this::isOnlyCopy);
-    sweeps = new Sweeps(store, proposals, lookups, unfinished, deadLetters, 2 * entryBytes);
+    sweeps =
+        new Sweeps(policies, store, proposals, lookups, unfinished, deadLetters, 2 * entryBytes);
     withheld = new Withheld(store);
     issuer = new Issuer(this, platform);
     leaseCounts =

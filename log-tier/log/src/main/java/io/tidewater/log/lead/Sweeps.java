@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import io.tidewater.protocol.wire.Codec;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a shard's jobs by number, and gives each bounded step's jobs to its bulk operation. */
@@ -46,15 +48,18 @@ final class Sweeps {
   private final Lookups lookups;
   private final UnfinishedSweeps unfinished;
   private final DeadLetterSweeps deadLetters;
+  private final Supplier<Policies> policies;
   private final int stepBytes;
 
   Sweeps(
+      Supplier<Policies> policies,
       ShardStore store,
       Proposals proposals,
       Lookups lookups,
       UnfinishedSweeps unfinished,
       DeadLetterSweeps deadLetters,
       int stepBytes) {
+    this.policies = policies;
     this.store = store;
     this.proposals = proposals;
     this.lookups = lookups;
@@ -119,8 +124,24 @@ final class Sweeps {
     }
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
+    if (chosen.stream().anyMatch(job -> mayLoseAField(step.request(), job.job()))) {
+      String reason = "this program's backup may lack tenants and priorities; upgrade it";
+      step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
+      return;
+    }
     step.runBetween(cursor, next);
     act(step, chosen);
+  }
+
+  /**
+   * Release 0.2.0 skips these fields, and asks just as 0.3.0 does. So both are refused, but only
+   * once no node can be of 0.3.0.
+   */
+  private boolean mayLoseAField(Sweep request, JobRef job) {
+    return request.operation() == Operation.EXPORT
+        && request.clientFormat() == null
+        && (Tenants.orNull(job.tenant()) != null || !job.name().equals(job.name().whole()))
+        && policies.get().topology().map().hasFormat(6);
   }
 
   /** A job that is redriven or moved during a backup gets a new number, and must not be missed. */

@@ -12,9 +12,11 @@ import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobEvent.Discard;
 import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.log.store.finished.FinishedJobs;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.platform.Invariant;
@@ -117,7 +119,10 @@ final class Transitions {
 
   /** For a removal. Its stand-in names no payload, so that a restore brings the job back. */
   void propose(CurrentJob job, String id, Decision decision) {
-    propose(job.job(), decision, decision.leavesStandIn() ? standInFor(job, id) : null);
+    propose(
+        job.job(),
+        decision,
+        decision.leavesStandIn() ? standInFor(job, id).with(StandIns.OF_REMOVAL) : null);
     hideEarlierRecords(job, id, decision);
   }
 
@@ -203,6 +208,9 @@ final class Transitions {
   private void leave(JobRef job, Exit exit, @Nullable Job standIn) {
     if (standIn != null) {
       proposals.addToChange(standIn, Objects.requireNonNull(exit.standIn()));
+      if (job.isDead() && exit.standIn() instanceof Remembered) {
+        proposals.noteSuccessorOf(job);
+      }
     }
     if (exit.successor() != null) {
       proposals.addSuccessor(job, exit.successor());

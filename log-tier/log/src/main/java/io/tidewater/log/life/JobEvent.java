@@ -87,6 +87,9 @@ public sealed interface JobEvent {
   /** A restore or a salvage brings what has since become of the job. */
   record Supersede(boolean dispatched) implements JobEvent {}
 
+  /** A merge brings the state that this very job has in another cluster. */
+  record Advance(Whole elsewhere) implements JobEvent {}
+
   /** A restore or a salvage brings its newest payload, and the state that goes with that. */
   record Mend(Job payload, long sequence, Whole state) implements JobEvent {}
 

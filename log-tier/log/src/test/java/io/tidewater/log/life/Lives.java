@@ -4,6 +4,7 @@ import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Exit;
 import io.tidewater.log.life.Decision.Stay;
 import io.tidewater.log.life.Decision.TakePayload;
+import io.tidewater.log.life.JobEvent.Advance;
 import io.tidewater.log.life.JobEvent.Block;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Complete;
@@ -116,7 +117,7 @@ final class Lives {
   private JobEvent event(JobState state) {
     Run run = run(state);
     boolean either = random.nextBoolean();
-    return switch (random.nextInt(random.nextInt(4) == 0 ? 20 : 8)) {
+    return switch (random.nextInt(random.nextInt(4) == 0 ? 21 : 8)) {
       case 0, 1 ->
           new Extend(run, perhaps(1_000L), perhaps(500L), either, !either && !run.fromHolder());
       // The shard's own words must mean nothing in a worker's mouth.
@@ -141,6 +142,10 @@ final class Lives {
       case 16 -> new Block(/* isOvertaken= */ true);
       case 17 -> new Unblock();
       case 18 -> new Follow(either ? Sequel.ANOTHER_JOB : Sequel.REPLACEMENT);
+      case 19 -> {
+        Waiting later = Waiting.until(soonOrNow());
+        yield new Advance(either ? later : Dead.of(later, Cause.FAILED, "x", 0));
+      }
       default -> new Discard();
     };
   }
