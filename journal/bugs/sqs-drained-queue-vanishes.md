@@ -16,9 +16,10 @@ At first only a gathering for that one queue told of the use, and such a questio
 
 **Cost.** One pass over a leader's counters a second, which we have not timed. New queues change the map, 256 at a time, until it has 5,000. With 100,000 queues it stays at that, and `GetQueueUrl` finds any queue that is not known to be deleted. The record needs cluster format 5.
 
-**Still open.** A use is only in its leader's memory for about two seconds, or for as long as the control group is down or the format is 4. If that leader changes then, and the queue has no further job, it is not found. Closing that gap means logging the use with the job.
-From reading the code: queues that were drained before the upgrade are not on record, a backup does not hold the record, and a leader whose clock is ahead by more than a purge takes can bring back a queue that had a job just before its deletion.
+**A use that died with its leader.** It was only in memory until the map had it. From cluster format 6 it is logged with the queue's first job, and withdrawn from the log once it is on record. That costs each enqueue one look-up in a map, which we have not timed.
 
-**Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`, in which the gap is expected to fail.
+**Still open.** From reading the code: queues that were drained before the upgrade are not on record, a backup does not hold the record, and a leader whose clock is ahead by more than a purge takes can bring back a queue that had a job just before its deletion.
+
+**Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`.
 
 The new changes of the map shifted seeded runs, and two then failed. One showed [a fault of rates](overtaken-issuer-forgets-starts.md). In simulator seed 7605547 a calm cluster split under a lease, which then lapsed at no cost. The model allows that around a split, but had not been told of this one. It now is.

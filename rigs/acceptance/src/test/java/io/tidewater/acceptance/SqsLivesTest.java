@@ -127,6 +127,38 @@ class SqsLivesTest {
         .isGreaterThan(Math.max(1, receives));
   }
 
+  @Test
+  void loweringAFifoQueuesDelayFreesTheMessagesThatWait() {
+    create(".fifo");
+    setDelay("900");
+    send("first", "1");
+    send("second", "2");
+    setDelay("0");
+    delete(receive());
+    assertThat(receive().path("Body").asString()).isEqualTo("second");
+  }
+
+  @Test
+  void delayedMessagesOfOneGroupAllCountAsDelayed() throws InterruptedException {
+    create(".fifo");
+    setDelay("900");
+    List.of("1", "2", "3").forEach(name -> send("m", name));
+    Api.eventually(() ->
+        assertThat(
+                sqs("GetQueueAttributes")
+                    .post("/", "{'QueueUrl':%s,'AttributeNames':['All']}", queue)
+                    .ok()
+                    .at("/Attributes/ApproximateNumberOfMessagesDelayed")
+                    .asString())
+            .isEqualTo("3"));
+  }
+
+  private void setDelay(String seconds) {
+    sqs("SetQueueAttributes")
+        .post("/", "{'QueueUrl':%s,'Attributes':{'DelaySeconds':%s}}", queue, seconds)
+        .ok();
+  }
+
   private void create(String suffix) {
     queue += suffix;
     sqs("CreateQueue")

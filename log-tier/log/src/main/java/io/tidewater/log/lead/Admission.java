@@ -123,6 +123,7 @@ final class Admission {
     EnqueueResult obstacle =
         group.majorityRoom() == Room.EXHAUSTED ? refuse() : takeQueueRoom(Job.of(job, now, now));
     if (obstacle == null) {
+      counters.uses().log(job.queue());
       counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
     }
     return obstacle;
@@ -268,6 +269,7 @@ final class Admission {
 
   private void add(Job job, List<JobRef> sameId) {
     proposals.add(job);
+    counters.uses().log(job.queue());
     idHolders.followLetters(sameId, Sequel.ANOTHER_JOB);
     idHolders.forgetStandIns(sameId);
     counters.of(new TypeName(job.queue(), job.type())).countEnqueued();

@@ -87,6 +87,10 @@ final class Counters {
     this.uses = uses;
   }
 
+  NewUses uses() {
+    return uses;
+  }
+
   /** Brings them up to date from the counts, so that an enqueue need not. */
   NewUses noticeUses() {
     byType.forEach(counts -> {

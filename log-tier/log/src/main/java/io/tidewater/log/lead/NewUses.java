@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.platform.Activity;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.UsedQueues;
@@ -8,15 +9,33 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The queues that have had jobs under this leader, until they are among the {@link UsedQueues}. */
+/** The queues that have had jobs in this shard, until they are among the {@link UsedQueues}. */
 final class NewUses {
   private final Map<String, Long> noticedAtMillis = new LinkedHashMap<>();
   private final Supplier<ClusterMap> map;
   private final LongSupplier clock;
+  private final Proposals proposals;
 
-  NewUses(Supplier<ClusterMap> map, LongSupplier clock) {
+  NewUses(Supplier<ClusterMap> map, LongSupplier clock, Proposals proposals) {
     this.map = map;
     this.clock = clock;
+    this.proposals = proposals;
+    noticedAtMillis.putAll(proposals.notes().uses());
+  }
+
+  /** Goes with a job's addition, so that the next leader knows of the use. */
+  void log(String queue) {
+    ClusterMap now = map.get();
+    if (now.used().containsKey(queue) || !now.hasFormat(6)) {
+      return;
+    }
+    long nowMillis = clock.getAsLong();
+    Map<String, Long> logged = proposals.notes().uses();
+    if (UsedQueues.isNews(now, queue, nowMillis)
+        && !UsedQueues.isNews(now, queue, logged.getOrDefault(queue, 0L))
+        && logged.size() < UsedQueues.COUNT_MAX) {
+      proposals.note(new Note.Used(queue, nowMillis));
+    }
   }
 
   void note(String queue) {
@@ -37,5 +56,18 @@ final class NewUses {
         .entrySet()
         .removeIf(use -> !UsedQueues.isNews(now, use.getKey(), use.getValue()));
     noticedAtMillis.forEach(activity::noteNewUse);
+  }
+
+  /** Drops from the log those that the map has, or that a deletion has ended. */
+  void tick() {
+    Map<String, Long> logged = proposals.notes().uses();
+    if (!logged.isEmpty()) {
+      logged.entrySet().stream()
+          .filter(use -> !UsedQueues.isNews(map.get(), use.getKey(), use.getValue()))
+          .limit(UsedQueues.BATCH_MAX)
+          .map(use -> new Note.Used(use.getKey(), 0))
+          .toList()
+          .forEach(proposals::note);
+    }
   }
 }

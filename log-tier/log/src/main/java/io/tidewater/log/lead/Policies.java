@@ -23,6 +23,7 @@ public final class Policies {
   private final Map<TypeName, Long> expiries = new HashMap<>();
   private final Map<TypeName, Long> deadLetterKeeps = new HashMap<>();
   private final Map<String, Long> quotas = new HashMap<>();
+  private final Map<String, Long> fifoDelays = new HashMap<>();
   private final List<String> queuesWithQuota;
   private final boolean keepsAnyFinished;
   private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
@@ -44,6 +45,11 @@ public final class Policies {
           }
           if (policy.keyConcurrency() != null) {
             keyConcurrencies.put(Line.of(name.queue(), 0).queue(), policy.keyConcurrency());
+          }
+          if (SqsLabels.isFifo(name.queue())
+              && name.type().equals(TypeName.ANY)
+              && SqsLabels.isCreated(policy)) {
+            fifoDelays.put(name.queue(), SqsLabels.delayMillis(policy));
           }
           if (policy.queueQuotaBytes() != null) {
             quotas.put(name.queue(), policy.queueQuotaBytes());
@@ -93,6 +99,11 @@ public final class Policies {
     return job.sqs() != null && job.sqs().takesQueuesDelay()
         ? SqsLabels.delayMillis(defaultOf(job.queue()))
         : job.delayMillis();
+  }
+
+  /** In milliseconds, of every FIFO queue that has been created. */
+  Map<String, Long> fifoDelays() {
+    return fifoDelays;
   }
 
   boolean isLimited(TypeName name) {

@@ -152,6 +152,7 @@ public final class ShardLeader implements Issuer.Host {
   private final BlockedAges blockedAges;
   private final List<Janitor> forgetters;
   private final EndingPayloads endingPayloads;
+  private final FifoDelays fifoDelays;
   private @Nullable Listener relay;
 
   /**
@@ -178,7 +179,7 @@ public final class ShardLeader implements Issuer.Host {
     this.policies = policies;
     term = group.term();
     clock = new ShardClock(platform.clock());
-    counters = new Counters(new NewUses(() -> topology().map(), platform.clock()::wallMillis));
+
     reads = new StoreReads(store);
     var letterDeadlines = new DeadLetterDeadlines(policies);
     Deadlines deadlines = new Deadlines(policies, letterDeadlines);
@@ -187,6 +188,8 @@ public final class ShardLeader implements Issuer.Host {
     fences = new Fences(store, proposals, policies, clock, platform.network());
     formatFourSlots = new FormatFourSlots(store, fences, policies, clock);
     endWaits = new EndWaits(reads, proposals, clock);
+    counters =
+        new Counters(new NewUses(() -> topology().map(), platform.clock()::wallMillis, proposals));
     transitions =
         new Transitions(
             proposals, store.finished(), policies, clock, counters, endWaits, formatFourSlots);
@@ -315,6 +318,7 @@ public final class ShardLeader implements Issuer.Host {
         List.of(
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, true),
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, false));
+    fifoDelays = new FifoDelays(store, proposals, transitions, hashRange, this::relay, clock);
     endingPayloads = new EndingPayloads(store, proposals, transitions, policies, localIds);
   }
 
@@ -422,6 +426,8 @@ public final class ShardLeader implements Issuer.Host {
       aging.tick();
       turns.tick();
       blockedAges.tick();
+      fifoDelays.tick();
+      counters.uses().tick();
       queueQuotas.tick();
     }
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
@@ -452,12 +458,12 @@ public final class ShardLeader implements Issuer.Host {
 
   /** The types that memory has, with several rows each. */
   public List<LogType> typeStats() {
-    return new TypeStats(store, relay(), counters, blockedAges).inMemory();
+    return new TypeStats(store, relay(), counters, fifoDelays, blockedAges).inMemory();
   }
 
   /** Also those that only the disk has: of one queue, or with an empty name of all. */
   public void readTypes(String queue, Consumer<TypeList> done) {
-    new TypeStats(store, relay(), counters, blockedAges).read(queue, done);
+    new TypeStats(store, relay(), counters, fifoDelays, blockedAges).read(queue, done);
   }
 
   public void enrol(Census census) {

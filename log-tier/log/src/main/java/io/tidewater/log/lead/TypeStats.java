@@ -9,6 +9,7 @@ import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -18,10 +19,25 @@ import java.util.function.Consumer;
  * thread for tens of milliseconds, so summing them is left to the background.
  */
 record TypeStats(
-    ShardStore store, ShardLeader.Listener relay, Counters counters, BlockedAges blocked) {
+    ShardStore store,
+    ShardLeader.Listener relay,
+    Counters counters,
+    FifoDelays fifoDelays,
+    BlockedAges blocked) {
   List<LogType> inMemory() {
     List<LogType> rows = new ArrayList<>();
-    store.forEachTally((name, tally) -> rows.add(stored(name, tally)));
+    Map<TypeName, Long> notDue = fifoDelays.blockedAndNotDue();
+    Map<TypeName, Long> blockedJobs = new HashMap<>();
+    store.forEachTally((name, tally) -> {
+      rows.add(stored(name, tally));
+      if (tally.blocked() != 0 && notDue.containsKey(name)) {
+        blockedJobs.merge(name, tally.blocked(), Long::sum);
+      }
+    });
+    blockedJobs.forEach((name, all) -> {
+      long jobs = Math.min(all, notDue.getOrDefault(name, 0L));
+      rows.add(noLongerDelayed(name, -jobs).withBlocked(-jobs));
+    });
     store.forEachDueCount((name, due) -> rows.add(noLongerDelayed(name, due)));
     relay.forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
     blocked.forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));

@@ -69,6 +69,9 @@ public sealed interface JobEvent {
   /** Ends a backoff, but not the delay of the job's payload. */
   record RetryNow(long payloadDueAtMillis) implements JobEvent {}
 
+  /** Its FIFO queue's delay has changed, so that it would have been due at this time. */
+  record Redelay(long dueAtMillis) implements JobEvent {}
+
   /** A cancellation or a purge. Dead letters would hold the job's ID until the given time. */
   record Cancel(boolean dispatched, long idHeldUntilMillis) implements JobEvent {}
 

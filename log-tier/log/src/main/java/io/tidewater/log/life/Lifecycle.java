@@ -21,6 +21,7 @@ import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Move;
 import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
+import io.tidewater.log.life.JobEvent.Redelay;
 import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.RetryNow;
@@ -92,6 +93,7 @@ public final class Lifecycle {
       case TimeUp _ -> job.placedAt(nowMillis).equals(job) ? REFUSED : become(job);
       case Replace replace -> PayloadRules.replace(job, replace, policy);
       case RetryNow retry -> PayloadRules.endBackoff(job, retry, nowMillis);
+      case Redelay change -> isInFirstDelay(job) ? become(redelayed(job, change)) : REFUSED;
       case Cancel cancel -> cancel(job, cancel);
       case Displace(var error) -> die(job, Cause.DISPLACED, error);
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
@@ -107,6 +109,10 @@ public final class Lifecycle {
   private Decision whenBlocked(Blocked job, JobEvent event) {
     return switch (event) {
       case Unblock _ -> become(job.next());
+      case Redelay change ->
+          isInFirstDelay(job.next())
+              ? become(new Blocked(redelayed(job.next(), change), job.isOvertaken()))
+              : REFUSED;
       case Block(var isOvertaken) -> become(new Blocked(job.next(), isOvertaken));
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
@@ -140,7 +146,7 @@ public final class Lifecycle {
       case Mend mend -> PayloadRules.mend(mend);
       case Advance _ -> REFUSED;
       case Discard _ -> GONE;
-      case RetryNow _, Delete _, Redrive _, Follow _, Block _, Unblock _ -> REFUSED;
+      case RetryNow _, Redelay _, Delete _, Redrive _, Follow _, Block _, Unblock _ -> REFUSED;
     };
   }
 
@@ -162,7 +168,7 @@ public final class Lifecycle {
       case Mend mend -> PayloadRules.mend(mend);
       case Advance _ -> REFUSED;
       case Discard _ -> GONE;
-      case Replace _, RetryNow _, Cancel _, Displace _, Block _, Unblock _ -> REFUSED;
+      case Replace _, RetryNow _, Redelay _, Cancel _, Displace _, Block _, Unblock _ -> REFUSED;
     };
   }
 
@@ -180,6 +186,17 @@ public final class Lifecycle {
 
   private boolean isOver(@Nullable Lease lease) {
     return lease != null && lease.overAtMillis() <= nowMillis;
+  }
+
+  private boolean isInFirstDelay(Waiting job) {
+    return job.dueAtMillis() > nowMillis
+        && job.hold() == null
+        && job.past().equals(Past.NONE)
+        && !job.payload().begun();
+  }
+
+  private Waiting redelayed(Waiting job, Redelay change) {
+    return new Waiting(Math.max(nowMillis, change.dueAtMillis()), null, job.past(), job.payload());
   }
 
   private boolean isOverdue(Waiting job) {

@@ -17,6 +17,7 @@ import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobEvent.Lose;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Move;
+import io.tidewater.log.life.JobEvent.Redelay;
 import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobEvent.Release;
 import io.tidewater.log.life.JobEvent.Replace;
@@ -117,7 +118,7 @@ final class Lives {
   private JobEvent event(JobState state) {
     Run run = run(state);
     boolean either = random.nextBoolean();
-    return switch (random.nextInt(random.nextInt(4) == 0 ? 21 : 8)) {
+    return switch (random.nextInt(random.nextInt(4) == 0 ? 22 : 8)) {
       case 0, 1 ->
           new Extend(run, perhaps(1_000L), perhaps(500L), either, !either && !run.fromHolder());
       // The shard's own words must mean nothing in a worker's mouth.
@@ -146,6 +147,7 @@ final class Lives {
         Waiting later = Waiting.until(soonOrNow());
         yield new Advance(either ? later : Dead.of(later, Cause.FAILED, "x", 0));
       }
+      case 20 -> new Redelay(soonOrNow());
       default -> new Discard();
     };
   }

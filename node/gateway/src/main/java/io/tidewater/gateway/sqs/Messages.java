@@ -207,7 +207,7 @@ final class Messages {
     // The time of the first receive is not kept; the due time is its lower bound.
     all.put(
         "ApproximateFirstReceiveTimestamp",
-        Long.toString(receives == 1 ? nowMillis : job.dueAtMillis()));
+        Long.toString(receives == 1 ? nowMillis : Math.min(nowMillis, job.dueAtMillis())));
     all.put("SenderId", QueueNames.ACCOUNT);
     OrderedId ordered = OrderedId.parse(job.id());
     if (ordered != null && Fifo.is(job.queue())) {

@@ -14,7 +14,6 @@ import io.tidewater.world.Host;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsedQueuesTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -33,7 +32,6 @@ class UsedQueuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sqs-drained-queue-vanishes", withExceptions = AssertionError.class)
   void aQueueThatIsUsedOnlyJustBeforeAPowerCutIsRecorded() {
     useAndDrain();
     cutPower();

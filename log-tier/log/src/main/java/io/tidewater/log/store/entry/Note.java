@@ -18,6 +18,7 @@ public sealed interface Note
         Note.Ended,
         Note.RestoredPart,
         Note.TurnsShared,
+        Note.Used,
         Note.Numbered {
   /**
    * How far the tries under one name of a bulk call have got.
@@ -39,6 +40,13 @@ public sealed interface Note
           Math.min(toMillis, other.toMillis));
     }
   }
+
+  /**
+   * The queue had a job then, which the map has yet to record. 0 withdraws it. From cluster format
+   * 6.
+   */
+  @Tag(1603)
+  record Used(String queue, long atMillis) implements Note {}
 
   /** A bulk change counts on no job getting an earlier time from now on. */
   @Tag(473)

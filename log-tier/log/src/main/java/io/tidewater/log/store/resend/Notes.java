@@ -4,6 +4,7 @@ import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Note;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class Notes {
   private final Set<Note.Cancelled> cancelled = new LinkedHashSet<>();
   private final Map<String, Allowance> allowances = new LinkedHashMap<>();
   private final SequencedMap<Long, Note.Reach> reaches = new LinkedHashMap<>();
+  private final Map<String, Long> uses = new LinkedHashMap<>();
   private long droppedBelowRound;
   private long passedMillis;
   private long numberedBelow;
@@ -68,6 +70,8 @@ public final class Notes {
         }
       }
       case Note.SqsSend _ -> {}
+      case Note.Used use ->
+          uses.compute(use.queue(), (_, _) -> use.atMillis() == 0 ? null : use.atMillis());
       case Note.RestoredPart part -> restoredParts.apply(part);
       case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
       case Note.TurnsShared(long queueBits) -> turnsShared |= queueBits;
@@ -121,6 +125,11 @@ public final class Notes {
     return numberedBelow;
   }
 
+  /** By queue, the time of each {@link Note.Used}. */
+  public Map<String, Long> uses() {
+    return Collections.unmodifiableMap(uses);
+  }
+
   public long turnsShared() {
     return turnsShared;
   }
@@ -140,6 +149,7 @@ public final class Notes {
     notes.addAll(reaches.values());
     notes.addAll(restoredParts.all());
     notes.addAll(allowances.values());
+    uses.forEach((queue, atMillis) -> notes.add(new Note.Used(queue, atMillis)));
     if (droppedBelowRound > 0) {
       notes.add(new Note.CancelsDropped(droppedBelowRound));
     }

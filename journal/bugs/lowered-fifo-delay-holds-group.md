@@ -1,0 +1,14 @@
+# A FIFO queue's delay was miscounted, and outlasted its change
+
+**Found by** an independent, model-run test of the SQS endpoint. After a delay of 900 s was set to 0, a group's messages still waited. Of 50 delayed messages in one group, 49 counted as visible.
+
+**Cause.** A send fixed its due time for good. And a tally has one state for each job, so one that is both blocked and delayed counted only as blocked.
+
+**Fix.** A shard's leader passes over the jobs of FIFO queues whose delay has changed or is not 0. It gives the new delay to messages that still wait out the old one, and counts the blocked ones that are not yet due.
+A new leader makes such a pass too. A sweep by `SetQueueAttributes` was rejected, as a gateway that died would leave it half done.
+
+**Cost.** The pass reads up to 256 jobs a tick, and the count is as old as the last pass.
+
+**Still open.** In other queues, a delayed job behind another of its order key counts as blocked, and not as delayed. A message that is sent while a delay is changed and changed back, between two passes, keeps the delay of its send.
+
+**Tests.** `SqsLivesTest.loweringAFifoQueuesDelayFreesTheMessagesThatWait` and `delayedMessagesOfOneGroupAllCountAsDelayed`.
