@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param silent members that did not answer
  * @param shardsMissing shards for which no leader answered: the types lack them, and the totals use
  *     a follower's figures
+ * @param countsLag true if some shard's {@linkplain TypeList#lags counts by type lag}
  */
 public record ClusterStats(
     List<NodeStats> nodes,
@@ -19,7 +20,8 @@ public record ClusterStats(
     long dead,
     List<NodeStats.LogType> logTypes,
     List<NodeStats.DispatchType> dispatchTypes,
-    @Extension(value = 454, advisory = true) @Nullable Long salvaged) {
+    @Extension(value = 454, advisory = true) @Nullable Long salvaged,
+    @Extension(value = 1072, advisory = true) @Nullable Boolean countsLag) {
   /** Those of the dead letters that a salvage has made. */
   public long salvagedCount() {
     return salvaged == null ? 0 : salvaged;

@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unlistedFrom from this {@linkplain TypeName#key key} on, a type that has no row may have
  *     jobs, which {@link TypeName#OTHERS} counts. Null if every type is listed
+ * @param lags the counts are older than a second, or still have jobs that a split gave away
  */
-public record TypeList(List<NodeStats.LogType> rows, byte @Nullable [] unlistedFrom) {
+public record TypeList(List<NodeStats.LogType> rows, byte @Nullable [] unlistedFrom, boolean lags) {
   /**
    * In place of a queue's name, asks for each queue's sum as its type {@code *}, however many types
    * it has. It needs cluster format 5, and gives no dispatchers' rows.
    */
   public static final String BY_QUEUE = "*";
+
+  public TypeList(List<NodeStats.LogType> rows, byte @Nullable [] unlistedFrom) {
+    this(rows, unlistedFrom, false);
+  }
 }

@@ -390,7 +390,14 @@ final class Replica implements StateMachine {
 
   void readTypes(String queue, Consumer<TypeList> done) {
     ShardLeader open = openLeader().orElseThrow();
-    checkpointer.countReaders().add(() -> open.readTypes(queue, done));
+    var readers = checkpointer.countReaders();
+    readers.add(() -> {
+      var range = store.range();
+      boolean countsStrays = range != null && range.strays() && store.strays().wantsStep();
+      boolean lags = readers.haveGivenUp() || countsStrays;
+      open.readTypes(
+          queue, list -> done.accept(new TypeList(list.rows(), list.unlistedFrom(), lags)));
+    });
   }
 
   private Topology topology() {

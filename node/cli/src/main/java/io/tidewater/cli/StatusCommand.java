@@ -111,6 +111,10 @@ final class StatusCommand extends ClientCommand {
     if (refusal != null) {
       lines.add(Text.printable(refusal));
     }
+    if (stats.countsLag() != null) {
+      lines.add(
+          "The types' counts may be out of date, as a shard has yet to count its jobs on disk.");
+    }
     if (stats.salvagedCount() > 0) {
       lines.add(
           String.format(

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unlistedFrom as in a {@link TypeList}
  * @param readings present if a census was asked for
+ * @param countsLag as in {@link ClusterStats}
  * @param unreached by node, the peers that did not answer it, if links were tried and any failed
  */
 public record Figures(
@@ -40,18 +41,19 @@ public record Figures(
     List<DispatchType> dispatchTypes,
     @Extension(value = 545, advisory = true) byte @Nullable [] unlistedFrom,
     @Extension(976) @Nullable List<Reading> readings,
-    @Extension(value = 1113, advisory = true) @Nullable Map<Integer, List<Integer>> unreached) {
+    @Extension(value = 1113, advisory = true) @Nullable Map<Integer, List<Integer>> unreached,
+    @Extension(value = 1073, advisory = true) @Nullable Boolean countsLag) {
 
   Figures(
       List<NodeStats> nodes,
       List<LogType> logTypes,
       List<DispatchType> dispatchTypes,
       byte @Nullable [] unlistedFrom) {
-    this(nodes, logTypes, dispatchTypes, unlistedFrom, null, null);
+    this(nodes, logTypes, dispatchTypes, unlistedFrom, null, null, null);
   }
 
   static Figures of(List<Reading> readings) {
-    return new Figures(List.of(), List.of(), List.of(), null, readings, null);
+    return new Figures(List.of(), List.of(), List.of(), null, readings, null, null);
   }
 
   static Figures ofLinks(int node, List<Integer> unreached) {
@@ -61,7 +63,8 @@ public record Figures(
         List.of(),
         null,
         null,
-        unreached.isEmpty() ? null : Map.of(node, unreached));
+        unreached.isEmpty() ? null : Map.of(node, unreached),
+        null);
   }
 
   boolean areLinked(int one, int other) {
@@ -74,7 +77,14 @@ public record Figures(
   }
 
   static Figures of(TypeList types) {
-    return new Figures(List.of(), types.rows(), List.of(), types.unlistedFrom());
+    return new Figures(
+        List.of(),
+        types.rows(),
+        List.of(),
+        types.unlistedFrom(),
+        null,
+        null,
+        types.lags() ? true : null);
   }
 
   static Figures of(NodeStats stats) {
@@ -95,7 +105,8 @@ public record Figures(
         TypeSums.ofDispatchers(parts.stream().flatMap(part -> part.dispatchTypes.stream())),
         logTypes.unlistedFrom(),
         null,
-        unreached.isEmpty() ? null : unreached);
+        unreached.isEmpty() ? null : unreached,
+        parts.stream().anyMatch(part -> part.countsLag != null) ? true : null);
   }
 
   static Figures sumOfCensuses(List<Figures> parts, List<TypeName> watched) {
@@ -119,12 +130,21 @@ public record Figures(
             nodes,
             logTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
             dispatchTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
-            unlistedFrom);
+            unlistedFrom,
+            null,
+            null,
+            countsLag);
   }
 
   Figures correctedBy(UnaryOperator<List<DispatchType>> correction) {
     return new Figures(
-        nodes, logTypes, correction.apply(dispatchTypes), unlistedFrom, readings, unreached);
+        nodes,
+        logTypes,
+        correction.apply(dispatchTypes),
+        unlistedFrom,
+        readings,
+        unreached,
+        countsLag);
   }
 
   /** Adds nodes that have no types. */
@@ -135,7 +155,8 @@ public record Figures(
         dispatchTypes,
         unlistedFrom,
         readings,
-        unreached);
+        unreached,
+        countsLag);
   }
 
   private static List<NodeStats> inOrder(Stream<NodeStats> nodes) {
@@ -185,7 +206,15 @@ public record Figures(
     return new ControlReply.Stats(
         requestId,
         new ClusterStats(
-            nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatched, salvaged));
+            nodes,
+            List.copyOf(silent),
+            missing,
+            unfinished,
+            dead,
+            logTypes,
+            dispatched,
+            salvaged,
+            countsLag));
   }
 
   private static boolean hasRangeOf(NodeStats.@Nullable Replica replica, ClusterMap.Shard shard) {

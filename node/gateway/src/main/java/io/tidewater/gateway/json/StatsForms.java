@@ -26,6 +26,9 @@ public final class StatsForms {
             out.writeBooleanProperty("queue_quotas_only", !Refusals.isDiskExhausted(stats));
           }
           out.writeNumberProperty("time_ms", stats.timeMillis());
+          if (stats.countsLag() != null) {
+            out.writeBooleanProperty("counts_lag", true);
+          }
           out.writeNumberProperty("copies", members.map().copies());
           out.writeArrayPropertyStart("missing_shards");
           stats.shardsMissing().forEach(out::writeNumber);

@@ -45,7 +45,7 @@ async function refresh() {
     showPast(stats);
     followPast().then((asked) => asked && showPast(stats));
     showCluster(stats);
-    if (!pressed) showTypes(stats.types, stats.missing_shards.length === 0);
+    if (!pressed) showTypes(stats.types, stats.missing_shards.length === 0 && !stats.counts_lag);
     if (!pressed) followDead(stats);
     document.body.className = stats.missing_shards.length > 0 ? 'partial' : '';
   } catch ({ message }) {

@@ -728,6 +728,7 @@ components:
         format_wait: {type: string, description: "While that is not the newest, why not"}
         format_held: {type: boolean, description: "With `format_wait`: an operator holds the format"}
         awaited_nodes: {type: array, items: {type: integer}, description: "With `format_wait`: up to eight nodes that are not known to run this release"}
+        counts_lag: {type: boolean, description: "Present if the types' counts may be over a second old"}
         missing_shards: {type: array, items: {type: integer}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         silent_nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

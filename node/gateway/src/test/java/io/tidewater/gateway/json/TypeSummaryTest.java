@@ -70,6 +70,7 @@ class TypeSummaryTest {
             List.of(),
             List.of());
     var type = new LogType(new TypeName("q", "t"), 3, 0, 0, 0, NOW - millis, 0, 0, 0, 0);
-    return new ClusterStats(List.of(node), silent, List.of(), 3, 0, List.of(type), List.of(), null);
+    return new ClusterStats(
+        List.of(node), silent, List.of(), 3, 0, List.of(type), List.of(), null, null);
   }
 }

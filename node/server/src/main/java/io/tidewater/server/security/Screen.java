@@ -69,7 +69,8 @@ final class Screen {
             stats.dispatchTypes().stream()
                 .filter(t -> token.allowsAnything(t.name().queue()))
                 .toList(),
-            stats.salvaged()));
+            stats.salvaged(),
+            stats.countsLag()));
   }
 
   /** Every client is sent the map, and a schedule holds a payload. */

@@ -51,6 +51,29 @@ class StaleCountsTest {
     assertThat(leases()).isZero();
   }
 
+  @Test
+  void countsThatAHungDiskKeepsOldSaySo() {
+    cluster.enqueue("spilled");
+    cluster.spillAll();
+    cluster.host(1).drive().setMaintenanceQueueMillis(20_000);
+    cluster.cancel(QUEUE, "spilled");
+    cluster.world.runFor(2_000);
+
+    ClusterStats old = stats();
+    assertThat(unfinishedByType(old)).isGreaterThan(old.unfinished());
+    assertThat(old.countsLag()).isTrue();
+
+    cluster.host(1).drive().setMaintenanceQueueMillis(0);
+    cluster.world.runFor(45_000);
+    ClusterStats fresh = stats();
+    assertThat(unfinishedByType(fresh)).isEqualTo(fresh.unfinished());
+    assertThat(fresh.countsLag()).isNull();
+  }
+
+  private static long unfinishedByType(ClusterStats stats) {
+    return stats.logTypes().stream().mapToLong(LogType::unfinished).sum();
+  }
+
   private long leases() {
     return stats().logTypes().stream().mapToLong(LogType::recordedLeases).sum();
   }

@@ -48,6 +48,11 @@ public final class CountReaders {
     }
   }
 
+  /** Whether a reader that runs now has waited in vain. */
+  public boolean haveGivenUp() {
+    return !areFresh(clock.monotonicMillis());
+  }
+
   boolean areWaiting() {
     return !waiting.isEmpty();
   }
