@@ -9,7 +9,7 @@
 1. A leader applies entries that its own log does not have yet, and a checkpoint stored them.
 2. A replica that the leader's log no longer reaches fetches state, and is ahead until it has all of it.
 
-**Fix of the first.** `LogFirst` holds a checkpoint's write until the node's own log has what was applied. A leader whose log is short of room applies nothing ahead of it.
+**Fix of the first.** `LogFirst` holds a checkpoint's write, and that of a table of finished jobs, until the node's own log has what was applied. A leader whose log is short of room applies nothing ahead of it.
 Only if the log is then stuck for room, or the replica stops, does the write go ahead as before.
 
 **Cost.** Commits wait for the leader's own disk while its log is short of room, and a checkpoint may wait a tick. Neither was measured.

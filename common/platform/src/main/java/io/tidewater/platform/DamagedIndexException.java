@@ -5,7 +5,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The index cannot be built on. The node must {@linkplain SetAside set its replicas aside}. */
-public final class DamagedIndexException extends IOException {
+public sealed class DamagedIndexException extends IOException {
+  /** Only one blob is hit, so a reader that can mend it or do without it need not pass this on. */
+  public static final class InBlob extends DamagedIndexException {
+    public InBlob(String message) {
+      super(message);
+    }
+  }
+
   private final Set<Integer> diverged;
 
   public DamagedIndexException(String message) {

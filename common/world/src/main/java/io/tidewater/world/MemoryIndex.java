@@ -28,6 +28,7 @@ public final class MemoryIndex implements Index {
   private final NavigableMap<byte[], Optional<byte[]>> unsynced =
       new TreeMap<>(Arrays::compareUnsigned);
 
+  private final Map<byte[], Integer> damagedPlaces = new TreeMap<>(Arrays::compareUnsigned);
   private @Nullable WriteChain chain;
   private boolean crashesBeforeSync;
 
@@ -60,6 +61,11 @@ public final class MemoryIndex implements Index {
     keyWithDamagedEnd = key;
   }
 
+  /** Reads of the byte at this place fail, in each blob that now lies between the keys. */
+  public void damageBlobs(byte[] from, byte[] toExclusive, int position) {
+    range(rows, from, toExclusive).keySet().forEach(key -> damagedPlaces.put(key, position));
+  }
+
   public boolean isDamaged() {
     return damaged;
   }
@@ -67,6 +73,7 @@ public final class MemoryIndex implements Index {
   public void clear() {
     formatOneIdBytes = 0;
     rows.clear();
+    damagedPlaces.clear();
     unsynced.clear();
     chain = null;
     bytes = 0;
@@ -254,6 +261,10 @@ public final class MemoryIndex implements Index {
     Objects.checkFromToIndex(from, to, blob.length);
     damaged |= to == blob.length && Arrays.equals(key, keyWithDamagedEnd);
     checkIntact();
+    int place = damagedPlaces.getOrDefault(key, -1);
+    if (from <= place && place < to) {
+      throw new DamagedIndexException.InBlob("a blob failed a checksum");
+    }
     return Arrays.copyOfRange(blob, from, to);
   }
 

@@ -5,6 +5,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.copy.CatchUp;
+import io.tidewater.log.copy.FinishedRepair;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
 import io.tidewater.log.copy.PageStreams;
@@ -64,6 +65,7 @@ final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final PageStreams pageStreams;
   private final Repair repair;
+  private final FinishedRepair finishedRepair;
   private final PendingRequests pending;
   private final Predecessors predecessors = new Predecessors();
   private @Nullable ShardLeader leader;
@@ -93,6 +95,9 @@ final class Replica implements StateMachine {
         new PageStreams(
             new PageSource(store, group), context.sizes().pageBytes(), platform.network());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
+    finishedRepair =
+        new FinishedRepair(shard, store.finished(), group, platform, context.sizes().pageBytes());
+    store.finished().writeThrough(logFirst);
     pending = new PendingRequests(group, platform, () -> topology().map().version());
   }
 
@@ -223,6 +228,8 @@ final class Replica implements StateMachine {
       }
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
       case LogMessage.Fetched fetched -> repair.receive(from, fetched);
+      case LogMessage.FetchFinished fetch -> finishedRepair.serve(from, fetch);
+      case LogMessage.FinishedFetched fetched -> finishedRepair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
           receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
       case LogMessage.SalvageEnded ended ->
@@ -275,6 +282,7 @@ final class Replica implements StateMachine {
     logFirst.flush();
     checkpointer.tick();
     repair.tick();
+    finishedRepair.tick(topology().map().hasFormat(6));
     Changes.Range range = store.range();
     store.finished().tick(range == null || range.strays() ? Long.MAX_VALUE : range.lastHash());
     if (range != null && range.damagedInEpoch() != null) {

@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.store.index.Keys;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
@@ -106,6 +107,61 @@ class FinishedJobsTest {
 
     assertThat(cluster.unfinishedOn(1)).isZero();
     assertThat(statsOn(1).dropped()).isPositive();
+  }
+
+  @Test
+  void aTableThatIsDamagedOnEveryNodeIsMendedFromTheOthersParts() {
+    finishAndStore();
+    List.of(1, 2, 3).forEach(node -> damageTables(node, 5_000 * node));
+
+    for (int node : List.of(1, 2, 3)) {
+      cluster.lead(node);
+      assertThat(kept("job", 100)).hasSize(100);
+      assertThat(statsOn(node).dropped()).isZero();
+    }
+  }
+
+  @Test
+  void theScrubMendsATableThatNobodyReads() {
+    finishAndStore();
+    for (int node : List.of(3, 2, 1)) {
+      damageTables(node, 5_000);
+      cluster.world.runFor(20_000);
+    }
+    assertThat(kept("job", 100)).hasSize(100);
+  }
+
+  @Test
+  void aRecordThatIsDamagedEverywhereIsCountedAndShowsNoEarlierOneOfItsId() {
+    cluster.enqueue("job4");
+    complete("job4", 0);
+    finishAndStore();
+    List.of(1, 2, 3).forEach(node -> damageTables(node, 4_800));
+
+    // One record of each table is hit.
+    List<Integer> kept = kept("job", 100);
+    assertThat(kept).hasSizeGreaterThan(90).doesNotContain(4);
+    assertThat(statsOn(1).dropped()).isEqualTo(100 - kept.size());
+    cluster.host(3).crash();
+    cluster.host(3).drive().wipe();
+    cluster.host(3).start();
+    cluster.lead(3);
+    assertThat(kept("job", 100)).isEqualTo(kept);
+  }
+
+  private void finishAndStore() {
+    finish("job", 100, 1_000);
+    cluster.enqueueBacklog("a-job-that-takes-the-log-past-the-results-", 1_200);
+    cluster.world.runFor(5_000);
+  }
+
+  private void damageTables(int node, int position) {
+    Keys keys = new Keys(1);
+    cluster
+        .host(node)
+        .drive()
+        .index()
+        .damageBlobs(keys.of(Keys.FINISHED_BLOB), keys.after(Keys.FINISHED_BLOB), position);
   }
 
   private static int fill(LogCluster target) {

@@ -3,6 +3,7 @@ package io.tidewater.log.copy;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Survival;
@@ -145,6 +146,15 @@ public sealed interface LogMessage extends Message {
       List<byte[]> records,
       @Extension(value = 200, advisory = true) long @Nullable [] lacking,
       @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
+      implements LogMessage {}
+
+  /** Asks any replica for its records of finished jobs from a number on. From cluster format 6. */
+  @Tag(164)
+  record FetchFinished(int shard, long from) implements LogMessage {}
+
+  /** Answers that. With {@code hasGaps}, the sender may have lost or dropped some of them. */
+  @Tag(165)
+  record FinishedFetched(int shard, long from, List<Finished> records, long below, boolean hasGaps)
       implements LogMessage {}
 
   /**

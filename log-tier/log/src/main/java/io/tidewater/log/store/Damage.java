@@ -147,8 +147,8 @@ public final class Damage {
   }
 
   /**
-   * Verifies the next slice of a spill file, or after the last of those of a table of IDs or lines,
-   * and reports its size. At the end of both it reports 0, and starts again.
+   * Verifies the next slice of a spill file, or after the last of those of a table of IDs, lines or
+   * finished jobs, and reports its size. At the end of all it reports 0, and starts again.
    */
   public void scrubNext(LongConsumer done) {
     Map.Entry<Long, SpillFile> file = store.cold().filesByFirst().ceilingEntry(scrubFrom);
@@ -171,7 +171,7 @@ public final class Damage {
     } else if (lines != null) {
       scrubLines = lines.row().last() + 1;
       store.gate().run(Background.Pool.MAINTENANCE, lines::verify, done::accept);
-    } else {
+    } else if (!store.finished().scrubNext(done)) {
       scrubLines = 0;
       scrubFrom = 0;
       scrubTable = 0;

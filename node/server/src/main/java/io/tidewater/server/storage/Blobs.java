@@ -143,7 +143,7 @@ final class Blobs implements Closeable {
 
     byte[] value = rows.get(key);
     if (value != null && value.length < to) {
-      throw new DamagedIndexException(folder.resolve(name) + " is damaged or missing");
+      throw new DamagedIndexException.InBlob(folder.resolve(name) + " is damaged or missing");
     }
     return value == null ? null : Arrays.copyOfRange(value, from, to);
   }
@@ -156,14 +156,14 @@ final class Blobs implements Closeable {
     } catch (DamagedIndexException | FileSystemException | ClosedChannelException e) {
       throw e;
     } catch (IOException e) {
-      throw Unreadable.of(folder.resolve(name) + ": " + e.getMessage());
+      throw Unreadable.ofBlob(folder.resolve(name) + ": " + e.getMessage());
     }
   }
 
   private void writeBack(String name, long position, ByteBuffer block) throws IOException {
     Path path = folder.resolve(name);
     if (sums.refutes(name, position, block)) {
-      throw new DamagedIndexException(path + " is damaged");
+      throw new DamagedIndexException.InBlob(path + " is damaged");
     }
     try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
       file.write(block, position);

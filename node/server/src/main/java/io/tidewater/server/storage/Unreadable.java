@@ -14,6 +14,10 @@ final class Unreadable {
     return new DamagedIndexException(PREFIX + message);
   }
 
+  static DamagedIndexException ofBlob(String message) {
+    return new DamagedIndexException.InBlob(PREFIX + message);
+  }
+
   /** In one of RocksDB's messages. */
   static boolean isNamedIn(String message) {
     return message.contains("While pread") || message.contains("While reading file");

@@ -16,10 +16,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -48,6 +53,11 @@ public final class FinishedJobs {
   private final Rewrites rewrites;
   private final ReadGate gate;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  private final List<Runnable> readsAwaitingMend = new ArrayList<>();
+
+  /** Damaged tables that no read waits for any more. The next to be tried again comes first. */
+  private final SequencedSet<FinishedTable> unmended = new LinkedHashSet<>();
 
   /** Each came in one entry. */
   private final ArrayDeque<List<Finished>> unwritten = new ArrayDeque<>();
@@ -78,6 +88,8 @@ public final class FinishedJobs {
   private long lastHash = Long.MAX_VALUE;
   private long tidyAtMillis = Long.MIN_VALUE;
   private @Nullable TableWrite writing;
+  private Executor writeGate = Runnable::run;
+  private long scrubbedThrough = -1;
   private boolean tidiedLast;
   private boolean stopped;
 
@@ -173,7 +185,10 @@ public final class FinishedJobs {
     if (stored.isEmpty() && recent.isEmpty()) {
       done.accept(List.of());
     } else {
-      gate.run(Pool.PROMPT_READ, () -> search.run(stored, recent, cacheBytes), done);
+      gate.run(
+          Pool.PROMPT_READ,
+          () -> search.run(stored, recent, cacheBytes),
+          orOnceMended(stored, done, () -> find(search, done)));
     }
   }
 
@@ -198,7 +213,7 @@ public final class FinishedJobs {
           }
           return ends;
         },
-        done);
+        orOnceMended(stored, done, () -> findEnds(searches, done)));
   }
 
   private long cacheBytes() {
@@ -212,7 +227,10 @@ public final class FinishedJobs {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
     Page page = new Page(from, nextNumber, bytesMax, hashes);
-    gate.run(Pool.READ, () -> page.fill(stored, recent), done);
+    gate.run(
+        Pool.READ,
+        () -> page.fillWithLatest(stored, recent),
+        orOnceMended(stored, done, () -> read(from, bytesMax, hashes, done)));
   }
 
   /**
@@ -225,7 +243,7 @@ public final class FinishedJobs {
     gate.run(
         Pool.READ,
         () -> {
-          Note.Ended read = page.fill(stored, recent);
+          Note.Ended read = page.fillWithLatest(stored, recent);
           List<Finished> records =
               Stream.concat(
                       recent.stream()
@@ -238,7 +256,97 @@ public final class FinishedJobs {
           return new Note.Ended(
               needed.stream().filter(record -> record.number() >= from).toList(), read.below());
         },
-        done);
+        orOnceMended(stored, done, () -> export(from, bytesMax, nowMillis, done)));
+  }
+
+  private <T> Consumer<T> orOnceMended(List<FinishedTable> read, Consumer<T> done, Runnable again) {
+    return result -> {
+      if (awaitMend(read)) {
+        readsAwaitingMend.add(again);
+      } else {
+        done.accept(result);
+      }
+    };
+  }
+
+  private boolean awaitMend(List<FinishedTable> some) {
+    return some.stream().anyMatch(this::awaitsMend);
+  }
+
+  private boolean awaitsMend(FinishedTable table) {
+    return table.isDamaged() && !unmended.contains(table);
+  }
+
+  /** Like {@link #read}, for a peer's mend. It waits for none, and says whether it left any out. */
+  public void readForPeer(long from, int bytesMax, BiConsumer<Note.Ended, Boolean> done) {
+    List<FinishedTable> stored = tables;
+    List<List<Finished>> recent = List.copyOf(unwritten);
+    Page page = new Page(from, nextNumber, bytesMax, _ -> true);
+    gate.run(
+        Pool.READ,
+        () -> page.fill(stored, recent),
+        read ->
+            done.accept(read, dropped > 0 || stored.stream().anyMatch(FinishedTable::isDamaged)));
+  }
+
+  /**
+   * Verifies the next table and reports its size. False after the last, and then it starts again.
+   */
+  public boolean scrubNext(LongConsumer done) {
+    FinishedTable next =
+        tables.stream()
+            .filter(table -> table.lastNumber() > scrubbedThrough)
+            .findFirst()
+            .orElse(null);
+    scrubbedThrough = next == null ? -1 : next.lastNumber();
+    if (next != null) {
+      gate.run(Pool.MAINTENANCE, next::verify, done::accept);
+    }
+    return next != null;
+  }
+
+  /** Reads what is left of a damaged table, if there is one. */
+  public boolean beginMend(boolean evenIfTried, Consumer<TableMend> done) {
+    FinishedTable table =
+        Stream.concat(
+                tables.stream().filter(this::awaitsMend),
+                evenIfTried ? unmended.stream() : Stream.empty())
+            .findFirst()
+            .orElse(null);
+    if (table != null) {
+      int place = tables.indexOf(table);
+      long from = place == 0 ? 0 : tables.get(place - 1).lastNumber() + 1;
+      gate.run(Pool.READ, () -> new TableMend(table, from), done);
+    }
+    return table != null;
+  }
+
+  /** Has the gathered records take the table's place. */
+  public void rewrite(TableMend mend) {
+    mend.table().setMended(mend.records());
+    tidyAtMillis = Long.MIN_VALUE;
+  }
+
+  public boolean needs(TableMend mend) {
+    return tables.contains(mend.table());
+  }
+
+  /** The table stays, and reads do without what it has lost. */
+  public void giveUp(TableMend mend) {
+    mend.table().setMended(null);
+    if (!unmended.contains(mend.table())) {
+      LOG.error(
+          "Shard {} cannot mend {} damaged records of finished jobs",
+          keys.shard(),
+          mend.unreadable());
+      dropped += mend.unreadable();
+    }
+    unmended.addLast(mend.table());
+  }
+
+  /** Each write then waits until the executor runs it. */
+  public void writeThrough(Executor executor) {
+    writeGate = executor;
   }
 
   /** Runs the action once the log is no longer needed for the records so far. */
@@ -254,6 +362,11 @@ public final class FinishedJobs {
   /** Records with higher hashes are another shard's, and it has taken them. */
   public void tick(long ownThroughHash) {
     lastHash = ownThroughHash;
+    if (!readsAwaitingMend.isEmpty() && !awaitMend(tables)) {
+      List<Runnable> reads = List.copyOf(readsAwaitingMend);
+      readsAwaitingMend.clear();
+      reads.forEach(Runnable::run);
+    }
     surveyNext();
     writeIfDue();
   }
@@ -330,6 +443,7 @@ public final class FinishedJobs {
     }
     setTables(next);
     unsurveyed.removeAll(going);
+    going.forEach(unmended::remove);
     garbageBytes += bytesOf(going);
   }
 
@@ -396,14 +510,19 @@ public final class FinishedJobs {
     boolean mayWrite = budget.hasRoom() || batches.isEmpty();
     List<FinishedTable> all = tables;
     writing = write;
-    gate.run(
-        Pool.MAINTENANCE,
-        () -> mayWrite ? write.run(all, now, ownThrough) : TableWrite.NO_ROOM,
-        result -> adopt(write, result));
+    writeGate.execute(() ->
+        gate.run(
+            Pool.MAINTENANCE,
+            () -> mayWrite ? write.run(all, now, ownThrough) : TableWrite.NO_ROOM,
+            result -> adopt(write, result)));
   }
 
   private void adopt(TableWrite write, TableWrite.Result result) {
     writing = null;
+    if (result.metDamage()) {
+      writeIfDue();
+      return;
+    }
     for (List<Finished> batch : write.batches()) {
       unwritten.remove();
       unwrittenBytes -= batch.stream().mapToLong(Finished::heapBytes).sum();

@@ -14,6 +14,7 @@ import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,6 +89,10 @@ public final class FinishedTable {
   private final Keys keys;
   private final Row row;
   private volatile @Nullable IntBuffer cachedSlots;
+  private volatile boolean damaged;
+
+  /** All its records, from when a peer has supplied them until they are written as a new table. */
+  private volatile @Nullable List<Finished> mended;
 
   /** By queue. A table that was there at the start has none until its {@link #survey}. */
   private volatile @Nullable Map<String, Long> keptUntil;
@@ -233,9 +240,20 @@ public final class FinishedTable {
 
   /**
    * Visits the records with an ID, each queue's from the newest for as long as the visitor returns
-   * true.
+   * true. Returns false if damage may hide one.
    */
-  void visit(String id, long hash, boolean mayCache, Predicate<Finished> visitor)
+  boolean visit(String id, long hash, boolean mayCache, Predicate<Finished> visitor)
+      throws IOException {
+    try {
+      visitSlots(id, hash, mayCache && !damaged, visitor);
+      return true;
+    } catch (DamagedIndexException.InBlob _) {
+      damaged = true;
+      return false;
+    }
+  }
+
+  private void visitSlots(String id, long hash, boolean mayCache, Predicate<Finished> visitor)
       throws IOException {
     IntBuffer all = cachedSlots;
     all = !mayCache ? null : all != null ? all : readSlots(0, row.slots);
@@ -271,23 +289,19 @@ public final class FinishedTable {
 
   private void visitChain(int newest, Predicate<Finished> visitor) throws IOException {
     for (int start = newest; start != NONE; ) {
-      ByteBuffer bytes = read(start, Math.min(recordBytes(), start + FIRST_READ_BYTES));
-      if (bytes.getInt(0) > bytes.limit()) {
-        bytes = read(start, start + bytes.getInt(0));
-      }
+      ByteBuffer bytes = readRecord(start);
       start = visitor.test(recordAt(bytes, 0)) ? bytes.getInt(Integer.BYTES) : NONE;
     }
   }
 
   /**
-   * Visits the records from a number on. False if the visitor has stopped that by returning false.
+   * Visits the readable records from a number on. False if the visitor has stopped that by
+   * returning false.
    */
   boolean visitFrom(long number, Predicate<Finished> visitor) throws IOException {
     for (int i = 0; i < row.ends.length; i++) {
       if (row.lastNumbers[i] >= number) {
-        ByteBuffer bytes = read(i == 0 ? 0 : (int) row.ends[i - 1], (int) row.ends[i]);
-        for (int at = 0; at < bytes.limit(); at += bytes.getInt(at)) {
-          Finished record = recordAt(bytes, at);
+        for (Finished record : readStretch(i == 0 ? 0 : (int) row.ends[i - 1], (int) row.ends[i])) {
           if (record.number() >= number && !visitor.test(record)) {
             return false;
           }
@@ -295,6 +309,94 @@ public final class FinishedTable {
       }
     }
     return true;
+  }
+
+  private List<Finished> readStretch(int from, int to) throws IOException {
+    try {
+      ByteBuffer bytes = read(from, to);
+      List<Finished> records = new ArrayList<>();
+      for (int at = 0; at < bytes.limit(); at += bytes.getInt(at)) {
+        records.add(recordAt(bytes, at));
+      }
+      return records;
+    } catch (DamagedIndexException.InBlob _) {
+      damaged = true;
+      return readAroundDamage(from, to);
+    }
+  }
+
+  /** Behind damage, the hash table and the other records tell where records start. */
+  private List<Finished> readAroundDamage(int from, int to) throws IOException {
+    ArrayDeque<Integer> starts = new ArrayDeque<>(List.of(from));
+    visitReadableSlots(slot -> starts.add(slot & startMask(recordBytes())));
+    Map<Integer, Finished> byStart = new TreeMap<>();
+    for (Integer start = starts.poll(); start != null; start = starts.poll()) {
+      if (start >= from && start < to && !byStart.containsKey(start)) {
+        try {
+          ByteBuffer bytes = readRecord(start);
+          byStart.put(start, recordAt(bytes, 0));
+          starts.add(start + bytes.getInt(0));
+          starts.add(bytes.getInt(Integer.BYTES));
+        } catch (DamagedIndexException.InBlob _) {
+          damaged = true;
+        }
+      }
+    }
+    return List.copyOf(byStart.values());
+  }
+
+  private void visitReadableSlots(IntConsumer visitor) throws IOException {
+    for (int from = 0; from < row.slots; from += SLOTS_PER_READ) {
+      try {
+        IntBuffer slots = readSlots(from, Math.min(row.slots, from + SLOTS_PER_READ));
+        IntStream.range(0, slots.limit())
+            .map(slots::get)
+            .filter(slot -> slot != NONE)
+            .forEach(visitor);
+      } catch (DamagedIndexException.InBlob _) {
+        damaged = true;
+      }
+    }
+  }
+
+  private ByteBuffer readRecord(int start) throws IOException {
+    ByteBuffer bytes =
+        read(start, Math.min(recordBytes(), start + (damaged ? HEADER_BYTES : FIRST_READ_BYTES)));
+    return bytes.getInt(0) > bytes.limit() ? read(start, start + bytes.getInt(0)) : bytes;
+  }
+
+  /** Reads all of it, for the index to check, and returns its size. */
+  long verify() throws IOException {
+    try {
+      for (int from = 0; from < bytes(); from += STRETCH_BYTES) {
+        var _ = read(from, (int) Math.min(bytes(), from + STRETCH_BYTES));
+      }
+    } catch (DamagedIndexException.InBlob _) {
+      damaged = true;
+    }
+    return bytes();
+  }
+
+  /** Whether any read has met damage. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  boolean isMended() {
+    return mended != null;
+  }
+
+  void setMended(@Nullable List<Finished> records) {
+    mended = records;
+  }
+
+  /** Null if damage hides some. */
+  @Nullable List<Finished> allRecords() throws IOException {
+    List<Finished> records = new ArrayList<>();
+    if (!damaged) {
+      visitFrom(0, records::add);
+    }
+    return damaged ? mended : records;
   }
 
   /** How many of its records have time left. */

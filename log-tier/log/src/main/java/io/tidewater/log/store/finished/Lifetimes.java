@@ -76,17 +76,21 @@ final class Lifetimes {
     boolean caches = wasCached || outlasted.length > table.slotBytes() / BYTES_PER_SEARCH;
     for (int i : outlasted) {
       Finished record = records.get(i);
-      table.visit(
-          record.id(),
-          FinishedTable.hashOf(record.id()),
-          caches,
-          other -> {
-            boolean isNamesake = other.queue().equals(record.queue());
-            if (isNamesake && other.number() < record.number()) {
-              until[i] = Math.max(until[i], other.untilMillis());
-            }
-            return isNamesake;
-          });
+      boolean isWhole =
+          table.visit(
+              record.id(),
+              FinishedTable.hashOf(record.id()),
+              caches,
+              other -> {
+                boolean isNamesake = other.queue().equals(record.queue());
+                if (isNamesake && other.number() < record.number()) {
+                  until[i] = Math.max(until[i], other.untilMillis());
+                }
+                return isNamesake;
+              });
+      if (!isWhole) {
+        until[i] = Math.max(until[i], table.keptUntilMillis(record.queue()));
+      }
     }
     if (!wasCached) {
       table.forgetSlots();

@@ -15,7 +15,7 @@ record Rewrites(long fullBytes) {
     int start = place;
     for (long bytes = bytesThere; start > 0 && bytes < fullBytes; start--) {
       long before = tables.get(start - 1).bytes();
-      if (before >= fullBytes || before > 2 * bytes) {
+      if (before >= fullBytes || before > 2 * bytes || tables.get(start - 1).isDamaged()) {
         break;
       }
       bytes += before;
@@ -24,10 +24,17 @@ record Rewrites(long fullBytes) {
   }
 
   /**
-   * Tables that are half expired, have another shard's records or have shrunk, if there are any.
+   * Tables that are mended or half expired, have another shard's records or have shrunk, if there
+   * are any.
    */
   List<FinishedTable> due(List<FinishedTable> tables, long lastHash, long nowMillis) {
     for (int i = 0; i < tables.size(); i++) {
+      if (tables.get(i).isMended()) {
+        return tables.subList(i, i + 1);
+      }
+      if (tables.get(i).isDamaged()) {
+        continue;
+      }
       FinishedTable.Row row = tables.get(i).row();
       int start = startOfMerge(tables, i, tables.get(i).bytes());
       if (start < i

@@ -41,6 +41,9 @@ public final class Search {
   /** Both lists have the oldest first. Blocks. */
   List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, long cacheBytes)
       throws IOException {
+    best.clear();
+    bestKept.clear();
+    settled.clear();
     for (List<Finished> batch : unwritten.reversed()) {
       for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
         if (batch.get(i).id().equals(id)) {
@@ -52,7 +55,10 @@ public final class Search {
     long bytesLeft = cacheBytes;
     for (int i = tables.size() - 1; i >= 0 && !isOver(); i--) {
       bytesLeft -= tables.get(i).slotBytes();
-      tables.get(i).visit(id, hash, bytesLeft >= 0, this::consider);
+      if (!tables.get(i).visit(id, hash, bytesLeft >= 0, this::consider)) {
+        // An older record must not be taken for the latest.
+        break;
+      }
     }
     // The latest hides the others even once it has expired.
     return best.values().stream().filter(this::isKept).toList();

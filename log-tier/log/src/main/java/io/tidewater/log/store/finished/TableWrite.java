@@ -24,17 +24,22 @@ record TableWrite(
     List<List<Finished>> batches,
     List<FinishedTable> deleted,
     List<Index.Change> orphans) {
-  static final Result NO_ROOM = new Result(false, null);
+  static final Result NO_ROOM = new Result(false, false, null);
+  private static final Result MET_DAMAGE = new Result(false, true, null);
 
   /** There is no table if no record was left for it. */
-  record Result(boolean isDone, @Nullable FinishedTable table) {}
+  record Result(boolean isDone, boolean metDamage, @Nullable FinishedTable table) {}
 
   /** Leaves out the records that are no longer needed, or have higher hashes. Blocks. */
   Result run(List<FinishedTable> all, long nowMillis, long lastHash) throws IOException {
     List<Index.Change> changes = new ArrayList<>(orphans);
     List<Finished> records = new ArrayList<>();
     for (FinishedTable table : merged) {
-      table.visitFrom(0, records::add);
+      List<Finished> own = table.allRecords();
+      if (own == null) {
+        return MET_DAMAGE;
+      }
+      records.addAll(own);
       changes.add(new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())));
     }
     records.removeIf(record -> JobKey.hashOf(record.id()) > lastHash);
@@ -54,7 +59,7 @@ record TableWrite(
       if (!changes.isEmpty()) {
         index.write(changes);
       }
-      return new Result(true, table);
+      return new Result(true, false, table);
     } catch (DiskFullException _) {
       return NO_ROOM;
     }
