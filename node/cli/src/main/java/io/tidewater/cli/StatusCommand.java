@@ -7,12 +7,19 @@ import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,8 +65,9 @@ final class StatusCommand extends ClientCommand {
     sections.add(String.join("\n", unowned));
     sections.add(troubles(stats));
     if (topology.formatDelay() != null) {
-      sections.add("New features are off: " + topology.formatDelay() + ".");
+      sections.add("Some fixes are off:  " + topology.formatDelay() + ".");
     }
+    sections.add(multipliedLimits(topology.map().policies()));
     sections.add(nodes(stats, topology));
     sections.add(
         types(
@@ -103,6 +111,23 @@ final class StatusCommand extends ClientCommand {
         .anyMatch(node ->
             node.replicas().stream()
                 .anyMatch(replica -> replica.shard() == shard && replica.leader() == node.id()));
+  }
+
+  /** Only policies from a backup or an earlier release can name one limit in several queues. */
+  static String multipliedLimits(Map<TypeName, Policy> policies) {
+    Map<String, Set<String>> queues = new TreeMap<>();
+    policies.forEach((name, policy) -> {
+      if (policy.limit() != null) {
+        queues.computeIfAbsent(policy.limit(), _ -> new TreeSet<>()).add(name.queue());
+      }
+    });
+    return queues.entrySet().stream()
+        .filter(each -> each.getValue().size() > 1)
+        .map(each ->
+            Text.printable(
+                "Each of these queues gets the whole of the limit %s: %s."
+                    .formatted(each.getKey(), String.join(", ", each.getValue()))))
+        .collect(Collectors.joining("\n"));
   }
 
   private static String troubles(ClusterStats stats) {
