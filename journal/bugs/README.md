@@ -4,10 +4,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 
 - [A purge that was hung up on ran later, and deleted newer jobs](abandoned-purge-deletes-later-jobs.md)
 - [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
+- [A request with a whole URL got 404](absolute-url-is-not-found.md)
+- [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
+- [A backup forgot the ID of a dead letter that was deleted meanwhile](backup-forgets-deleted-letters-id.md)
+- [A backup under load left a hole in an order key's line](backup-leaves-gap-in-order-key.md)
 - [A backup missed messages that moved to their dead-letter queue](backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](backup-of-replaced-payloads.md)
 - [A backup took its policies from a cut-off node](backup-takes-stale-policies.md)
+- [A backup with large results could not be restored, or killed its node](backup-with-results-cannot-be-restored.md)
+- [An unreadable sector in a control file kept a node down](bad-control-sector-keeps-node-down.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bad-settings-restart-for-ever.md)
 - [The ballast grew into the room of an oversized log](ballast-beside-oversized-log.md)
 - [On an ext4 with no free block, a node with a damaged log did not start](ballast-pays-for-no-folder.md)
@@ -15,10 +21,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Slow senders' files took the descriptors that were kept for the log](body-files-use-descriptors.md)
 - [A good job waits among the held jobs of a failing type](breaker-holds-good-jobs.md)
 - [A broken worker's failures pass for an overload](broken-worker-passes-for-overload.md)
+- [The BullMQ export dropped a past tick that awaited its retry](bullmq-export-drops-jobs.md)
+- [The BullMQ export dropped jobs when two queues became one](bullmq-export-merges-queues-ids.md)
+- [Open: handlers that keep the interpreter busy lose their leases](busy-interpreter-loses-leases.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
 - [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)
+- [A right to inspect one queue broke cancels in another](cancel-searches-inspected-queues.md)
 - [A good job was charged for a crash that a cancelled job caused](cancelled-culprit-kills-good-job.md)
 - [A good job was charged for a crash by a cancelled job that had outlasted its lease](cancelled-culprit-outlasts-its-lease.md)
+- [An old dead letter held an ID that a cancel had freed](cancelled-id-is-held-again.md)
 - [A job that was cancelled while it ran freed its slot at once](cancelled-job-frees-its-slot.md)
 - [A cancelled payload started after a later request had been answered](cancelled-payload-starts-after-next-answer.md)
 - [A cancelled payload could start after a plain enqueue had taken its ID](cancelled-payload-starts-after-plain-enqueue.md)
@@ -26,11 +37,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A returning node ran out of heap as it caught up](catch-up-out-of-memory.md)
 - [A returning node fetched every status when a few had changed](catch-up-with-retries.md)
 - [`certs` used only the first authority in `ca.pem`](certs-drops-second-authority.md)
+- [`chaos` did not know that another queue's lease can spare a job](chaos-counts-company-by-queue.md)
 - [`chaos` expected a long lease to spare a job again and again](chaos-expects-every-loss-spared.md)
 - [`chaos` could refuse sound histories of lost leases](chaos-miscounts-losses.md)
 - [`chaos` refused the late rerun of a job that had begun](chaos-refuses-rerun-of-begun-job.md)
 - [After a failed sync and a power cut, a whole log passed for damaged](cleared-segment-returns.md)
+- [A thread of a worker could die and leave the rest running](client-thread-dies-alone.md)
 - [The Node.js and Python clients hid why an enqueue timed out](client-timeout-hides-cause.md)
+- [A Java bulk operation with a rate never ended if its client was closed](closed-client-hangs-bulk-operation.md)
+- [A closed Python client ran jobs and dropped their outcomes](closed-python-client-runs-jobs.md)
 - [Two collapsing downstreams share one limit](collapses-share-a-limit.md)
 - [Room that was kept for a compaction stopped the log for good](compaction-claim-stops-log.md)
 - [A completed job started at a dispatcher that had been written off](completed-job-starts-at-lost-dispatcher.md)
@@ -38,52 +53,70 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Concurrent listings ran the node out of heap](concurrent-listings.md)
 - [Hundreds of different writes of one policy at once timed out](contended-policy-writes-time-out.md)
 - [A copy of a data directory could take its node's place](copy-takes-its-nodes-place.md)
+- [Counts by type could be just over a second old](counts-over-a-second-old.md)
 - [A job was charged, and died, for another job's crash](crash-kills-innocent-job.md)
 - [A step beside a weekday ticks on days that Vixie cron would not](cron-unlike-unix.md)
 - [A range of days could not start with `SUN`](cron-week-from-sunday.md)
 - [After a crowd of new clients, an older payload overwrote a newer one](crowd-reorders-one-id.md)
 - [A crowd at the HTTP port used up the descriptors, and the node exited](crowd-uses-up-descriptors.md)
+- [Ctrl-C gave the commands of `work` no grace, and completed jobs half done](ctrl-c-cuts-running-commands-short.md)
 - [Over HTTP/1.0, a backup that was cut short looked whole](cut-backup-looks-whole.md)
 - [One cut link in a split's last pass stopped the child's range](cut-link-in-split-stops-range.md)
+- [One cut link left outcomes unanswered](cut-link-leaves-outcomes-unanswered.md)
 - [One cut link kept jobs from the pollers at both its ends](cut-link-starves-pollers.md)
 - [One cut link stopped limited jobs, and failed the statistics](cut-link-stops-limited-jobs.md)
 - [Open: a cut link uses up the start of a slow rate](cut-link-uses-up-slow-start.md)
 - [A cut-off dispatcher handed out cancelled jobs](cut-off-dispatcher-runs-finished-job.md)
 - [Renewals waited 15 s at a cut-off node](cut-off-node-ends-leases.md)
+- [A node that had just been cut off gave a stale policy](cut-off-node-gives-stale-policy.md)
 - [A cut-off node gave old policies, and took 15 s to refuse new ones](cut-off-node-serves-policies.md)
 - [A worker that could reach no node never told its handler that the lease was lost](cut-off-worker-not-told.md)
 - [Damage in the last batch, with a power cut, was dropped in silence](damage-taken-for-torn-write.md)
 - [An index that had gone back made the node delete its backlog](damaged-index-deletes-backlog.md)
+- [A damaged job stopped its order key](damaged-job-holds-its-key.md)
 - [One damaged job stopped every job of its type](damaged-job-stops-its-type.md)
 - [One damaged job kept its node from being drained](damaged-job-stops-moves.md)
 - [One damaged job kept a shard from going on after `accept-risk`](damaged-job-stops-survivor.md)
 - [The copy of a damaged log could pass the quota](damaged-log-copy-passes-quota.md)
 - [A damaged log on a full disk was cut with no copy](damaged-log-on-full-disk.md)
+- [Damaged results stopped the whole cluster](damaged-results-stop-cluster.md)
 - [The dashboard's Cancel deleted a payload that it had not shown](dashboard-cancels-newer-payload.md)
+- [The dashboard misled a new user in a dozen ways](dashboard-faults.md)
 - [The dashboard's actions hit what the page had not shown](dashboard-hits-other-jobs.md)
 - [Saving a rate in the dashboard undid another operator's concurrency](dashboard-limits-undo-other-change.md)
 - [The dashboard's forecasts were wrong, and parts of it could not be used](dashboard-misleads.md)
 - [After a restore, a move to a dead-letter queue dropped the message](dead-letter-move-drops-message.md)
 - [An HTTP request that is delayed on its way looks like a new one](delayed-http-copy-looks-new.md)
 - [Healthy delayed jobs waited seconds while a mass of others fell due](delayed-jobs-wait-among-pulls.md)
+- [SQS confirmed a deletion that had been refused](delete-confirmed-but-message-stays.md)
+- [A FIFO queue that was deleted while producers sent came back](deleted-queue-comes-back-and-drops-messages.md)
 - [After `node remove`, `dev` could not open its directory again](dev-cannot-reopen-after-remove.md)
 - [One stopped shard ended a worker's leases on the others](down-shard-ends-other-leases.md)
 - [`node drain --wait` never ended on three nodes](drain-waits-for-ever.md)
 - [Jobs waited beside a drained dispatcher when the only other one crashed](drained-dispatcher-stands-by.md)
 - [A clock that went wrong in small steps was followed for good](drifting-clock.md)
 - [A dry redrive counts an ID twice beside a deletion](dry-redrive-beside-deletion.md)
+- [A restore passed its check, and was then refused halfway](dry-restore-passes-then-fails.md)
 - [An old payload ran long after it was replaced](edit-between-rounds.md)
 - [A job that was edited often never started](edited-job-starves.md)
 - [An embedded node outlived `close()` on an interrupted thread](embedded-node-outlives-close.md)
 - [With `remember_ms`, an empty queue stayed at its quota](empty-queue-at-quota.md)
+- [An empty node said that it was ready while its replicas were being repaired](empty-voter-says-ready.md)
 - [`enqueue` of one job did not say that it might be saved, nor under which ID](enqueue-hides-unknown-id.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](enqueue-misreads-lines.md)
+- [A shared concurrency was exceeded just after a split](evicted-type-frees-shared-slots.md)
+- [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
+- [The expiry metric went by the wrong authority](expiring-authority-goes-unreported.md)
 - [An extension cut a long lease short once its dispatcher had died](extend-shortens-after-failover.md)
 - [One failed read destroyed intact jobs](failed-read-erases-jobs.md)
 - [After an accepted loss, a replica that was merely far behind is set aside](far-behind-replica-diverges.md)
 - [A node that started with its clock ahead dropped its finished jobs](fast-clock-drops-finished-jobs.md)
+- [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](fifo-message-id-repeats.md)
+- [A quiet queue's dead letters raised no alert](first-dead-letters-raise-no-alert.md)
+- [Java's `flush()` returned before the last enqueue had its result](flush-returns-before-last-result.md)
 - [Requests that were answered 403 had taken effect](forbidden-yet-done.md)
 - [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
+- [A cluster at format 4 kept eight known faults](format-4-still-served.md)
 - [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)
 - [A replica on a full disk applied its log without any bound on memory](full-disk-fills-memory.md)
 - [On a disk that another program had filled, jobs that failed again and again stopped all calls](full-index-keeps-old-rows.md)
@@ -98,31 +131,43 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
-- [Jobs that never end filled a backoff's limit, and their type stopped for 30 s](hung-jobs-fill-backoff-limit.md)
+- [The history could have a gap, and did not say so](history-gap-is-not-marked.md)
+- [An order key that a hook set still merged different IDs](hook-order-key-merges-different-ids.md)
 - [A long lease that had ended still held up limited jobs](horizon-outlasts-its-lease.md)
+- [Jobs that never end filled a backoff's limit, and their type stopped for 30 s](hung-jobs-fill-backoff-limit.md)
 - [A program that keeps taking room can use up the ballast while the index is written](index-room-is-taken.md)
 - [On a full disk, large writes to the index stalled a node that had ballast left](index-works-in-borrowed-room.md)
 - [After a restore at the same addresses, Java workers stayed idle and said nothing](java-client-outlives-its-cluster.md)
 - [Short-lived Java clients stopped plain HTTP enqueues](java-crowd-stops-http-enqueues.md)
 - [A Java handler that answered an interrupt by returning completed its job](java-cut-short-completes.md)
 - [An interrupted Java enqueue did not name its job](java-interrupted-enqueue-has-no-id.md)
+- [An order key merged different IDs](java-order-key-merges-different-ids.md)
 - [A Java job was saved with another job's bytes](java-unknown-keeps-buffer.md)
 - [A Java worker failed jobs that only waited for a thread](job-waiting-for-thread-is-charged.md)
 - [A purge of very many running limited jobs stalls or stops a node](kept-slots-outgrow-entry.md)
+- [Some order keys resumed 8 s after others](keys-resume-late.md)
 - [A killed node waits for a peer that is down](killed-node-waits-for-peer.md)
+- [A killed `work` left its command a cut payload that looked whole](killed-work-cuts-payload.md)
 - [A standing lag held senders back where only some types are slow](lag-holds-slow-types-senders.md)
 - [The only survivor's jobs become dead letters if it led while its disk lagged](lagging-survivor-is-salvaged.md)
+- [Open: large workers take every node's connections, and keep later ones out](large-workers-take-every-seat.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
 - [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)
 - [A concurrency that was set later counted running jobs twice](late-concurrency-counts-jobs-twice.md)
+- [A late copy of DeleteQueue deleted the queue that was created since](late-delete-queue-deletes-new-queue.md)
 - [An expiry that was set after an outage did not count from the missed ticks](late-expiry-spares-stale-ticks.md)
 - [Jobs that were only late drained one to a poll](late-jobs-drain-singly.md)
 - [A concurrency that was set later missed running jobs](late-limit-misses-leases.md)
+- [A concurrency that was set after a purge missed a job that still ran](late-limit-misses-purged-job.md)
 - [A late edit undid a pause, and brought back a schedule](late-policy-undoes-newer.md)
 - [A late purge removed jobs that were saved after it had returned](late-purge-deletes-new-jobs.md)
+- [A late copy of a purge deleted restored jobs](late-purge-deletes-restored-jobs.md)
 - [A late copy of a resume undid a later, confirmed pause](late-resume-undoes-pause.md)
+- [A late try of an SQS send that had been a duplicate made a message](late-try-of-sqs-duplicate.md)
+- [The autoscaling query gave 0 for a queue with a backlog](later-queue-scales-to-zero.md)
 - [The launcher changed variables of the commands that `work` ran](launcher-changes-variables.md)
+- [A leader whose entries reached nobody kept its shard](leader-that-cannot-commit-keeps-leading.md)
 - [A concurrency that is set while a shard is silent did not count that shard's leases](limit-set-while-a-shard-is-silent.md)
 - [Thousands of leases under a concurrency stop other queues](limited-leases-fill-dispatcher.md)
 - [Limited jobs stop while half of the hashes have no majority](limits-need-most-shards.md)
@@ -134,18 +179,29 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A long job was charged for the crashes of another dispatcher's job](long-job-beside-other-dispatchers-culprit.md)
 - [One shard's long lease made limited jobs wait for another shard](long-lease-holds-up-silent-shard.md)
 - [An open receive moved messages by a `RedrivePolicy` that had been removed](long-poll-keeps-old-redrive-policy.md)
+- [One job with a long `tracestate` ended every `work` that got it](long-tracestate-stops-every-worker.md)
+- [A look-up gave an older job's end](look-up-gives-older-jobs-end.md)
 - [A look-up missed a job that was being redriven](lookup-during-redrive.md)
 - [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
+- [A lost index ran completed, remembered jobs again](lost-index-reruns-remembered-jobs.md)
 - [A Java worker began jobs that it knew it had lost](lost-job-starts-when-thread-frees.md)
+- [A purge from Node.js or Python counted too few jobs if a reply was lost](lost-reply-shortens-count.md)
+- [A FIFO queue's delay was miscounted, and outlasted its change](lowered-fifo-delay-holds-group.md)
+- [A lowered `key_concurrency` was passed](lowered-key-concurrency-is-passed.md)
+- [Lowering `key_concurrency` all but stopped a backlog](lowered-key-concurrency-stalls-queue.md)
 - [The slots of many removed jobs stayed taken after their workers had reported](many-cancels-hold-slots.md)
 - [Huge batches still ran the smallest node out of heap](many-large-batches-kill-node.md)
 - [Many jobs that expired together ran a small node out of heap](mass-expiry-fills-memory.md)
 - [A purge of 10,000 running limited jobs ran a node out of heap](mass-purge-of-limited-jobs.md)
+- [A merge overwrote live policies, and so deleted dead letters](merge-deletes-dead-letters.md)
+- [A merge doubled finished records, and pushed out newer results](merge-doubles-finished-records.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](merge-drops-earlier-job.md)
+- [A merge kept a job's earlier stage](merge-keeps-earlier-stage.md)
 - [A merge lifted a queue's pause for one of its types](merge-lifts-queue-pause.md)
 - [A merge stopped halfway through its policies](merge-refused-halfway.md)
 - [A merge deleted a waiting job for a remembered ID](merge-remembered-id-drops-job.md)
 - [Finishing a restore that was cut short ran finished jobs again](merge-reruns-finished-jobs.md)
+- [A merge ran a schedule's ticks a second time](merge-reruns-remembered-ticks.md)
 - [A merge ran a finished job again if its payload had been replaced](merge-reruns-replaced-job.md)
 - [A merge brings back a redriven job that has finished](merge-returns-redriven-job.md)
 - [A merge skipped jobs that were purged before the format was raised](merge-skips-jobs-purged-before-format-4.md)
@@ -155,45 +211,71 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`/metrics` said `no_workers` for every healthy queue that had a job](metrics-false-no-workers.md)
 - [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](metrics-forget-running-jobs.md)
 - [A downstream that is mildly overloaded from the start passes for normal](mild-overload-passes-for-normal.md)
+- [`6M` was six minutes, and `SUN-SUN/2` was every second day](misread-months-and-sundays.md)
+- [Deleting a schedule or limit that did not exist said "Deleted."](misspelt-schedule-reported-deleted.md)
 - [Two nodes that moved at one restart never found each other](moved-together.md)
 - [New jobs passed their type's backlog, and large polls got few jobs](new-jobs-pass-backlog.md)
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](new-leader-forgets-write-off.md)
 - [A new concurrency can miss a removed job that still runs](new-limit-misses-removed-job.md)
 - [A file system with no inodes left stopped enqueues and completions](no-inodes-stops-draining.md)
+- [The metrics gave `no_workers` for only 64 queues a node](no-workers-metric-misses-queues.md)
 - [The Node.js client's batches could be three times their limit](node-batch-counts-characters.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](node-batch-starves-renewals.md)
 - [A job whose handler blocked or crashed from its start expired half done](node-blocking-handler-expires.md)
 - [Node.js handlers that blocked for a quarter of the lease still lost leases](node-blocking-still-loses-leases.md)
+- [With `orderKey: null`, a cancel missed the job that the same options had enqueued](node-cancel-misses-job-with-null-key.md)
 - [A Node.js enqueue was `NotDone`, and saved](node-not-done-yet-saved.md)
 - [A Node.js job with `id: null` was made anew by each try](node-null-id.md)
+- [A node could outlive one of its threads or repeated tasks](node-outlives-its-threads.md)
+- [A snooze of NaN ran its job again at once, without end](node-snooze-of-nan-spins.md)
+- [A null in one Java admin call kept that client's workers from all jobs](null-in-admin-call-stops-workers.md)
 - [A tokens file that held `null` stopped every node](null-tokens-file-kills-nodes.md)
 - [`ok-to-stop` counted on a peer whose disk was hung or full](ok-to-stop-hung-disk.md)
+- [`ok-to-stop` said "ok" though the nodes that were left could not reach each other](ok-to-stop-with-cut-link.md)
+- [Release 0.2.0's backup dropped tenants and priorities in silence](old-backup-drops-tenants.md)
+- [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
+- [Old counts by type passed for fresh ones](old-counts-are-not-marked.md)
 - [A lease of a lost cluster completed another job of the restored one](old-lease-completes-new-job.md)
 - [After two accepted losses, a returning disk brought back finished jobs](old-replica-reruns-finished-jobs.md)
+- [A program that filled the disk once stalled a node a minute later](one-fill-stops-shedding.md)
 - [One slow signed SQS sender got a burst of fast ones refused](one-slow-sqs-sender-refuses-others.md)
+- [A backlog behind an order key had an age of zero](ordered-backlog-shows-no-age.md)
+- [An ordered job could start after its expiry](ordered-job-starts-after-expiry.md)
+- [Ordered jobs passed a queue's quota](ordered-jobs-pass-queue-quota.md)
 - [In a lasting overload, workers dialled their witnesses again and again](overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](overload-saves-given-up-jobs.md)
+- [A command's background process outlived its job](overrun-leaves-children.md)
 - [An issuer that had been overtaken let 208 jobs start in a second, at a rate of 200](overtaken-issuer-forgets-starts.md)
+- [Ed25519 and P-521 certificates stopped working, and a half-closed TLS caller got no reply](own-certificates-stop-working.md)
 - [After `accept-risk`, a parent kept the range that its child had taken over](parent-forgets-handover.md)
 - [A pause applied late if a link was cut](pause-late-in-link-cut.md)
 - [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
+- [A paused machine made delayed jobs run early](paused-machine-runs-jobs-early.md)
+- [A node that had been paused sent SQS messages by old settings](paused-node-sends-by-old-settings.md)
 - [A paused type's job shows as leased after its lease has ended](paused-orphan-lease-never-ends.md)
+- [Pipelined enqueues changed order](pipelined-enqueues-change-order.md)
+- [Pipelined sends to a new FIFO queue changed order](pipelined-fifo-sends-change-order.md)
 - [Policies within their limit ran small nodes out of heap](policies-fill-the-heap.md)
 - [The HTTP API refused a policy that was sent back as it was read](policy-not-taken-back.md)
 - [A poller's job was charged for a crash that another dispatcher's job caused](poller-of-two-dispatchers.md)
 - [A poller that did not name its queues was charged for another dispatcher's job](poller-without-header.md)
 - [After a graceful restart, polls waited at the wrong dispatcher](polls-stranded-after-restart.md)
+- [A node with all its connections taken failed its liveness probe](probes-refused-at-connection-limit.md)
 - [A purge by time removed a payload that came after the cutoff](purge-by-time-takes-newer.md)
 - [A purge left an ID held by an older dead letter](purge-leaves-id-held.md)
 - [A job that was removed while it had no concurrency kept no slot](purge-then-concurrency-frees-slots.md)
+- [A purged FIFO message still blocked its group](purged-fifo-group-stays-blocked.md)
+- [A purged job's record had the times of its first payload](purged-record-has-first-payloads-times.md)
 - [On a slow link, a full batch never got through](python-batch-too-large-for-link.md)
 - [A Python callback that enqueued stopped the client](python-callback-stops-client.md)
 - [A Python handler's forked children survived SIGTERM, and the worker hung](python-children-ignore-sigterm.md)
 - [A proxy's JSON error ended the Python client's threads](python-dies-of-proxy-error.md)
 - [A Python enqueue after `fork()` hung](python-enqueue-after-fork.md)
 - [One oversized job stopped a Python client's enqueues for a minute](python-oversized-job-stops-client.md)
+- [After a rolling restart, a Python enqueue took most of a minute](python-stalls-after-a-restart.md)
 - [A busy Python worker sometimes ignored SIGTERM](python-worker-misses-sigterm.md)
+- [A Python worker stopped renewing leases for good](python-worker-stops-renewing.md)
 - [One batch passed a queue's quota several times over](queue-quota-passed-by-batch.md)
 - [A queue was refused for its quota while it held a quarter of it](queue-quota-refuses-early.md)
 - [Under a rate and a concurrency, a short stall let too many jobs start in a second](rate-bunches-behind-concurrency.md)
@@ -202,21 +284,32 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A rate lost a round now and then](rate-loses-a-round.md)
 - [A rate that was lowered during a failover stopped its type](rate-lowered-in-failover-stops-type.md)
 - [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
+- [Two recipes could give different jobs one ID](recipe-ids-collide.md)
 - [A downstream's recovery passed for overload](recovery-passes-for-overload.md)
+- [A FIFO queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
 - [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
+- [A redrive made the recipe for ordered edits write the older text](redrive-restores-older-edit.md)
+- [A redrive ran an ID's older payload, and left the newest dead](redrive-starts-replaced-payload.md)
 - [An enqueue was refused for its token, and saved](refused-after-token-change.md)
 - [Jobs were refused while a compaction was making room for them](refused-amid-a-compaction.md)
 - [On a file system smaller than the quota, jobs were refused before the log had shrunk](refused-before-the-log-shrinks.md)
 - [A type on trial that had to wait held up all those behind it](refused-trial-blocks-others.md)
+- [A renewal was called stale, and yet kept its job from expiring](release-overtakes-renewal.md)
 - [A plain restore deleted a waiting job for a remembered ID](remembered-id-drops-job-in-restore.md)
+- [A removal did not wait for a damaged record](removal-ignores-damaged-record.md)
 - [`node remove` let a node go in the middle of its salvage](remove-abandons-salvage.md)
 - [A removed replica's log was reused under its last checkpoint](removed-replica-frees-log.md)
 - [A poll whose token was removed waited, and was then told to try again](removed-token-gets-late-503.md)
+- [A token that `token remove` had removed stayed in force](removed-token-stays-in-force.md)
+- [One redrive killed two of three nodes, if IDs had died often](repeated-dead-ids-kill-nodes.md)
 - [A repeated completion was confirmed before its job was dropped](repeated-late-completion-confirms-early.md)
 - [A purge's count was low across a failover](repeated-step-counts-too-few.md)
+- [A replaced node that was only frozen split the cluster](replaced-node-splits-the-cluster.md)
 - [A replaced payload started, if it had been waiting for credit](replaced-payload-awaits-credit.md)
 - [An old payload started after its replacement was confirmed](replaced-payload-still-starts.md)
+- [Replaced payloads filled a queue's quota](replaced-payloads-fill-queue-quota.md)
 - [A replica that was replaying its log said that it lacked records in it](replaying-peer-disowns-records.md)
+- [A job ran again some milliseconds before the end of its recorded lease](rerun-just-before-recorded-end.md)
 - [The end of an older run restarted a new payload's expiry](rerun-restarts-expiry.md)
 - [Three fixes need cluster format 4](reruns-below-format-4.md)
 - [A leader stopped on an exception, in a type with tenants](rescan-leaves-stale-turn.md)
@@ -227,6 +320,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [On an ext4 with blocks kept for root, a full disk stopped all completions](reserved-blocks-stop-draining.md)
 - [A restarted replica could lack jobs that were saved after `accept-risk`](restart-forgets-fetch.md)
 - [After a restart, a hung type took the reserved slots](restart-gives-reserve-to-hung-type.md)
+- [After a restart, a slow type was put down to busy workers](restart-hides-slow-cause.md)
 - [A node could not start on a full disk that also held its temporary folder](restart-on-full-disk.md)
 - [A restart ran out of heap as it replayed many failures](restart-replays-errors.md)
 - [A restore at the quota answered `unknown`](restore-at-quota-is-unknown.md)
@@ -240,6 +334,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A restore left out deleted dead letters whose IDs were remembered](restore-skips-deleted-dead-letters.md)
 - [After a restore, a begun job's newer payload did not expire](restored-begun-job-never-expires.md)
 - [A purge that started from a dry run's cursor left no audit line](resumed-purge-not-audited.md)
+- [A resumed restore ran the jobs of its last parts again](resumed-restore-reruns-jobs.md)
+- [A resumed restore reported jobs that it had left out](resumed-restore-skips-missing-jobs.md)
 - [Retries stopped all calls on a file system that only the node's own jobs had filled](retries-fill-small-file-system.md)
 - [Quick retries can hide a collapse](retries-hide-a-collapse.md)
 - [A dry run of `retry-now` counted too many](retry-now-dry-run-counts-too-many.md)
@@ -251,10 +347,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lost disk that turned up was erased if its replicas had moved](returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](returning-disk-rolls-back-map.md)
-- [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A returning node gave an empty or old history](returning-node-gives-old-history.md)
 - [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
+- [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
+- [A salvage made dead letters of jobs with no payload](salvage-buries-jobs-without-payload.md)
 - [Salvage dropped a later payload whose status it could not read](salvage-drops-later-payload.md)
 - [A salvage dropped the last whole copy of a job whose damage the leader had forgotten](salvage-drops-whole-copy.md)
 - [A moment of failed reads made a salvage give up an intact index](salvage-gives-up-on-index.md)
@@ -263,17 +360,24 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a loss in a split's child, its old disk brought back finished jobs](salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](salvage-reruns-below-format-4.md)
 - [Salvage ran jobs again whose completion had been confirmed](salvage-reruns-completed-jobs.md)
+- [A salvage scrambled an order key, and dropped results](salvage-scrambles-order.md)
 - [One failed read in a salvage destroyed intact jobs](salvage-skips-failed-read.md)
+- [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
 - [The second lost disk salvaged the same jobs again, though they had finished since](second-disk-reruns-salvaged-jobs.md)
+- [A producer could write a shard's own records](sender-passes-for-shards-record.md)
+- [A shared limit was multiplied by the queues that named it](shared-limit-doubles-across-queues.md)
 - [The locale changed the IDs and payloads that `enqueue` saved](shell-changes-non-ascii.md)
 - [Short-lived Node.js or Python clients ran the nodes out of heap](short-lived-clients-kill-nodes.md)
 - [A log that had shrunk for a full disk waited for ever for a commit](shrunken-log-keeps-its-tail.md)
 - [A good job was charged when its worker died with its connection open](silent-crash-kills-good-job.md)
 - [A lease that began before its concurrency was not counted once its shard was silent](silent-shard-forgets-late-limited-lease.md)
+- [With a peer down, one slewing clock took the sound node along](slewing-clock-drags-its-peer.md)
 - [A slot was lost if its job ended while the subscription was connecting](slot-leaks-while-connecting.md)
 - [A slow answer set a right clock back, and a retry ran early](slow-answer-sets-clock-back.md)
+- [One slow clock at a restart made jobs run and expire early](slow-clock-at-restart-runs-jobs-early.md)
 - [One slow HTTP producer stopped every other enqueue at its node](slow-producer-stops-http.md)
 - [A slow rate charged a start that no job used](slow-rate-counts-unused-start.md)
+- [A waiting look-up showed a finished job as unfinished](slow-read-ends-a-wait.md)
 - [A few slow workers got other queues' replies refused](slow-readers-refuse-other-pollers.md)
 - [Slow types delay healthy ones where they outnumber the slots](slow-types-outnumber-slots.md)
 - [A valid 1 MiB job stopped a node whose file system was small](small-disk-large-job.md)
@@ -284,15 +388,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After the quota was lowered, enqueues never resumed](smaller-quota-never-resumes.md)
 - [A restart with a smaller quota stopped all draining](smaller-quota-stops-draining.md)
 - [A few snoozes backed a healthy type off](snoozes-back-off-type.md)
+- [Spilled leases beyond the relay's budget showed as leased after their end](spilled-leases-past-budget-never-end.md)
+- [Adding a node killed the others, after many producers had sent large batches](split-after-many-batches-kills-nodes.md)
 - [Two new nodes that died during a split could not be removed](split-child-lost-blocks-removal.md)
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](split-defeats-survival.md)
 - [A split put two of three copies in one zone](split-ignores-zones.md)
+- [A split killed a node with a smaller quota than its peers](split-kills-node-with-smaller-quota.md)
 - [Jobs saved after `accept-risk` were lost if their shard was splitting](split-misses-jobs-after-loss.md)
 - [Under a control leader of 5226a23d, a split can leave its range unserved](split-stuck-under-old-controller.md)
 - [A split never ended while a few delayed jobs failed](split-with-retries.md)
 - [A split that ended without a control majority stopped its range](split-without-control.md)
 - [A burst of signed SQS sends was refused on a healthy cluster](sqs-burst-refused-for-memory.md)
 - [SQS's counts left out most of a queue with many message groups](sqs-count-omits-many-groups.md)
+- [Five differences from SQS were not listed](sqs-differs-in-unlisted-ways.md)
 - [SQS did not find a drained queue that only HTTP or Java callers had used](sqs-drained-queue-vanishes.md)
 - [SQS went by the machine's clock](sqs-goes-by-machine-clock.md)
 - [One queue's messages in flight filled every dispatcher](sqs-in-flight-stops-other-queues.md)
@@ -306,19 +414,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An SQS SDK's retry made a second message](sqs-retry-makes-second-message.md)
 - [A token's first SQS call used queue attributes of any age](sqs-stale-queue-delay.md)
 - [SQS messages that timed out halved their queue's limit on messages in flight](sqs-timeouts-cap-in-flight.md)
+- [Behind a proxy that ends TLS, a queue's URL started with http](sqs-url-behind-proxy.md)
 - [Counts by type can be seconds old just after a handover](stale-counts-after-handover.md)
-- [Three wrong answers in one long run of the model](three-rare-answers.md)
-- [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
-- [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
-- [Some order keys resumed 8 s after others](keys-resume-late.md)
-- [A node with all its connections taken failed its liveness probe](probes-refused-at-connection-limit.md)
-- [A renewal was called stale, and yet kept its job from expiring](release-overtakes-renewal.md)
-- [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
-- [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
-- [A job was charged though another of its poll was lost with it](unrecorded-lease-is-no-company.md)
-- [A shared concurrency was exceeded just after a split](evicted-type-frees-shared-slots.md)
-- [A concurrency that was set after a purge missed a job that still ran](late-limit-misses-purged-job.md)
-- [Counts by type could be just over a second old](counts-over-a-second-old.md)
 - [After an outage, a schedule's stale ticks ran though they had an expiry](stale-ticks-run.md)
 - [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)
 - [Small signed requests kept a stalled line of SQS bodies alive](stalled-line-kept-alive.md)
@@ -333,53 +430,59 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [On a disk that another program had filled, many failures stopped all calls](statuses-need-free-room.md)
 - [A backup that was read steadily at 80 KB/s was cut off](steady-reader-is-cut-off.md)
 - [Jobs started early on a machine whose clock was probably stepped](stepped-clock-looks-early.md)
+- [A caller with no token got signed SQS requests refused](strangers-stall-signed-requests.md)
 - [Enqueues that were not awaited swapped order](submit-swaps-order.md)
 - [A schedule with `SUN-THU` crashed every node of the last release](sunday-cron-kills-old-nodes.md)
 - [A survivor that was catching up lost jobs that were saved after `accept-risk`](survivor-ahead-of-its-log.md)
+- [After `accept-risk`, a survivor's edited jobs never ran](survivors-edited-jobs-never-run.md)
 - [A crash suspect stopped its worker's other queues](suspect-stops-other-queues.md)
 - [A dispatcher that held only crash suspects called for no worker](suspects-call-no-worker.md)
 - [Two suspects were both charged when their queue changed dispatcher](suspects-charged-across-a-drain.md)
 - [Some flipped bits of the index's tables were not mended](table-bit-not-mended.md)
 - [A follower's shrunken log can be too small for what a new leader must commit](tail-outgrows-shrunken-log.md)
+- [A catch-up over a thin link sent everything five times](thin-link-catch-up-resends-pages.md)
+- [Three wrong answers in one long run of the model](three-rare-answers.md)
 - [After a salvage, every past tick made its job again](ticks-after-salvage.md)
 - [Thousands of ticks a second fell ever further behind](ticks-fall-behind.md)
 - [The simulator wanted a schedule's ticks while dead letters filled the disks](ticks-wait-for-room.md)
+- [A client's timeout did not bound a call](timeout-does-not-bound-call.md)
 - [An enqueue that timed out unsent was a refusal](timeout-is-a-refusal.md)
 - [Clients with TLS settings sent their token in clear](tls-option-ignored.md)
+- [A token that learns another's sender can have its jobs dropped](token-affects-anothers-resends.md)
+- [An edit of the tokens locked the node out of their file](token-edit-locks-node-out.md)
+- [`token add` took a list as one queue, and `policy show` cut times short](token-right-takes-a-list.md)
 - [Each token kept its own copies of the cluster map](tokens-copy-the-map.md)
 - [A sender that trickled held up every other large frame on the native port](trickler-holds-large-frames.md)
 - [Two nodes that start cold may take the wrong one of their clocks](two-clocks-at-a-cold-start.md)
 - [A large batch of jobs beside a large batch of outcomes ran the smallest node out of heap](two-large-batches-kill-node.md)
 - [Two old disks, or one old and one lost, go unnoticed](two-old-disks.md)
+- [HTTPS callers could not name a host with an underscore](underscore-host-loses-https.md)
+- [The manual's way to undo a purge ran snoozed jobs early](undone-purge-runs-snoozed-jobs-early.md)
+- [A far replica on an uneven link gets few pages ahead](uneven-link-gets-few-pages-ahead.md)
 - [A shard that never had a job made nodes give up all their replicas](unformed-shard-sets-nodes-aside.md)
+- [Slow readers of large replies killed a small node](unread-replies-kill-node.md)
 - [One unreadable sector kept a node from starting](unreadable-sector-keeps-node-down.md)
+- [A job was charged though another of its poll was lost with it](unrecorded-lease-is-no-company.md)
 - [A job that no worker saw was charged after a link cut](unseen-job-dies-after-link-cut.md)
+- [A delayed job that was never sent showed as dispatched](unsent-job-shown-dispatched.md)
 - [A caller with no token stopped every enqueue, poll and outcome at a secure node](unsigned-request-stops-http.md)
 - [A job that is given back unstarted, once its lease is on record, uses its slow rate's start](unstarted-job-uses-slow-start.md)
 - [`work --until-idle` took an outage for an empty queue](until-idle-hides-outage.md)
 - [Valid items were refused for what came with them](valid-items-refused.md)
 - [A weight did almost nothing among as many backlogged types as slots](weight-ignored-among-many-types.md)
+- [Wide damage to spill files ran a node out of memory](wide-damage-kills-node.md)
 - [Wide damage to the index could be "mended" as one flipped bit](wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](work-cannot-kill-large-payload.md)
 - [`work` failed a job whose command had exited 0](work-fails-command-that-exited-0.md)
 - [`work --json` failed good jobs once it could not write its report](work-json-fails-good-jobs.md)
 - [`work` exited on `wrong_cluster` and left its commands running](work-leaves-commands-running.md)
+- [`work --result` saved part of a result](work-saves-part-of-a-result.md)
 - [Closing one Python or Node.js worker waited for the client's other workers](worker-close-waits-for-other-worker.md)
 - [A worker that fails only one of its types keeps getting that type](worker-fails-one-type.md)
+- [After the authority was replaced, a running worker stopped for good in silence](worker-keeps-old-authority.md)
 - [Workers that do not fit in dispatch memory take turns of seconds](workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](workers-stay-at-cut-off-node.md)
 - [An interrupted Java handler completed its job behind a plain `Executor`](wrapped-executor-completes-interrupted-job.md)
 - [Some wrong command lines exited 1](wrong-command-line-exits-1.md)
 - [A full node with young shards stopped on a damaged log, though it had peers](young-shard-seems-alone.md)
 - [Losing a zone stopped a shard that was moving within it](zone-lost-in-a-move.md)
-- [`chaos` did not know that another queue's lease can spare a job](chaos-counts-company-by-queue.md)
-- [A job ran again some milliseconds before the end of its recorded lease](rerun-just-before-recorded-end.md)
-- [A request with a whole URL got 404](absolute-url-is-not-found.md)
-- [The BullMQ export dropped a past tick that awaited its retry](bullmq-export-drops-jobs.md)
-- [An order key merged different IDs](java-order-key-merges-different-ids.md)
-- [Pipelined enqueues changed order](pipelined-enqueues-change-order.md)
-- [A FIFO queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
-- [A token that `token remove` had removed stayed in force](removed-token-stays-in-force.md)
-- [Five differences from SQS were not listed](sqs-differs-in-unlisted-ways.md)
-- [Behind a proxy that ends TLS, a queue's URL started with http](sqs-url-behind-proxy.md)
-- [A Python worker stopped renewing leases for good](python-worker-stops-renewing.md)
