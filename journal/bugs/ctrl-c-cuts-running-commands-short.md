@@ -13,6 +13,6 @@
 - Call `posix_spawn`. Closing the other descriptors needs glibc 2.34, and the flags differ by system. The program `setsid` needs neither, but its failure to run a command has to be read from its message.
 - Keep a shell between `work` and the command, so that the command leads no group. The command would no longer be the worker's child, nor run without a shell.
 
-**Cost.** One more `exec` for each job, not measured. A command has no controlling terminal, and Ctrl-Z does not stop it. A script that ends in `exec setsid PROGRAM` now forks and exits at once, unless it has `--wait`. A signal to a command alone, or to `work` and its commands but not the sentinel, cannot be seen.
+**Cost.** One more `exec` for each job, not measured. A command has no controlling terminal, and Ctrl-Z does not stop it. It also [broke commands that use `setsid`](work-completes-failed-setsid-command.md), at first. A signal to a command alone, or to `work` and its commands but not the sentinel, cannot be seen.
 
 **Test.** `CommandProcessesTest.ctrlCLetsACommandFinish`, `.aSignalToEveryProcessCompletesNothing` and `.aKilledWorkerTakesItsCommandsAlong`.

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +20,12 @@ final class Sessions {
   private static final MethodHandle KILL = link("kill", JAVA_INT, JAVA_INT, JAVA_INT);
   private static final MethodHandle GETSID = link("getsid", JAVA_INT, JAVA_INT);
   private static final int SIGKILL = 9;
+
+  /** It outlasts a signal to every process, and keeps quiet about one that ends the command. */
+  private static final String WAITER =
+      "trap : HUP INT TERM; { (exec -- \"$@\" 2>&3 3>&-); } 3>&2 2>/dev/null; exit";
+
+  private static final String WAITER_NAME = "tidewater-command";
 
   private static final Optional<Path> SETSID =
       Stream.of(
@@ -34,15 +39,30 @@ final class Sessions {
 
   /** The command as it is to be started. Its process is the session's leader. */
   static List<String> leading(List<String> command) {
-    // A second setsid would fork, and exit 0 at once.
-    return SETSID.isEmpty() || ("/" + command.getFirst()).endsWith("/setsid")
+    return SETSID.isEmpty()
         ? command
         : Stream.concat(Stream.of(SETSID.get().toString(), "--"), command.stream()).toList();
   }
 
-  /** Whether these errors are just the line in which setsid says that it cannot run the program. */
-  static boolean isRefusalOf(String program, String errors) {
-    return errors.matches("setsid:(.*[ '\"]| )" + Pattern.quote(program) + "[ '\":].*");
+  /**
+   * Likewise, but a shell leads and waits for it. A leader cannot start a group of its own, and
+   * {@code setsid} would fork there and exit 0 at once.
+   */
+  static List<String> inOwn(List<String> command) {
+    return SETSID.isEmpty()
+        ? command
+        : leading(
+            Stream.concat(Stream.of("bash", "-p", "-c", WAITER, WAITER_NAME), command.stream())
+                .toList());
+  }
+
+  /** That shell's reason, if these errors say that it could not run the program. */
+  static Optional<String> refusalIn(String errors) {
+    return errors
+        .lines()
+        .filter(line -> line.startsWith(WAITER_NAME + ": "))
+        .findFirst()
+        .map(line -> line.replaceFirst("^([^:]*: ){2}(exec: )?", ""));
   }
 
   /** Kills the leader, its descendants, and whatever else is in its session. */

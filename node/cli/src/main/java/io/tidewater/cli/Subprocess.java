@@ -43,7 +43,6 @@ final class Subprocess {
     RESULT
   }
 
-  private final String program;
   private final Output output;
   private final Sentinel sentinel;
   private final Process process;
@@ -61,10 +60,10 @@ final class Subprocess {
    */
   Subprocess(List<String> command, LeasedJob job, Output output, Sentinel sentinel)
       throws IOException {
-    program = command.getFirst();
+
     this.output = output;
     this.sentinel = sentinel;
-    ProcessBuilder builder = new ProcessBuilder(Sessions.leading(command));
+    ProcessBuilder builder = new ProcessBuilder(Sessions.inOwn(command));
     describe(job, builder.environment());
     try (CommandPipe errors = new CommandPipe();
         CommandPipe out = new CommandPipe()) {
@@ -204,8 +203,11 @@ final class Subprocess {
       throw JobFailure.release();
     }
     int code = process.exitValue();
-    if ((code == 126 || code == 127) && Sessions.isRefusalOf(program, errors())) {
-      throw new IOException(errors().substring("setsid: ".length()));
+    if (code == 126 || code == 127) {
+      var refusal = Sessions.refusalIn(errors());
+      if (refusal.isPresent()) {
+        throw new IOException(refusal.get());
+      }
     }
     return code;
   }

@@ -36,7 +36,8 @@ class CommandProcessesTest {
   @Test
   void ctrlCLetsACommandFinish() throws Exception {
     enqueue("terminal", "");
-    Run work = work("terminal", "trap 'exit 0' INT; kill -s INT -- -$PPID; sleep 0.2; echo whole");
+    Run work =
+        work("terminal", "trap 'exit 0' INT; kill -s INT -- -${worker}; sleep 0.2; echo whole");
     assertThat(work.out()).isEqualTo("whole\n");
     assertThat(job("terminal").get("state").asString()).isEqualTo("completed");
   }
@@ -47,11 +48,19 @@ class CommandProcessesTest {
     enqueue("unit", "");
     work(
         "unit",
-        "trap 'exit 0' TERM; kill $PPID $(grep -ls \"^PPid:.$PPID$\" /proc/*/status | tr -dc"
+        "trap 'exit 0' TERM; kill ${worker} $$ $(grep -ls \"^PPid:.${worker}$\" /proc/*/status | tr -dc"
             + " '0-9\\n')");
     JsonNode job = job("unit");
     assertThat(job.get("state").asString()).isNotEqualTo("completed");
     assertThat(job.get("attempts").asInt()).isZero();
+  }
+
+  @Test
+  void aCommandThatStartsItsOwnSessionKeepsItsExitCode() throws Exception {
+    enqueue("session", "");
+    work("session", "exec setsid sh -c 'exit 3'");
+    assertThat(job("session").get("state").asString()).isNotEqualTo("completed");
+    assertThat(job("session").get("attempts").asInt()).isOne();
   }
 
   @Test
@@ -73,13 +82,13 @@ class CommandProcessesTest {
   @Test
   void aKilledWorkerTakesItsCommandsAlong() throws Exception {
     enqueue("killed", "");
-    assertThat(work("killed", "sleep 1; kill -9 $PPID; sleep 20; echo ran on").out()).isEmpty();
+    assertThat(work("killed", "sleep 1; kill -9 ${worker}; sleep 20; echo ran on").out()).isEmpty();
   }
 
   @Test
   void aProcessThatOutlivesAKilledWorkerReadsTheWholePayload() throws Exception {
     enqueue("cut", ",\"payload\":\"" + "x".repeat(1 << 20) + "\"");
-    String script = "setsid sh -c \"kill -9 $PPID; sleep 0.2; wc -c\"; true";
+    String script = "setsid sh -c \"kill -9 ${worker}; sleep 0.2; wc -c\"; true";
     assertThat(work("cut", script).out()).isEqualTo((1 << 20) + "\n");
   }
 
@@ -113,7 +122,7 @@ class CommandProcessesTest {
     ProcessBuilder work = Run.command(cluster, "work", "-q", queue, "--count", "1");
     work.command().addAll(0, List.of("setsid", "env", "--default-signal"));
     work.command().addAll(List.of(options));
-    work.command().addAll(List.of("--", "sh", "-c", script));
+    work.command().addAll(List.of("--", "sh", "-c", Run.FIND_WORKER + script));
     // Java would close its pipe when the worker exits, and miss what is written later.
     work.command().addAll(0, List.of("bash", "-o", "pipefail", "-c", "\"$@\" | cat", "bash"));
     return Run.of(work, "");

@@ -325,7 +325,7 @@ class EverydayUseTest {
   @ValueSource(strings = {"HUP", "INT", "TERM"})
   void aSignalThatEndsTheWorkerAndItsCommandCostsNoAttempt(String signal) throws Exception {
     run("enqueue", "-q", signal, "-t", "t", "--id", signal, "-p", "x").ok();
-    String script = "kill -$0 $PPID; sleep 2; kill -$0 $$";
+    String script = Run.FIND_WORKER + "kill -$0 $worker; sleep 2; kill -$0 $$";
     ProcessBuilder work =
         Run.command(cluster, "work", "-q", signal, "--", "sh", "-c", script, signal);
     work.command().addAll(0, List.of("env", "--default-signal"));

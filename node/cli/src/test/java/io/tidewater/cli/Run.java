@@ -20,6 +20,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The program run to its end in a process of its own, as from a shell. */
 record Run(int exitCode, String out, String err) {
+  /** Sets a variable, in a command of `work`, to the ID of that process. */
+  static final String FIND_WORKER = "worker=$(($(ps -o ppid= -p $PPID))); ";
+
   static ProcessBuilder command(String... args) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
