@@ -2,6 +2,7 @@ package io.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.model.history.Answer;
 import io.tidewater.model.script.Grammar;
 import io.tidewater.model.script.Script;
 import io.tidewater.model.script.Trial;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In an upgrade, every promise holds with only what the last release can read. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -67,6 +69,25 @@ class HeldFormatTest {
   @MethodSource("raisedSeeds")
   void theFormatCanBeRaisedUnderLoad(long seed) {
     assertThat(SimulationTest.pass(seed).counts()).containsKey("the format was raised");
+  }
+
+  @Test
+  void aRedriveSkipsAReplacedLetter() {
+    assertThat(redriveOfAReplacedLetter(0)).isEqualTo(new Answer.Count(0));
+  }
+
+  @Test
+  @ExpectedToFail(value = "redrive-starts-replaced-payload", withExceptions = AssertionError.class)
+  void soItDoesWhileTheFormatIsHeld() {
+    assertThat(redriveOfAReplacedLetter(Scenario.FIRST_HELD_SEED)).isEqualTo(new Answer.Count(0));
+  }
+
+  private static Answer redriveOfAReplacedLetter(long seed) {
+    String steps = "enqueue\npoll\nbury\nenqueue run-again\npoll wait=1100\ncomplete\nredrive";
+    return WorldDoor.play(Script.parse("seed " + seed + "\n" + steps), null)
+        .history()
+        .getLast()
+        .answer();
   }
 
   /** Its workers get such jobs, and without tokens every client gets the schedules. */

@@ -25,7 +25,7 @@ record Reaches(Proposals proposals) {
     Selection jobs = sweep.selection();
     Attempt attempt = sweep.attempt();
     return hashOf(
-        sweep.operation().ordinal(),
+        sweep.operation().name(),
         jobs.queue(),
         jobs.type(),
         Objects.requireNonNullElse(jobs.tenant(), ""),

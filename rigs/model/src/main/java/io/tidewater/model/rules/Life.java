@@ -69,7 +69,9 @@ final class Life {
               && due(job, waiting).mayBeBy(now)
               && slots.isPolled(queue, exchange);
       Stream<Job> replaced = Stream.concat(replace(job, payload, now), when(mayBeOut, rerun));
-      return (call.runAgain() ? replaced.map(state.followingLetters(true)::with) : Stream.of(state))
+      return (call.runAgain()
+              ? replaced.map(state::with).flatMap(next -> follow(next, true))
+              : Stream.of(state))
           .filter(_ -> exchange.allows(new Answer.Duplicate(job.type())));
     }
     Span held = heldUntil(state, state.dead(), now);
@@ -83,9 +85,15 @@ final class Life {
                 && (exchange.answer() instanceof Answer.Duplicate
                     || exchange.answer() instanceof Answer.Accepted),
             state),
-        when(
-            mayBeFree && exchange.allows(new Answer.Saved()),
-            state.takenBy(fresh).followingLetters(call.runAgain())));
+        when(mayBeFree && exchange.allows(new Answer.Saved()), state.takenBy(fresh))
+            .flatMap(next -> follow(next, call.runAgain())));
+  }
+
+  private Stream<State> follow(State state, boolean replaces) {
+    State marked = state.followingLetters(replaces);
+    return timeline.marksLetters
+        ? Stream.of(marked)
+        : Stream.of(marked, state.followingLetters(false), state).distinct();
   }
 
   private Stream<Job> replace(Job job, Payload payload, Span now) {

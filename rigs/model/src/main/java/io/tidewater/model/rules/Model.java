@@ -48,10 +48,11 @@ public final class Model {
   private final Map<Name, Possibilities> ids = new LinkedHashMap<>();
   private final Map<Integer, List<Name>> concerned = new HashMap<>();
 
-  private Model(List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
+  private Model(
+      List<Exchange> history, long skewMillis, boolean marksLetters, Consumer<Meeting> meetings) {
     this.history = history;
     this.meetings = meetings;
-    timeline = new Timeline(history, skewMillis);
+    timeline = new Timeline(history, skewMillis, marksLetters);
     policies = new Policies(history, timeline);
     slots = new Slots(history, timeline, policies);
     views = new Views(timeline);
@@ -70,10 +71,11 @@ public final class Model {
    *     enqueue
    * @param skewMillis how far its times may be from any node's
    */
-  public static void check(List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
+  public static void check(
+      List<Exchange> history, long skewMillis, boolean marksLetters, Consumer<Meeting> meetings) {
     List<Exchange> byStart =
         history.stream().sorted(Comparator.comparingLong(Model::earliestNanos)).toList();
-    Model model = new Model(byStart, skewMillis, meetings);
+    Model model = new Model(byStart, skewMillis, marksLetters, meetings);
     ArrayDeque<Exchange> unbegun = new ArrayDeque<>(byStart);
     for (Exchange next :
         history.stream().sorted(Comparator.comparingLong(Exchange::endNanos)).toList()) {

@@ -86,7 +86,7 @@ final class Operations {
 
           Job job =
               Job.dueAtOnce(letter.type(), letter.standing(), old.text(), old.expiresIn(), now);
-          return new Counted(state.without(letter).takenBy(job), 1);
+          return new Counted(state.without(letter).takenBy(job).followingLetters(false), 1);
         });
   }
 

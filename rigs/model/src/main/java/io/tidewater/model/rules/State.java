@@ -127,7 +127,7 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> end
   }
 
   State takenBy(Job job) {
-    return new State(job, dead, Span.LONG_AGO, ended).followingLetters(false);
+    return new State(job, dead, Span.LONG_AGO, ended);
   }
 
   State followingLetters(boolean replaces) {

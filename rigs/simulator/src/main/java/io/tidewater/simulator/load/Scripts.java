@@ -194,6 +194,11 @@ final class Scripts implements Door {
   }
 
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
+  @Override
+  public boolean marksLetters() {
+    return scenario.upgrade() == Scenario.Upgrade.DONE;
+  }
+
   private boolean allows(String feature) {
     return !Grammar.UPSETS.contains(feature)
         && (scenario.hasNewestFeatures() || !Grammar.isRecent(feature))

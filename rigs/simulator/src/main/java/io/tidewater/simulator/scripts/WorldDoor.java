@@ -38,6 +38,7 @@ public final class WorldDoor implements Door {
   private static final long PATIENCE_MILLIS = 200_000;
 
   private final World world;
+  private final boolean holdsFormat;
   private Nodes nodes;
   private CompletableFuture<?> lastUpset;
   private boolean leadersChanged;
@@ -45,6 +46,7 @@ public final class WorldDoor implements Door {
 
   private WorldDoor(World world, boolean holdsFormat, long shape) {
     this.world = world;
+    this.holdsFormat = holdsFormat;
     if (shape == 0 || holdsFormat) {
       world.network().useCodec(Node.codec());
     }
@@ -64,6 +66,11 @@ public final class WorldDoor implements Door {
             new WorldDoor(
                     world, script.seed() >= Scenario.FIRST_HELD_SEED, script.seed() % Script.SHAPES)
                 .play(script));
+  }
+
+  @Override
+  public boolean marksLetters() {
+    return !holdsFormat;
   }
 
   private Trial play(Script script) {
