@@ -34,10 +34,8 @@ class SplitWithoutControlTest {
           }
           cluster
               .host(to)
-              .execute(node ->
-                  node.receive(
-                      from,
-                      new ConsensusMessage.Urgent(others, ((ConsensusMessage) message).runs())));
+              .execute(
+                  node -> node.receive(from, new ConsensusMessage.Urgent(others, batch.runs())));
           return false;
         });
   }
