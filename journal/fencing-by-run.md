@@ -25,7 +25,7 @@ A process takes the number after the one on its disk. Peers heed the highest tha
 - Word of a later run voids the earlier one's votes and answers.
 
 A higher number alone does not prove a successor. Runs that reached only one peer and died can outnumber a later one on an empty disk. So a run names its last four forerunners, in 16 bits each. A process that is named stops. One that is not takes the next number and recovers, which is always safe.
-More than four behind, it stops if it has taken part. If that is a mistake, a restart mends it.
+More than four behind, it stops if it has taken part and runs are stored. If that is a mistake, a restart mends it.
 
 ## A wrong guess
 

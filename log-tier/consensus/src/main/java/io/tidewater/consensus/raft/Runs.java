@@ -112,7 +112,8 @@ public final class Runs {
 
   /** A process that started on an old or empty disk has too low a number. */
   private void outbid(Run rival) {
-    if (rival.follows(own()) || (hasTakenPart && rival.isTooFarAheadToName(own()))) {
+    // Numbers that are not stored start again, so a far higher one may be of an earlier run.
+    if (rival.follows(own()) || (mayStore && hasTakenPart && rival.isTooFarAheadToName(own()))) {
       throw new ReplacedException(platform.self());
     }
     latest.put(platform.self(), rival.followedBy(own().process()));
