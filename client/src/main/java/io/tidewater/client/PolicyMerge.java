@@ -1,6 +1,7 @@
 package io.tidewater.client;
 
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's policies, with only their gaps filled from a backup's, and the harm in that. */
@@ -18,15 +20,38 @@ final class PolicyMerge {
   private final Map<TypeName, Policy> backup;
   private final Map<TypeName, Policy> merged;
 
-  PolicyMerge(Map<TypeName, Policy> cluster, Map<TypeName, Policy> backup) {
+  PolicyMerge(
+      Map<TypeName, Policy> cluster, Map<TypeName, Policy> backup, Predicate<TypeName> hasJobs) {
     this.cluster = cluster;
     this.backup = backup;
     merged = new HashMap<>(cluster);
     for (Map.Entry<TypeName, Policy> each : backup.entrySet()) {
       TypeName name = each.getKey();
-      Policy added = withoutFieldsOf(inForce(cluster, name), each.getValue());
+      Policy added = each.getValue();
+      for (PolicyChange.Field field : PolicyChange.Field.values()) {
+        if (has(field, added) && !admits(name, field, hasJobs)) {
+          added = without(field, added);
+        }
+      }
       merged.put(name, cluster.getOrDefault(name, Policy.EMPTY).over(added));
     }
+  }
+
+  private boolean admits(TypeName name, PolicyChange.Field field, Predicate<TypeName> hasJobs) {
+    if (has(field, cluster.getOrDefault(name, Policy.EMPTY))) {
+      return false;
+    }
+    Policy inherited = inForce(cluster, name);
+    Policy theirs = inForce(backup, name);
+    // An equal value still matters, as the queue's may change.
+    if (!has(field, inherited) || agree(field, inherited, theirs)) {
+      return true;
+    }
+    if (field == PolicyChange.Field.PAUSED) {
+      return Boolean.TRUE.equals(theirs.paused());
+    }
+    // The type was an exception to this very value.
+    return agree(field, inherited, inForce(backup, name.wholeQueue())) && !hasJobs.test(name);
   }
 
   /** The policies that gain a setting, as they are to be. */
@@ -42,7 +67,7 @@ final class PolicyMerge {
     backup.forEach((name, theirs) -> {
       Policy kept = inForce(merged, name);
       for (PolicyChange.Field field : PolicyChange.Field.values()) {
-        if (!without(field, kept).over(theirs).over(kept).equals(kept)) {
+        if (has(field, theirs) && !agree(field, kept, theirs)) {
           names.add(
               "%s of %s/%s"
                   .formatted(field.name().toLowerCase(Locale.ROOT), name.queue(), name.type()));
@@ -56,14 +81,10 @@ final class PolicyMerge {
   @Nullable String harmToCluster(TypeName name) {
     Policy before = inForce(cluster, name);
     Policy after = inForce(merged, name);
-    if (Objects.requireNonNullElse(after.keyConcurrency(), 1)
-        > Objects.requireNonNullElse(before.keyConcurrency(), 1)) {
-      return "key_concurrency";
-    }
-    return shortened(before, after, true, true);
+    return loosensKeys(before, after) ? "key_concurrency" : shortened(before, after, true, true);
   }
 
-  /** A setting of the cluster that would cut short this job of the backup. */
+  /** A setting of the cluster that would cut short or reorder this job of the backup. */
   @Nullable String harmTo(JobView view) {
     if (view.end() != null || view.state() == JobView.State.REMEMBERED) {
       return null;
@@ -71,7 +92,28 @@ final class PolicyMerge {
     TypeName name = new TypeName(view.job().queue(), view.job().type());
     boolean dead = view.state() == JobView.State.DEAD;
     boolean expiring = !dead && view.job().expiresInMillis() == null;
-    return shortened(inForce(backup, name), inForce(merged, name), dead, expiring);
+    // Its queue's time may have been raised for the merge alone.
+    if (dead && isLeftToQueue(name, PolicyChange.Field.KEEP_DEAD_MS)) {
+      return "keep_dead_ms";
+    }
+    if (expiring && isLeftToQueue(name, PolicyChange.Field.EXPIRES_IN_MS)) {
+      return "expires_in_ms";
+    }
+    Policy before = inForce(backup, name);
+    Policy after = inForce(merged, name);
+    return OrderedId.isOne(view.job().id()) && loosensKeys(before, after)
+        ? "key_concurrency"
+        : shortened(before, after, dead, expiring);
+  }
+
+  private boolean isLeftToQueue(TypeName name, PolicyChange.Field field) {
+    return has(field, backup.getOrDefault(name, Policy.EMPTY))
+        && !has(field, merged.getOrDefault(name, Policy.EMPTY));
+  }
+
+  private static boolean loosensKeys(Policy before, Policy after) {
+    return Objects.requireNonNullElse(after.keyConcurrency(), 1)
+        > Objects.requireNonNullElse(before.keyConcurrency(), 1);
   }
 
   private static @Nullable String shortened(
@@ -96,14 +138,14 @@ final class PolicyMerge {
         .over(policies.getOrDefault(name.wholeQueue(), Policy.EMPTY));
   }
 
-  private static Policy withoutFieldsOf(Policy taken, Policy policy) {
-    Policy rest = policy;
-    for (PolicyChange.Field field : PolicyChange.Field.values()) {
-      if (!without(field, taken).equals(taken)) {
-        rest = without(field, rest);
-      }
-    }
-    return rest;
+  private static boolean has(PolicyChange.Field field, Policy policy) {
+    return !without(field, policy).equals(policy);
+  }
+
+  /** Whether both have the same value, or neither has one. */
+  private static boolean agree(PolicyChange.Field field, Policy one, Policy other) {
+    Policy rest = without(field, one.over(other));
+    return rest.over(one).equals(rest.over(other));
   }
 
   private static Policy without(PolicyChange.Field field, Policy policy) {

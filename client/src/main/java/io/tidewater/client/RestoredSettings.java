@@ -41,7 +41,7 @@ final class RestoredSettings {
     // These are about the other cluster itself, and not about its jobs.
     brought.remove(FormatWait.HOLD);
     brought.keySet().removeIf(RestoredSettings::isProgress);
-    merger = new PolicyMerge(map.policies(), brought);
+    merger = new PolicyMerge(map.policies(), brought, name -> hasJobs(admin, name));
     policies = merge ? merger.changed() : keepingPauses(brought, map.policies());
   }
 
@@ -111,7 +111,7 @@ final class RestoredSettings {
 
   private void checkSparesOwnJobs(TypeName name) {
     String setting = merger.harmToCluster(name);
-    if (setting != null && hasJobs(name)) {
+    if (setting != null && hasJobs(admin, name)) {
       throw refusal(
           "the backup's policy for %s/%s would put the cluster's jobs under its %s; set that first"
               .formatted(name.queue(), name.type(), setting));
@@ -119,7 +119,7 @@ final class RestoredSettings {
   }
 
   /** Dead letters come last, so that a job which dies meanwhile is not missed. */
-  private boolean hasJobs(TypeName name) {
+  private static boolean hasJobs(Admin admin, TypeName name) {
     var jobs = Selections.type(name.queue(), name.type().equals(TypeName.ANY) ? "" : name.type());
     return admin.purge(jobs).dryRun(true).run() > 0
         || admin.deleteDead(jobs).dryRun(true).run() > 0;
@@ -131,7 +131,7 @@ final class RestoredSettings {
       String setting = merge ? merger.harmTo(view) : null;
       if (setting != null) {
         throw refusal(
-            "the cluster's policy for %s/%s has a shorter %s than the backup's; raise or clear it"
+            "the backup's jobs of %s/%s would get the cluster's %s; clear it or match the backup's"
                 .formatted(view.job().queue(), view.job().type(), setting));
       }
     }
@@ -164,9 +164,13 @@ final class RestoredSettings {
 
   void setLimitsAndPolicies() {
     toSet(backup.limits(), admin.limits()).forEach(admin::putLimit);
-    // Those that shrink make room for the others.
+    // Those that shrink make room for the others. Types precede queues, or a merge that finishes
+    // this would take a queue's settings for the cluster's own.
     policies.entrySet().stream()
-        .sorted(Comparator.comparingLong(each -> growthOf(each, map.policies())))
+        .sorted(
+            Comparator.comparing(
+                    (Map.Entry<TypeName, Policy> each) -> growthOf(each, map.policies()) >= 0)
+                .thenComparing(each -> each.getKey().type().equals(TypeName.ANY)))
         .forEachOrdered(each -> set(each.getKey(), each.getValue()));
   }
 

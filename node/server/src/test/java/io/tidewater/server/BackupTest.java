@@ -452,6 +452,54 @@ class BackupTest {
     }
   }
 
+  @ParameterizedTest(name = "the cluster has a job of the type: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMergeBringsATypesOwnSettingsButChangesNoneUnderAJob(boolean inUse) throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      Policy alike = Policy.EMPTY.withPaused(true).withKeepDead(86_400_000L);
+      set(old, "q", "*", Policy.EMPTY.withConcurrency(8));
+      set(old, "q", "t", alike.withConcurrency(1));
+      set(live, "q", "*", alike.withConcurrency(8));
+      live.client().enqueue(JobRequest.of(inUse ? "t" : "other", "").queue("q"));
+
+      restore(live, backUp(old), true);
+
+      assertThat(live.client().admin().policy("q", "t").own())
+          .isEqualTo(inUse ? alike : alike.withConcurrency(1));
+    }
+  }
+
+  @Test
+  void aMergeIsRefusedIfLettersWouldLoseTheirTypesOwnTime() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      Policy day = Policy.EMPTY.withKeepDead(86_400_000L);
+      set(old, "q", "t", day);
+      old.client().enqueue(JobRequest.of("t", "").queue("q"));
+      report(old.client(), "q", Outcome.Action.FAIL_PERMANENTLY, 0);
+      set(live, "q", "*", Policy.EMPTY.withKeepDead(864_000_000L));
+      byte[] backup = backUp(old);
+
+      assertThatThrownBy(() -> restore(live, backup, true)).hasMessageContaining("keep_dead_ms");
+
+      set(live, "q", "t", day);
+      restore(live, backup, true);
+    }
+  }
+
+  @Test
+  void aMergeIsRefusedIfItWouldLoosenTheBackupsOrderKeys() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      old.client().enqueue(JobRequest.of("t", "").queue("q").orderKey("k"));
+      set(live, "q", "*", Policy.EMPTY.withKeyConcurrency(5));
+
+      assertThatThrownBy(() -> restore(live, backUp(old), true))
+          .hasMessageContaining("key_concurrency");
+    }
+  }
+
   @Test
   void theProgressOfARestoreStaysInItsCluster() throws Exception {
     try (DatedNode half = start("half");
