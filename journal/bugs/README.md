@@ -7,6 +7,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A request with a whole URL got 404](absolute-url-is-not-found.md)
 - [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
+- [A backup of a cluster at its quota drops the ticks that it owes](backup-drops-owed-ticks.md)
+- [A backup can time out if thousands of ordered jobs complete meanwhile](backup-fails-when-ordered-jobs-finish.md)
 - [A backup forgot the ID of a dead letter that was deleted meanwhile](backup-forgets-deleted-letters-id.md)
 - [A backup under load left a hole in an order key's line](backup-leaves-gap-in-order-key.md)
 - [A backup missed messages that moved to their dead-letter queue](backup-misses-moved-messages.md)
@@ -23,6 +25,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A broken worker's failures pass for an overload](broken-worker-passes-for-overload.md)
 - [The BullMQ export dropped a past tick that awaited its retry](bullmq-export-drops-jobs.md)
 - [The BullMQ export dropped jobs when two queues became one](bullmq-export-merges-queues-ids.md)
+- [A FIFO queue that is deleted while in use still holds IDs](busy-deleted-queue-still-holds-ids.md)
 - [Open: handlers that keep the interpreter busy lose their leases](busy-interpreter-loses-leases.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
 - [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)
@@ -112,6 +115,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After an accepted loss, a replica that was merely far behind is set aside](far-behind-replica-diverges.md)
 - [A node that started with its clock ahead dropped its finished jobs](fast-clock-drops-finished-jobs.md)
 - [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](fifo-message-id-repeats.md)
+- [Finishing an interrupted restore dropped the types' own policies](finished-restore-drops-type-policies.md)
 - [A quiet queue's dead letters raised no alert](first-dead-letters-raise-no-alert.md)
 - [Java's `flush()` returned before the last enqueue had its result](flush-returns-before-last-result.md)
 - [Requests that were answered 403 had taken effect](forbidden-yet-done.md)
@@ -131,6 +135,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
+- [While the format was held, a healthy node took itself for replaced](held-node-takes-itself-for-replaced.md)
 - [The history could have a gap, and did not say so](history-gap-is-not-marked.md)
 - [An order key that a hook set still merged different IDs](hook-order-key-merges-different-ids.md)
 - [A long lease that had ended still held up limited jobs](horizon-outlasts-its-lease.md)
@@ -180,6 +185,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [One shard's long lease made limited jobs wait for another shard](long-lease-holds-up-silent-shard.md)
 - [An open receive moved messages by a `RedrivePolicy` that had been removed](long-poll-keeps-old-redrive-policy.md)
 - [One job with a long `tracestate` ended every `work` that got it](long-tracestate-stops-every-worker.md)
+- [A completed ID can read `dead` again](look-up-falls-back-to-other-types-letter.md)
 - [A look-up gave an older job's end](look-up-gives-older-jobs-end.md)
 - [A look-up missed a job that was being redriven](lookup-during-redrive.md)
 - [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
@@ -193,14 +199,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Huge batches still ran the smallest node out of heap](many-large-batches-kill-node.md)
 - [Many jobs that expired together ran a small node out of heap](mass-expiry-fills-memory.md)
 - [A purge of 10,000 running limited jobs ran a node out of heap](mass-purge-of-limited-jobs.md)
+- [Following a refused merge's advice deleted the backup's dead letters](merge-by-the-manual-deletes-letters.md)
 - [A merge overwrote live policies, and so deleted dead letters](merge-deletes-dead-letters.md)
 - [A merge doubled finished records, and pushed out newer results](merge-doubles-finished-records.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](merge-drops-earlier-job.md)
+- [A merge drops the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
 - [A merge kept a job's earlier stage](merge-keeps-earlier-stage.md)
+- [A merge can run a key's older job again, and leave out the newer](merge-leaves-gap-in-order-key.md)
+- [A merge into a paused queue dropped the backup's paused types](merge-lifts-backups-pause.md)
 - [A merge lifted a queue's pause for one of its types](merge-lifts-queue-pause.md)
 - [A merge stopped halfway through its policies](merge-refused-halfway.md)
 - [A merge deleted a waiting job for a remembered ID](merge-remembered-id-drops-job.md)
 - [Finishing a restore that was cut short ran finished jobs again](merge-reruns-finished-jobs.md)
+- [A merge runs ticks twice where only a record shows their completion](merge-reruns-recorded-ticks.md)
 - [A merge ran a schedule's ticks a second time](merge-reruns-remembered-ticks.md)
 - [A merge ran a finished job again if its payload had been replaced](merge-reruns-replaced-job.md)
 - [A merge brings back a redriven job that has finished](merge-returns-redriven-job.md)
@@ -411,6 +422,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An SQS message that always failed never ended](sqs-message-never-ends.md)
 - [An SQS receive of ten large messages got no reply](sqs-reply-too-large.md)
 - [`MessageRetentionPeriod` took any text](sqs-retention-unchecked.md)
+- [An SDK's retry can get another message's `MessageId`](sqs-retry-gets-another-messages-id.md)
 - [An SQS SDK's retry made a second message](sqs-retry-makes-second-message.md)
 - [A token's first SQS call used queue attributes of any age](sqs-stale-queue-delay.md)
 - [SQS messages that timed out halved their queue's limit on messages in flight](sqs-timeouts-cap-in-flight.md)
@@ -473,6 +485,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Wide damage to spill files ran a node out of memory](wide-damage-kills-node.md)
 - [Wide damage to the index could be "mended" as one flipped bit](wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](work-cannot-kill-large-payload.md)
+- [`work` completed the job of a failing command that used `setsid`](work-completes-failed-setsid-command.md)
 - [`work` failed a job whose command had exited 0](work-fails-command-that-exited-0.md)
 - [`work --json` failed good jobs once it could not write its report](work-json-fails-good-jobs.md)
 - [`work` exited on `wrong_cluster` and left its commands running](work-leaves-commands-running.md)
