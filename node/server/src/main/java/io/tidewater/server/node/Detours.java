@@ -202,7 +202,8 @@ final class Detours implements Network {
     // Jobs wait for these. The rest are not worth the pings, and can wait for the link to break.
     if (message instanceof LimitMessage
         || message instanceof DispatchMessage
-        || message instanceof QuotaMessage) {
+        || message instanceof QuotaMessage
+        || (message instanceof LogMessage.PageRequest request && request.check() != null)) {
       silence.needsAnswer = true;
     }
     pingIfDue(node, silence, now);
