@@ -95,7 +95,7 @@ class HttpJobOptionsTest {
     edit("1");
     edit("2");
     api.report(api.lease(queue, 1).getFirst(), "fail", ",'permanent':true");
-    assertThat(edit("3")).isEqualTo("saved");
+    assertThat(enqueue("doc", ",'payload':'3'")).isEqualTo("saved");
     api.call("DELETE", "/v1/jobs/doc?queue=" + queue, "").ok();
     api.post("/v1/dead/redrive", "{'queue':%s}", queue).ok();
     runOnce("2");

@@ -35,12 +35,13 @@ class OrderTest {
     api.post("/v1/dead/redrive", "{'queue':%s}", queue).ok();
 
     long sequence = first.get("sequence").asLong();
-    for (int place : List.of(1, 2, 0)) {
+    for (int place : List.of(1, 2)) {
       JsonNode job = leaseOnly(ids.get(place));
       assertThat(job.get("sequence").asLong()).isGreaterThan(sequence).isLessThan(1L << 53);
       sequence = job.get("sequence").asLong();
       assertThat(api.report(job, "complete", "")).isEqualTo("ok");
     }
+    assertThat(leaseOnly(ids.get(0)).get("sequence")).isEqualTo(first.get("sequence"));
   }
 
   @Test
