@@ -25,7 +25,17 @@ class FlippedBitTest {
 
   @BeforeAll
   static void writeSample() throws IOException, InterruptedException {
-    SampleWriter.write(shared.resolve("sample"), shared.resolve("sample.zip"));
+    // A node that is idle for a few seconds empties its index's log, which leaves no bit to flip.
+    for (int tries = 0; tries < 4; tries++) {
+      Path folder = shared.resolve("sample" + tries);
+      SampleWriter.write(folder, shared.resolve("sample.zip"));
+      try (Stream<Path> files = Files.list(folder.resolve("data/index"))) {
+        if (files.anyMatch(
+            file -> file.toString().endsWith(".log") && file.toFile().length() > 0)) {
+          return;
+        }
+      }
+    }
   }
 
   @ParameterizedTest
