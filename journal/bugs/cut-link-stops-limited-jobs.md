@@ -28,4 +28,7 @@ The limits' code is unchanged: it already had to bear repeated and reordered mes
 
 **A later fix.** Where only one direction was cut, the sender still heard the other node, and so permits went round only once the connection had timed out. For them, only a pong or an acknowledgement now ends the doubt. The first message is still lost, and waits for its repeat. The test is `permitsGoRoundAOneWayCutBeforeTheConnectionBreaks`.
 
+That rule first covered dispatchers' messages too. Overloaded nodes answer late, and clients then dialled far more: 2,216, 2,242 and 791 times in `PastCapacityTest`'s twelve nodes at seeds 4 to 6, against 842, 1,012 and 778 before. So those are left out again.
+It does cover the check for an overdue page, without which a split beside a cut link took over 3 s (`SplitFaultsTest`, seed 2).
+
 **Test.** `CutLinkTest`. Without the detour, 20 of its first 29 cases failed.

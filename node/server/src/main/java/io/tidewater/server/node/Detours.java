@@ -201,7 +201,6 @@ final class Detours implements Network {
     Silence silence = silences.computeIfAbsent(node, _ -> new Silence(now));
     // Jobs wait for these. The rest are not worth the pings, and can wait for the link to break.
     if (message instanceof LimitMessage
-        || message instanceof DispatchMessage
         || message instanceof QuotaMessage
         || (message instanceof LogMessage.PageRequest request && request.check() != null)) {
       silence.needsAnswer = true;
