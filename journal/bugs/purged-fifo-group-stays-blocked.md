@@ -4,6 +4,8 @@
 
 **Cause.** A removed job keeps its key's turn until its lease ends. SQS forgets a purged message at once.
 
-**Fix.** A FIFO queue's job that is removed under a visibility timeout leaves nothing behind. Under a `concurrency` it still does, or that limit could be passed.
+**Fix.** A FIFO queue's job that is purged under a visibility timeout leaves nothing behind. Under a `concurrency` it still does, or that limit could be passed.
+
+**A mistake.** At first a cancel freed the group too. `ChaosCommandTest` then saw two jobs of one key run at once. `SqsLivesTest.aCancelledMessageInFlightStillBlocksItsGroup` covers that.
 
 **Test.** `SqsLivesTest.aPurgedMessageInFlightDoesNotBlockItsGroup`.

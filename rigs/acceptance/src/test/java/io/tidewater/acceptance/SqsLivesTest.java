@@ -66,6 +66,17 @@ class SqsLivesTest {
   }
 
   @Test
+  void aCancelledMessageInFlightStillBlocksItsGroup() {
+    create(".fifo");
+    send("old", "1");
+    receive();
+    api().call("DELETE", "/v1/jobs/" + queue + ":1?order_key=g&queue=" + queue, "").ok();
+    send("new", "2");
+    assertThat(api().get("/v1/waiting?queue=" + queue).ok().findValuesAsString("state"))
+        .containsExactly("blocked");
+  }
+
+  @Test
   void aPurgedMessageInFlightDoesNotBlockItsGroup() {
     create(".fifo");
     send("old", "1");

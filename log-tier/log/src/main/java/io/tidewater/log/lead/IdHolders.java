@@ -115,19 +115,19 @@ final class IdHolders {
     if (record != null) {
       transitions.keepEpitaph(job, record, decision, null, null);
     }
-    noteRemoval(job);
+    removals.note(job);
     forgetStandIns(sameId);
   }
 
   /** For a job whose ID no other record holds. It leaves no epitaph. */
   void cancel(JobRef job) {
     transitions.apply(job, cancellationOf(job, 0));
-    noteRemoval(job);
+    removals.note(job);
+    freeGroupOfPurged(job);
   }
 
-  /** As in SQS, a removed message in flight frees its group, unless a concurrency must count it. */
-  private void noteRemoval(JobRef job) {
-    removals.note(job);
+  /** As in SQS, a purged message in flight frees its group, unless a concurrency must count it. */
+  void freeGroupOfPurged(JobRef job) {
     Lease lease = job.state().lease();
     if (lease != null
         && LeaseToken.isVisibilityTimeout(lease.id())

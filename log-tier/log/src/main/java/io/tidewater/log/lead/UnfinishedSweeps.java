@@ -84,6 +84,7 @@ final class UnfinishedSweeps {
       JobRef job = step.ifSelectedAmong(sameId, sequence);
       if (job != null && read.remove(job.newestSequence())) {
         idHolders.cancel(job, id.id(), loaded.get(sequence), sameId);
+        idHolders.freeGroupOfPurged(job);
         step.countOne();
       }
     });
