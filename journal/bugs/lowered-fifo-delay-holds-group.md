@@ -12,3 +12,5 @@ A new leader makes such a pass too. A sweep by `SetQueueAttributes` was rejected
 **Still open.** In other queues, a delayed job behind another of its order key counts as blocked, and not as delayed. A message that is sent while a delay is changed and changed back, between two passes, keeps the delay of its send.
 
 **Tests.** `SqsLivesTest.loweringAFifoQueuesDelayFreesTheMessagesThatWait` and `delayedMessagesOfOneGroupAllCountAsDelayed`.
+
+**A race.** The test then failed in one run of four. By reading, a delay that changed and changed back between two passes was missed. Each tick now notes a change.

@@ -12,9 +12,12 @@ import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,11 @@ final class FifoDelays {
 
   /** By queue, as the last whole pass applied them. */
   private Map<String, Long> applied = Map.of();
+
+  /** A delay may change and change back between two passes. */
+  private final Set<String> changedSincePass = new HashSet<>();
+
+  private Map<String, Long> seen = Map.of();
 
   private Map<TypeName, NavigableMap<Long, Long>> blockedByDueSecond = Map.of();
   private long restsUntilMillis = Long.MIN_VALUE;
@@ -74,11 +82,20 @@ final class FifoDelays {
 
   void tick() {
     Map<String, Long> delays = transitions.policies().fifoDelays();
+    if (!delays.equals(seen)) {
+      delays.keySet().stream()
+          .filter(queue -> !Objects.equals(delays.get(queue), seen.get(queue)))
+          .forEach(changedSincePass::add);
+      seen = delays;
+    }
     if (next != null) {
       Runnable step = next;
       next = null;
       step.run();
     } else if (!delays.isEmpty() && clock.monotonicMillis() >= restsUntilMillis) {
+      applied = new HashMap<>(applied);
+      applied.keySet().removeAll(changedSincePass);
+      changedSincePass.clear();
       new Pass(delays).begin();
     }
   }
