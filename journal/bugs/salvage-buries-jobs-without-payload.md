@@ -8,6 +8,13 @@
 
 **Fix.** A blank record with no lineage is a job, unless its queue has a `remember_ms`. Then it may be a stand-in of an earlier release. If that setting was cleared while such a stand-in remained, it now runs as an empty job.
 
-**Test.** `SalvagedStateTest.aJobWithNoPayloadCarriesOn`.
+That left out queues that remember IDs. Giving the job a lineage of its own does not help, since its stand-in would have the same bytes, and a new format seemed to be needed.
+But a record's header can already have a standing, which no stand-in has. A blank job now always gets one, and 0.3.0 reads it as "normal, no tenant".
 
-**Still open.** In a queue that remembers IDs, such a job still needs a redrive. Giving it a lineage of its own does not help, since its stand-in would have the same bytes. It takes a new stored mark. `soDoesOneInAQueueThatRemembersIds` is expected to fail.
+**Cost.** Eight bytes for each such job.
+
+**What it leaves.** A blank job that an earlier release saved is byte for byte one of its stand-ins, so it still needs a redrive.
+
+**A false lead.** `StandIns.OF_REMOVAL` was thought never to be written. `IdHolders` writes it, and `theHeldIdOfADeletedLetterDoesNotBecomeAJob` shows that. A salvage does not let it end the job itself, which a restore may have brought back since.
+
+**Tests.** In `SalvagedStateTest`: `aJobWithNoPayloadCarriesOn`, `soDoesOneInAQueueThatRemembersIds` and `norDoesOneFromTheBackupOfAnEarlierRelease`.

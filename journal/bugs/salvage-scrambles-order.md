@@ -12,4 +12,7 @@
 
 **Tests.** In `SalvagedStateTest`: `aKeysJobsOfSeveralTypesKeepTheirOrder` and `theRecordOfAFinishedJobStays`.
 
-**Still open.** If none of the index can be read, the records that had left the log are gone, and so is their number, so `finished_dropped` does not count them. Kept segments have some, but with gaps, so one could pass for the latest of its ID. `soItDoesIfNoneOfTheIndexCanBeRead` is expected to fail.
+**Lost records were not counted.** Their number was only in the index. Each write of a table now also renames an empty file outside it (`KeptCount`), and a salvage adds to `finished_dropped` what it did not meet.
+Logging the number instead was turned down: other shards' entries can push an idle shard's out of the log. The file is not synced, so after a power cut the count can be that of an earlier write. `oneThatIsLostWithTheIndexCountsAsDropped` shows it.
+
+**What no salvage can mend.** With one copy, the records that had left the log are gone if none of the index can be read. Kept segments have some, but with gaps, so one could pass for the latest of its ID. `soItDoesIfNoneOfTheIndexCanBeRead` is expected to fail.

@@ -5,14 +5,18 @@ import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -78,32 +82,58 @@ class SalvagedStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "salvage-buries-jobs-without-payload",
-      withExceptions = AssertionError.class)
   void soDoesOneInAQueueThatRemembersIds() {
     cluster.rememberRareIdsFor(HOUR);
     checkThatABlankJobWaits();
   }
 
-  private void checkThatARecordStays(boolean indexIsReadable) {
+  @Test
+  void theHeldIdOfADeletedLetterDoesNotBecomeAJob() {
+    cluster.rememberRareIdsFor(HOUR);
+    user.enqueue("invoice", "once");
+    user.run("invoice", Action.FAIL_PERMANENTLY);
+    user.sweep(Operation.DELETE_DEAD, ALL);
+    spillAndLoseIndex(false);
+    assertThat(cluster.lookUp("invoice")).map(ShardUser::payloadOf).doesNotContain("");
+  }
+
+  @Test
+  void norDoesOneFromTheBackupOfAnEarlierRelease() {
+    cluster.rememberRareIdsFor(HOUR);
+    long now = cluster.host(1).wallMillis();
+    var blank = new Job("tick", "q", "rare", now, now, Map.of(), new byte[0]);
+    var key = new JobKey(JobKey.hashOf("tick"), 1);
+    user.restore(new JobView(key, blank, JobView.State.REMEMBERED, 0, now + HOUR, ""));
+    spillAndLoseIndex(false);
+    assertThat(cluster.lookUp("tick")).map(JobView::state).containsExactly(JobView.State.DEAD);
+  }
+
+  private NodeStats.Finished recordsAfterSalvage(boolean indexIsReadable) {
     cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
     user.enqueue("invoice", "once");
     user.run("invoice", Action.COMPLETE);
 
     spillAndLoseIndex(indexIsReadable);
-
-    assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).hasSize(1);
+    return Objects.requireNonNullElse(
+        cluster.host(1).program().log.replicas().getFirst().finished(),
+        new NodeStats.Finished(0, 0, 0));
   }
 
   @Test
   void theRecordOfAFinishedJobStays() {
-    checkThatARecordStays(true);
+    assertThat(recordsAfterSalvage(true).dropped()).isZero();
+    assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).hasSize(1);
   }
 
   @Test
   @ExpectedToFail(value = "salvage-scrambles-order", withExceptions = AssertionError.class)
   void soItDoesIfNoneOfTheIndexCanBeRead() {
-    checkThatARecordStays(false);
+    recordsAfterSalvage(false);
+    assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).hasSize(1);
+  }
+
+  @Test
+  void oneThatIsLostWithTheIndexCountsAsDropped() {
+    assertThat(recordsAfterSalvage(false).dropped()).isOne();
   }
 }

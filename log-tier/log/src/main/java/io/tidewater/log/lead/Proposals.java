@@ -232,7 +232,7 @@ public final class Proposals {
   }
 
   private void addAs(Job job, @Nullable JobState first) {
-    long sequence = append(job);
+    long sequence = append(job, first instanceof JobState.StandIn);
     var added =
         new Added(new Name(job.queue(), job.id()), sequence, job, builder.lastRecordLength());
     addedById.put(added.name(), added);
@@ -253,15 +253,20 @@ public final class Proposals {
   }
 
   void addPayload(Job payload) {
-    long sequence = append(payload);
+    long sequence = append(payload, /* isStandIn= */ false);
     Invariant.check(
         Objects.equals(payload.version(), sequence), "a version is its record's number", sequence);
     addStatus(lastAdded(sequence, payload, Status.of(new LaterPayload())));
   }
 
-  private long append(Job job) {
+  private long append(Job job, boolean isStandIn) {
     open().jobs.add(job);
-    builder.add(nextSequence, range == null ? null : range.seal(), job);
+    Long seal = range == null ? null : range.seal();
+    if (isStandIn) {
+      builder.addStandIn(nextSequence, seal, job);
+    } else {
+      builder.add(nextSequence, seal, job);
+    }
     return nextSequence++;
   }
 

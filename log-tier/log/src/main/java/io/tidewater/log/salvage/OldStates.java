@@ -10,7 +10,6 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
@@ -162,7 +161,7 @@ final class OldStates {
   /** Like {@link #take}, for a record that may be only part of a payload. */
   @Nullable Status takeUnproven(RecordScan.Found record) {
     long sequence = record.sequence();
-    if (isInLog(sequence) || statusOf(sequence, record.job()) == null) {
+    if (isInLog(sequence) || statusOf(record) == null) {
       return null;
     }
     Rows.Stored place = placeOf(sequence);
@@ -170,7 +169,7 @@ final class OldStates {
       return dead(record.job(), UNPROVEN);
     }
     return place.slot().offset() == record.position() && place.slot().hash() == record.hash()
-        ? take(sequence, record.job())
+        ? take(record)
         : null;
   }
 
@@ -205,8 +204,8 @@ final class OldStates {
    * The status with which to bring a record back, or null to leave it out. A later payload takes
    * its job's, since the two may be met in either order.
    */
-  @Nullable Status take(long sequence, Job job) {
-    Status status = statusOf(sequence, job);
+  @Nullable Status take(RecordScan.Found record) {
+    Status status = statusOf(record);
     if (status == null) {
       return null;
     }
@@ -217,8 +216,8 @@ final class OldStates {
     if (!(status.state() instanceof LaterPayload)) {
       return status;
     }
-    takenPayloads.addLong(sequence);
-    return statusesByPayload().getOrDefault(sequence, Status.of(Waiting.of(job)));
+    takenPayloads.addLong(record.sequence());
+    return statusesByPayload().getOrDefault(record.sequence(), Status.of(Waiting.of(record.job())));
   }
 
   private Map<Long, Status> statusesByPayload() {
@@ -241,7 +240,9 @@ final class OldStates {
   }
 
   /** Null if the job had finished. */
-  private @Nullable Status statusOf(long sequence, Job job) {
+  private @Nullable Status statusOf(RecordScan.Found record) {
+    long sequence = record.sequence();
+    Job job = record.job();
     SpillFile file = fileCovering(sequence);
     int bit = file == null ? 0 : file.bit(sequence);
     if (hasFinished(sequence)) {
@@ -267,11 +268,12 @@ final class OldStates {
     if (file != null && file.dead().contains(bit)) {
       return dead(job, ERROR_LOST);
     }
-    return file == null && !isInLog(sequence) ? statusByRecord(job) : Status.of(Waiting.of(job));
+    return file == null && !isInLog(sequence) ? statusByRecord(record) : Status.of(Waiting.of(job));
   }
 
-  private @Nullable Status statusByRecord(Job job) {
-    return switch (StandIns.kindOf(job)) {
+  private @Nullable Status statusByRecord(RecordScan.Found record) {
+    Job job = record.job();
+    return switch (record.kind()) {
       case JOB -> Status.of(Waiting.of(job));
       case BLANK -> remembersIdsOf(job.queue()) ? dead(job, IN_DOUBT) : Status.of(Waiting.of(job));
       case OF_REMOVAL -> null;

@@ -2,6 +2,7 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -27,7 +28,17 @@ record RecordScan(Stretch stretch, boolean framed) {
   private static final long SEQUENCE_MAX = 1L << 48;
 
   /** An intact record. One that is not {@code framed} may be only part of a payload. */
-  record Found(long sequence, @Nullable Long seal, Job job, long position, boolean framed) {
+  record Found(
+      long sequence,
+      @Nullable Long seal,
+      Job job,
+      boolean hasStanding,
+      long position,
+      boolean framed) {
+    StandIns.Kind kind() {
+      return hasStanding ? StandIns.Kind.JOB : StandIns.kindOf(job);
+    }
+
     long hash() {
       return JobKey.hashOf(job.id());
     }
@@ -54,7 +65,8 @@ record RecordScan(Stretch stretch, boolean framed) {
       if (job != null) {
         long sequence = JobRecords.sequenceAt(window, at);
         Long seal = JobRecords.sealAt(window, at);
-        visitor.accept(new Found(sequence, seal, job, stretch.from() + at, inFrame));
+        boolean hasStanding = JobRecords.hasStandingAt(window, at);
+        visitor.accept(new Found(sequence, seal, job, hasStanding, stretch.from() + at, inFrame));
       } else if (inFrame) {
         length = damagedLengthAt(window, at);
         inFrame = length > 0;

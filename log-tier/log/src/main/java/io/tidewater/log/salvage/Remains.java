@@ -104,7 +104,7 @@ public final class Remains {
     disk = aside.disk();
     this.aside = aside;
     states = new OldStates(index, shard, topology);
-    ends = new OldEnds(index, shard);
+    ends = new OldEnds(aside, index, shard);
 
     this.segments = segments;
     this.shard = shard;
@@ -149,6 +149,10 @@ public final class Remains {
     } catch (DamagedIndexException _) {
       return false;
     }
+  }
+
+  long lostEnds() {
+    return ends.lostCount();
   }
 
   PastTicks pastTicks() {
@@ -377,7 +381,7 @@ public final class Remains {
     }
     Status status =
         switch (states.authenticity().of(record)) {
-          case REAL -> states.take(record.sequence(), record.job());
+          case REAL -> states.take(record);
           case UNKNOWN -> states.takeUnproven(record);
           case FORGED -> null;
         };

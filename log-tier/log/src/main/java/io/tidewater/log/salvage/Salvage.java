@@ -41,6 +41,7 @@ public final class Salvage implements Refill {
   private final Set<Integer> aboutToBeCut = new TreeSet<>();
   private final Map<Integer, Long> neededCheckpoints = new TreeMap<>();
   private final Map<Integer, Long> lastTerms = new TreeMap<>();
+  private final Map<Integer, Long> lostEnds = new TreeMap<>();
   private boolean outOfRoom;
 
   /** What is remembered of a set-aside folder, also once it is gone. */
@@ -109,6 +110,11 @@ public final class Salvage implements Refill {
   }
 
   @Override
+  public long lostEndsOf(int shard) {
+    return lostEnds.getOrDefault(shard, 0L);
+  }
+
+  @Override
   public @Nullable PastTicks pastTicksOf(int shard) {
     PastTicks known = null;
     for (Folder folder : isOnlyCopy(shard) ? folders : List.<Folder>of()) {
@@ -172,6 +178,9 @@ public final class Salvage implements Refill {
     aboutToBeCut.clear();
     setAsideIfDiverged(groups);
     folders.forEach(folder -> folder.unfinished.values().removeIf(ShardSalvage::isDone));
+    pending.stream()
+        .filter(ShardSalvage::isDone)
+        .forEach(each -> lostEnds.merge(each.shard(), each.lostEnds(), Long::sum));
     size.tick(pending.removeIf(ShardSalvage::isDone) || isRunning());
     for (ShardSalvage each : pending) {
       Group group = groups.get(each.shard());

@@ -40,6 +40,7 @@ final class ShardSalvage {
   private @Nullable Remains remains;
   private boolean busy;
   private boolean moving;
+  private long lostEnds;
   private long replacedBelow = 1;
   private long notBeforeMillis = Long.MIN_VALUE;
 
@@ -59,6 +60,11 @@ final class ShardSalvage {
 
   boolean isDone() {
     return stage == Stage.DONE;
+  }
+
+  /** The records of finished jobs that the only copy had, and that did not come back. */
+  long lostEnds() {
+    return lostEnds;
   }
 
   boolean isReleased() {
@@ -171,6 +177,7 @@ final class ShardSalvage {
       inBackground(() -> reading.next(batchBytes, onlyCopy, nowMillis), delivery::add);
     } else {
       LOG.warn("Salvaged {} jobs of shard {} from {}", delivery.savedCount(), shard, files.name());
+      lostEnds = onlyCopy ? reading.lostEnds() : 0;
       remains = null;
       stage = Stage.DELETING;
     }

@@ -30,4 +30,7 @@ public interface Refill {
 
   /** Null until the old files have been read. */
   @Nullable PastTicks pastTicksOf(int shard);
+
+  /** How many records of finished jobs the salvages since the start could not bring back. */
+  long lostEndsOf(int shard);
 }

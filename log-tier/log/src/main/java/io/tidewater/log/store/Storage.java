@@ -6,6 +6,7 @@ import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.files.ScrubPace;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.finished.FinishedBudget;
+import io.tidewater.log.store.finished.KeptCount;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.index.ShardIndex;
@@ -89,6 +90,7 @@ public record Storage(
         measure(store, file);
         kept.add(store.shard(), file);
       }
+      store.finished().storeCount();
     }
     for (String name : unlisted) {
       platform.disk().delete(name);
@@ -130,6 +132,7 @@ public record Storage(
   /** Removes all that the disk holds of a shard. Blocks. */
   public void erase(int shard) throws IOException {
     platform.index().write(new ShardIndex(platform.index(), shard).deleteAll());
+    KeptCount.NONE.store(platform.disk(), shard);
     for (String name : platform.disk().list(SpillNames.FOLDER)) {
       if (name.startsWith(shard + "-")) {
         platform.disk().delete(SpillNames.FOLDER + "/" + name);

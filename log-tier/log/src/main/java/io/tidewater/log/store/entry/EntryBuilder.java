@@ -26,6 +26,12 @@ public final class EntryBuilder {
     lastRecordLength = size() - start;
   }
 
+  public void addStandIn(long sequence, @Nullable Long seal, Job standIn) {
+    int start = size();
+    JobRecords.appendStandIn(bytes, sequence, seal, standIn);
+    lastRecordLength = size() - start;
+  }
+
   public int lastRecordLength() {
     return lastRecordLength;
   }

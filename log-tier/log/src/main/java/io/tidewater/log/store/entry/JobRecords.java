@@ -43,21 +43,42 @@ public final class JobRecords {
   private JobRecords() {}
 
   public static void append(ByteBuf out, long sequence, @Nullable Long seal, Job job) {
+    write(out, sequence, seal, job, needsStanding(job));
+  }
+
+  static void appendStandIn(ByteBuf out, long sequence, @Nullable Long seal, Job standIn) {
+    write(out, sequence, seal, standIn, false);
+  }
+
+  /** Only a standing tells a job with no content from the stand-in of an earlier release. */
+  private static boolean needsStanding(Job job) {
+    return StandIns.kindOf(job) == StandIns.Kind.BLANK;
+  }
+
+  private static void write(
+      ByteBuf out, long sequence, @Nullable Long seal, Job job, boolean needsStanding) {
     int start = out.writerIndex();
-    writeHeader(out, sequence, seal, standingOf(job.priority(), Tenants.numberOf(job.tenant())));
+    writeHeader(
+        out,
+        sequence,
+        seal,
+        standingOf(job.priority(), Tenants.numberOf(job.tenant())),
+        needsStanding);
     JOB.write(out, job);
     int length = out.writerIndex() - start;
     out.setInt(start + LENGTH_AT, length);
     out.setInt(start, Checksums.ofRest(out.nioBuffer(start, length), 0, length));
   }
 
-  private static void writeHeader(ByteBuf out, long sequence, @Nullable Long seal, long standing) {
-    long flags = (seal == null ? 0 : SEALED) | (standing == NO_STANDING ? 0 : STANDS);
+  private static void writeHeader(
+      ByteBuf out, long sequence, @Nullable Long seal, long standing, boolean needsStanding) {
+    boolean stands = needsStanding || standing != NO_STANDING;
+    long flags = (seal == null ? 0 : SEALED) | (stands ? STANDS : 0);
     out.writeLong(0).writeLong(sequence | flags);
     if (seal != null) {
       out.writeLong(seal);
     }
-    if (standing != NO_STANDING) {
+    if (stands) {
       out.writeLong(standing);
     }
   }
@@ -74,8 +95,12 @@ public final class JobRecords {
     return standingAt(bytes, offset) & ((1L << Tenants.BITS) - 1);
   }
 
+  public static boolean hasStandingAt(byte[] bytes, int offset) {
+    return has(STANDS, bytes, offset);
+  }
+
   private static long standingAt(byte[] bytes, int offset) {
-    return has(STANDS, bytes, offset)
+    return hasStandingAt(bytes, offset)
         ? ByteBuffer.wrap(bytes).getLong(bodyAt(bytes, offset) - Long.BYTES)
         : NO_STANDING;
   }
@@ -92,7 +117,9 @@ public final class JobRecords {
         job.sequence() == null && OrderedId.isOne(job.id())
             ? job.withSequence(1_000 * job.enqueuedAtMillis())
             : job;
-    return JOB_AT + (job.standing() == null ? 1 : 2) * Long.BYTES + JOB.encode(stored).length;
+    return JOB_AT
+        + (job.standing() != null || needsStanding(stored) ? 2 : 1) * Long.BYTES
+        + JOB.encode(stored).length;
   }
 
   public static int lengthAt(byte[] bytes, int offset) {
@@ -117,7 +144,7 @@ public final class JobRecords {
    */
   public static byte[] placeholderOf(JobRef job) {
     ByteBuf out = Unpooled.buffer(job.length());
-    writeHeader(out, job.sequence(), null, standingOf(job.name().priority(), job.tenant()));
+    writeHeader(out, job.sequence(), null, standingOf(job.name().priority(), job.tenant()), false);
     HEAD.write(
         out,
         new Head(

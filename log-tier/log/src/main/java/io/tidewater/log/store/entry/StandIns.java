@@ -30,6 +30,7 @@ public final class StandIns {
     }
     if (record.expiresInMillis() != null
         || record.redrivenFromMillis() != null
+        || record.sequence() != null
         || record.standing() != null) {
       return Kind.JOB;
     }

@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
+import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.JobView;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,8 +32,16 @@ public final class OldEnds {
   private final List<Read<List<Finished>>> unread = new ArrayList<>();
   private final List<Finished> ready = new ArrayList<>();
 
-  public OldEnds(@Nullable Index index, int shard) throws IOException {
+  /** The log and the index overlap, so only records under this number are new. */
+  private long unmetBelow;
+
+  private long unmet;
+
+  public OldEnds(SetAside aside, @Nullable Index index, int shard) throws IOException {
     this.shard = shard;
+    KeptCount kept = KeptCount.in(aside, shard);
+    unmetBelow = kept.below();
+    unmet = kept.records();
     if (index == null) {
       return;
     }
@@ -81,8 +90,17 @@ public final class OldEnds {
       return 0;
     }
     Finished record = ready.removeLast();
+    if (record.number() < unmetBelow) {
+      unmetBelow = record.number();
+      unmet--;
+    }
     visitor.accept(record.toView());
     return record.heapBytes();
+  }
+
+  /** After the last: how many the index had that were not visited. */
+  public long lostCount() {
+    return Math.max(0, unmet);
   }
 
   private void stopAt(DamagedIndexException damage) {

@@ -2,6 +2,7 @@ package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.index.Keys;
+import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.JobKey;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param merged their blobs stay for the reads that are under way
  */
 record TableWrite(
+    Disk disk,
     Index index,
     Keys keys,
     long id,
@@ -44,9 +47,8 @@ record TableWrite(
     }
     records.removeIf(record -> JobKey.hashOf(record.id()) > lastHash);
     batches.forEach(records::addAll);
-    long[] lifetimes =
-        Lifetimes.of(
-            records, all.stream().filter(table -> !merged.contains(table)).toList(), nowMillis);
+    List<FinishedTable> others = all.stream().filter(table -> !merged.contains(table)).toList();
+    long[] lifetimes = Lifetimes.of(records, others, nowMillis);
     List<Finished> kept = Lifetimes.needed(records, lifetimes, nowMillis);
     long[] untilMillis = Arrays.stream(lifetimes).filter(until -> until > nowMillis).toArray();
     for (FinishedTable table : deleted) {
@@ -59,6 +61,8 @@ record TableWrite(
       if (!changes.isEmpty()) {
         index.write(changes);
       }
+      KeptCount.of(Stream.concat(others.stream(), Stream.ofNullable(table)).toList())
+          .store(disk, keys.shard());
       return new Result(true, false, table);
     } catch (DiskFullException _) {
       return NO_ROOM;
