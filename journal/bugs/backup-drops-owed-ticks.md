@@ -1,7 +1,17 @@
-# A backup of a cluster at its quota drops the ticks that it owes
+# A backup of a cluster at its quota dropped the ticks that it owed
 
-**Found by** an independent, model-run test on real processes. **Open**, with no test yet.
+**Found by** an independent, model-run test on real processes.
 
-**How it shows.** After a restore, the ticks between reaching the quota and the backup never got jobs: 14 of 20. This may be K28.
+**How it showed.** After a restore, the ticks between reaching the quota and the backup never got jobs: 14 of 20.
 
-**Cause**, from reading. A backup has each schedule, but not how far the shards have got with it, and a restore starts it from now.
+**Cause.** A backup had each schedule, but not how far the shards had got with it, and a restore starts it from now.
+
+**K28** has the same root, from reading. A tick that came during the backup was in it only if its shard had yet to be read, so a later tick could be there without an earlier one.
+
+**Fix.** The backup first asks each shard how far it has got (`ListTicks`). After the jobs, it lists the ticks from there to the present. One that has made its job meanwhile is looked up and copied. One that is still owed is written as a waiting job. The file's format is unchanged.
+
+**Rejected.** Starting the restored schedule from its last tick: the shards stand at different ticks, and it would also make those since the backup.
+
+**Cost.** Two requests for each shard, and a look-up for each tick made during the backup. The request needs cluster format 6, so below that the ticks are still dropped.
+
+**Test.** `BackupTest.aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem`.

@@ -10,9 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,8 +34,8 @@ final class BackedUpLines implements Closeable {
     /** Those of the jobs that are still there, as they stand. */
     List<JobView> readAgain(List<JobKey> keys);
 
-    /** Those of the jobs that have gone which may carry on under another key. */
-    List<JobView> mayCarryOn(List<JobView> gone);
+    /** Traces what carries on for jobs that have gone, and returns those for which it cannot. */
+    List<JobView> trace(List<JobView> gone);
   }
 
   private final Path folder;
@@ -105,19 +103,14 @@ final class BackedUpLines implements Closeable {
               .filter(key -> key.sequence() < lastToLeave.getOrDefault(key.hash(), 0L))
               .toList();
     }
-    gone.removeAll(source.mayCarryOn(gone));
+    gone.removeAll(source.trace(gone));
     gone.forEach(view -> kept.remove(view.key()));
     return List.copyOf(kept.values());
   }
 
   private long append(List<JobView> page) throws IOException {
     if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile(folder, "tidewater-", ".lines"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      file = FiledSet.openScratch(folder);
     }
     long start = file.size();
     byte[] bytes = PAGES.encode(new Page(page));

@@ -100,9 +100,11 @@ public final class Backups {
         new BackupFile.Start(
             map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()));
 
-    Summary all = new Export(engine, admin, out, progress).run(scratch);
-    BackupFile.write(out, new BackupFile.End(all.jobs()));
-    return all;
+    try (var export = new Export(engine, admin, out, scratch, progress)) {
+      Summary all = export.run(map);
+      BackupFile.write(out, new BackupFile.End(all.jobs()));
+      return all;
+    }
   }
 
   private ClusterMap presentMap() {

@@ -1,59 +1,154 @@
 package io.tidewater.client;
 
+import io.tidewater.client.JobFinder.Found;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Selection;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** Reads a cluster's jobs into one backup. Blocking. */
-final class Export implements BackedUpLines.Source {
+final class Export implements BackedUpLines.Source, Closeable {
   private static final int JOBS_PER_PART = 4_096;
 
   private final Engine engine;
   private final Admin admin;
   private final OutputStream out;
   private final LongConsumer progress;
+  private final JobFinder finder;
+  private final BackedUpLines lines;
+
+  /** The keys of the ordered jobs that have been read. */
+  private final FiledSet copied;
+
+  private final MoveTargets targets = new MoveTargets();
+  private final Set<String> queuesLeft = new HashSet<>();
+  private final List<Found> redriven = new ArrayList<>();
   private long written;
   private long damaged;
 
-  Export(Engine engine, Admin admin, OutputStream out, LongConsumer progress) {
+  /** The folder is for temporary files. */
+  Export(Engine engine, Admin admin, OutputStream out, Path folder, LongConsumer progress) {
     this.engine = engine;
     this.admin = admin;
     this.out = out;
     this.progress = progress;
+    finder =
+        new JobFinder(name -> {
+          var answer = admin.async().lookUp(name.queue(), name.id());
+          return () -> engine.await(() -> answer);
+        });
+    lines = new BackedUpLines(folder);
+    copied = new FiledSet(folder);
   }
 
-  /** The folder is for a temporary file. */
-  Backups.Summary run(Path folder) throws IOException {
-    try (var lines = new BackedUpLines(folder)) {
-      forEachPage(
-          Operation.EXPORT,
-          page -> {
-            lines.add(page.stream().filter(BackedUpLines::isInLine).toList());
-            write(page.stream().filter(view -> !BackedUpLines.isInLine(view)).toList());
-          });
-      lines.drain(this, this::write);
+  Backups.Summary run(ClusterMap map) throws IOException {
+    targets.note(map.policies());
+    var ticks = new PendingTicks(engine);
+    if (map.hasFormat(6)) {
+      ticks.begin();
     }
+    forEachPage(
+        Operation.EXPORT,
+        Selections.all(),
+        page -> {
+          page.forEach(ticks::noteCopied);
+          noteCopied(page);
+          lines.add(page.stream().filter(BackedUpLines::isInLine).toList());
+          write(page.stream().filter(view -> !BackedUpLines.isInLine(view)).toList());
+        });
+    lines.drain(this, this::write);
+    copySuccessors();
+    ticks.forEachUncopied(admin.stats(false).timeMillis(), this::copyTicks);
     // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
-    forEachPage(Operation.EXPORT_FINISHED, this::write);
+    forEachPage(Operation.EXPORT_FINISHED, Selections.all(), this::write);
     return new Backups.Summary(written, damaged);
   }
 
-  private void forEachPage(Operation operation, Backups.PartVisitor visitor) throws IOException {
+  private void noteCopied(List<JobView> page) throws IOException {
+    for (JobView view : page) {
+      if (OrderedId.isOne(view.job().id())) {
+        copied.add(hashOf(view.key()));
+      }
+    }
+  }
+
+  private static long hashOf(JobKey key) {
+    return FiledSet.hashOf(key.hash(), key.sequence());
+  }
+
+  /** What carries on for an ordered job stands at the end of a line. */
+  private void copySuccessors() throws IOException {
+    redriven.sort(Comparator.comparingLong(job -> job.key().sequence()));
+    copy(redriven);
+    for (String queue : targets.inOrderFrom(queuesLeft)) {
+      forEachPage(
+          Operation.EXPORT,
+          Selections.queue(queue),
+          page ->
+              writeUncopied(
+                  page.stream().filter(view -> OrderedId.isOne(view.job().id())).toList()));
+    }
+  }
+
+  private void copyTicks(List<Job> made, List<Job> owed) throws IOException {
+    copy(finder.find(made.stream().map(JobName::of).toList(), job -> true));
+    write(owed.stream().map(Export::asWaiting).toList());
+  }
+
+  private static JobView asWaiting(Job job) {
+    JobKey key = new JobKey(JobKey.hashOf(job.id()), 0);
+    return new JobView(key, job, JobView.State.WAITING, 0, job.dueAtMillis(), "");
+  }
+
+  /** Follows those that are redriven before they are read. */
+  private void copy(List<Found> jobs) throws IOException {
+    var left = new ArrayDeque<>(jobs);
+    while (!left.isEmpty()) {
+      Map<JobKey, JobName> wanted = new LinkedHashMap<>();
+      while (wanted.size() < JobFinder.AT_ONCE && !left.isEmpty()) {
+        Found next = left.remove();
+        wanted.put(next.key(), next.name());
+      }
+      List<JobView> present = readAgain(List.copyOf(wanted.keySet()));
+      writeUncopied(present);
+      present.forEach(view -> wanted.remove(view.key()));
+      left.addAll(finder.find(List.copyOf(wanted.values()), Export::isRedriven));
+    }
+  }
+
+  private void writeUncopied(List<JobView> page) throws IOException {
+    List<JobView> fresh = new ArrayList<>();
+    for (JobView view : page) {
+      if (!copied.contains(hashOf(view.key()))) {
+        fresh.add(view);
+      }
+    }
+    noteCopied(fresh);
+    write(fresh);
+  }
+
+  private void forEachPage(Operation operation, Selection jobs, Backups.PartVisitor visitor)
+      throws IOException {
     for (String cursor = ""; cursor != null; ) {
-      JobPage page = read(new Sweep(operation, Selections.all(), false), cursor);
+      JobPage page = read(new Sweep(operation, jobs, false), cursor);
       visitor.visit(page.jobs());
       cursor = page.cursor();
     }
@@ -87,37 +182,30 @@ final class Export implements BackedUpLines.Source {
 
   /** A redriven job is found by its ID. A message that SQS has moved has another. */
   @Override
-  public List<JobView> mayCarryOn(List<JobView> gone) {
-    Set<String> moving = gone.isEmpty() ? Set.of() : queuesThatMoveMessages();
-    List<CompletableFuture<Optional<JobView>>> found =
-        gone.stream()
-            .map(view -> admin.async().lookUp(view.job().queue(), view.job().id()))
-            .toList();
-    List<JobView> kept = new ArrayList<>();
-    for (int i = 0; i < gone.size(); i++) {
-      JobView copy = gone.get(i);
-      CompletableFuture<Optional<JobView>> answer = found.get(i);
-      boolean isRedriven =
-          engine
-              .await(() -> answer)
-              .filter(now -> now.end() == null && now.job().redrivenFromMillis() != null)
-              .isPresent();
-      if (isRedriven || moving.contains(copy.job().queue())) {
-        kept.add(copy);
-      }
+  public List<JobView> trace(List<JobView> gone) {
+    if (gone.isEmpty()) {
+      return List.of();
     }
-    return kept;
+    redriven.addAll(
+        finder.find(
+            gone.stream().map(view -> JobName.of(view.job())).toList(), Export::isRedriven));
+    targets.note(admin.policies());
+    Set<String> looping = new HashSet<>();
+    gone.stream()
+        .map(view -> view.job().queue())
+        .distinct()
+        .forEach(queue -> (targets.leadsIntoLoop(queue) ? looping : queuesLeft).add(queue));
+    return gone.stream().filter(view -> looping.contains(view.job().queue())).toList();
   }
 
-  private Set<String> queuesThatMoveMessages() {
-    Set<String> queues = new HashSet<>();
-    admin
-        .policies()
-        .forEach((name, policy) -> {
-          if (policy.labels() != null && policy.labels().containsKey("sqs:RedrivePolicy")) {
-            queues.add(name.queue());
-          }
-        });
-    return queues;
+  private static boolean isRedriven(Job job) {
+    return job.redrivenFromMillis() != null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lines) {
+      copied.close();
+    }
   }
 }

@@ -15,6 +15,8 @@ import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -233,6 +235,18 @@ public final class ClientCore {
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */
   public CompletableFuture<JobPage> sweep(Sweep sweep, int limit, @Nullable String cursor) {
     return sweeps.step(sweep, limit, cursor);
+  }
+
+  /** See {@link ShardRequest.ListTicks}. */
+  public CompletableFuture<ShardReply.TickPage> listTicks(
+      long firstHash, long lastHash, @Nullable Map<String, Long> afterMillis, long throughMillis) {
+    return shardCalls.ask(
+        ShardReply.TickPage.class,
+        firstHash,
+        Caller.PATIENT,
+        (request, shard) ->
+            new ShardRequest.ListTicks(
+                request, shard, firstHash, lastHash, afterMillis, throughMillis));
   }
 
   /** Starts a restore. The sender is a random number, by which shards know its resends. */

@@ -1,6 +1,7 @@
 package io.tidewater.protocol;
 
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,21 @@ public record Schedule(String cron, String zone, long everyMillis, NewJob job) {
   /** The ID of a tick's job. */
   public static String jobIdOf(String name, long tickMillis) {
     return name + "@" + Instant.ofEpochMilli(tickMillis);
+  }
+
+  /** One of the times of the schedule with this name. */
+  public record Tick(String name, long atMillis) {}
+
+  /** Null unless the ID has the form of a tick's. */
+  public static @Nullable Tick tickOf(String jobId) {
+    int at = jobId.endsWith("Z") ? jobId.lastIndexOf('@') : -1;
+    try {
+      return at <= 0
+          ? null
+          : new Tick(jobId.substring(0, at), Instant.parse(jobId.substring(at + 1)).toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException e) {
+      return null;
+    }
   }
 
   public boolean hasTicksOf(Schedule other) {

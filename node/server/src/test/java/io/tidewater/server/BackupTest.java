@@ -9,6 +9,8 @@ import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
@@ -32,10 +34,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -720,6 +725,78 @@ class BackupTest {
               });
 
       assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(redriven ? 5_002 : 5_001);
+      assertThat(nextOf(fresh, "o").type()).isEqualTo("t3");
+    }
+  }
+
+  private static Job nextOf(DatedNode node, String queue) {
+    var leased = node.client().leases().lease(queue, List.of(), 1, 30_000, 30_000);
+    return leased.jobs().join().getFirst().job();
+  }
+
+  @Test
+  void aGroupHasNoHoleThoughItsMessagesMayHaveMoved() throws Exception {
+    IntFunction<JobRequest> edit = i -> JobRequest.of("t" + i, "").queue("a").orderKey("row");
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      redrive(client, "a", "b");
+      IntStream.rangeClosed(1, 3).forEach(i -> client.enqueue(edit.apply(i)));
+      var out = new ByteArrayOutputStream();
+      var ran = new AtomicBoolean();
+      Runnable moveOneAndCompleteOne =
+          () -> {
+            var leased = client.leases().lease("a", List.of(), 1, 30_000, 30_000).jobs().join();
+            client.leases().move(leased.getFirst().lease(), "b", Map.of()).join();
+            report(client, "a", Outcome.Action.COMPLETE, 0);
+          };
+
+      client
+          .admin()
+          .backups()
+          .write(
+              out,
+              _ -> {
+                if (!ran.getAndSet(true)) {
+                  moveOneAndCompleteOne.run();
+                }
+              });
+
+      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(2);
+      assertThat(nextOf(fresh, "a").type()).isEqualTo("t3");
+      assertThat(nextOf(fresh, "b").type()).isEqualTo("t1");
+    }
+  }
+
+  @Test
+  void aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem() throws Exception {
+    NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
+    Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(50));
+    long setAtMillis;
+    try (DatedNode old = start("old")) {
+      old.client().admin().putSchedule("s", new Schedule("", "UTC", 100, tick));
+      setAtMillis = old.client().admin().stats(false).timeMillis();
+    }
+    try (DatedNode fresh = DatedNode.start(folder.resolve("fresh"), later);
+        DatedNode old = DatedNode.start(folder.resolve("old"), later)) {
+      restore(fresh, backUp(old), false);
+
+      Admin after = fresh.client().admin();
+      Set<String> missing = new HashSet<>();
+      for (long at = later.toEpochMilli(); at > setAtMillis; at -= 100) {
+        missing.add(Schedule.jobIdOf("s", at));
+      }
+      for (String cursor = ""; cursor != null; ) {
+        JobPage page =
+            after
+                .async()
+                .step(Operation.LIST_WAITING, Selections.all(), false, 4_000, cursor)
+                .join();
+        page.jobs().forEach(view -> missing.remove(view.job().id()));
+        cursor = page.cursor();
+      }
+      assertThat(missing.size()).as("ticks with no job").isZero();
+      assertThat(after.stats(false).dead()).isZero();
     }
   }
 

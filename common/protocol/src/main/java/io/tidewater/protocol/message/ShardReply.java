@@ -1,10 +1,12 @@
 package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard's leader answers, always after a majority has confirmed it. */
@@ -35,4 +37,15 @@ public sealed interface ShardReply extends Reply {
   /** Every job that was enqueued or died before the request has an earlier time. */
   @Tag(471)
   record Bound(long requestId, long millis) implements ShardReply {}
+
+  /**
+   * Some ticks, each as the job that it makes.
+   *
+   * @param lastHash any higher ones that were asked for are another shard's
+   * @param afterMillis where to go on; empty at the end
+   */
+  @Tag(2111)
+  record TickPage(
+      long requestId, long lastHash, List<Job> made, List<Job> owed, Map<String, Long> afterMillis)
+      implements ShardReply {}
 }

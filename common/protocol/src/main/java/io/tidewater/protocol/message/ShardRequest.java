@@ -228,6 +228,22 @@ public sealed interface ShardRequest extends Request {
   }
 
   /**
+   * For a backup: lists the ticks of schedules whose jobs have these hashes. Answered by {@link
+   * ShardReply.TickPage}. From cluster format 6.
+   *
+   * @param afterMillis by schedule, where to begin. Null asks only how far the shard has got
+   */
+  @Tag(2110)
+  record ListTicks(
+      long requestId,
+      int shard,
+      long firstHash,
+      long lastHash,
+      @Nullable Map<String, Long> afterMillis,
+      long throughMillis)
+      implements ShardRequest {}
+
+  /**
    * Completes a leased job, and in the same log entry adds one with its type and payload to a
    * queue. Answered by {@link ShardReply.Page}, whose count is 0 if the job is gone or has a newer
    * payload. From cluster format 4.
