@@ -20,12 +20,15 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Limits as the workers see them, while nodes die, stand still, lose touch and join. */
+@Execution(ExecutionMode.CONCURRENT)
 final class LimitFailoverTest {
   private static final String QUEUE = "default";
   private static final int RATE = 200;

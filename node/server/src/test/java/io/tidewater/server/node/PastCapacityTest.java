@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose work takes time, under many producers that each send little. */
+@Execution(ExecutionMode.CONCURRENT)
 class PastCapacityTest {
   private static final int EVENT_MICROS = 500;
   private static final int PRODUCERS = 60;
