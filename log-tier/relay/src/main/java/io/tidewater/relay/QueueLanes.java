@@ -69,10 +69,14 @@ final class QueueLanes {
 
   /** Where fresh jobs go. Asking opens a session if there is none. */
   @Nullable Session target() {
+    findTarget();
+    return target != null && target.isInRound(targetRound) ? target : null;
+  }
+
+  void findTarget() {
     if (!routed) {
       route();
     }
-    return target != null && target.isInRound(targetRound) ? target : null;
   }
 
   /** Whether the session may have any of the queue's jobs. */

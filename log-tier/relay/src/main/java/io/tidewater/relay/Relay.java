@@ -107,6 +107,11 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
+  public void expectJobOf(String queue) {
+    lanes.queue(queue).findTarget();
+  }
+
+  @Override
   public void added(JobRef job) {
     QueueLanes queue = lanes.queue(job.name().queue());
     Job fresh =

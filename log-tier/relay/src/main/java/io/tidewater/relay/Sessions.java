@@ -308,7 +308,9 @@ final class Sessions {
     if (session.idleMillis() > IDLE_MILLIS && hasDueJobs.test(session)) {
       session.markBusy();
     }
-    return needed.contains(session.node()) && session.idleMillis() <= IDLE_MILLIS;
+    // One that is still opening may be for a job that has yet to commit.
+    boolean wanted = needed.contains(session.node()) || standingOf(session) == Standing.AWAITED;
+    return wanted && session.idleMillis() <= IDLE_MILLIS;
   }
 
   private void writeOff(Session session) {

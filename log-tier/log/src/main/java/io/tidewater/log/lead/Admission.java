@@ -269,6 +269,7 @@ final class Admission {
 
   private void add(Job job, List<JobRef> sameId) {
     proposals.add(job);
+    relay.get().expectJobOf(job.queue());
     counters.uses().log(job.queue());
     idHolders.followLetters(sameId, Sequel.ANOTHER_JOB);
     idHolders.forgetStandIns(sameId);

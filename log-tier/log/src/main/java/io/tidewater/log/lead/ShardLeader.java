@@ -49,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardLeader implements Issuer.Host {
   /** The relay, as its shard sees it. */
   public interface Listener extends StoreListener {
+    /** A job is about to be logged. The commit that its relaying needs can be the same one. */
+    default void expectJobOf(String queue) {}
+
     boolean isDispatched(long sequence);
 
     /** Not yet while it is being read for its dispatcher. */
