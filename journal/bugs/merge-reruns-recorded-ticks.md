@@ -1,7 +1,15 @@
-# A merge runs ticks twice where only a record shows their completion
+# A merge ran jobs twice where only a record showed their completion
 
-**Found by** an independent, model-run test on real processes. **Open**, with no test yet.
+**Found by** an independent, model-run test on real processes.
 
-**How it shows.** Under `keep_finished_ms`, 30 of 60 ticks that both clusters had made completed twice. Under `remember_ms` none did.
+**How it showed.** Under `keep_finished_ms`, 30 of 60 ticks that both clusters had made completed twice. Under `remember_ms` none did.
 
-**Cause**, from reading. `KnownEnds.completes` compares times of enqueue, and lacks the rule of `Kin.isSameTick`.
+**Cause.** Two classes decided whether two things are one job. `Kin` knew ticks and lineages, but `KnownEnds` compared only times of enqueue.
+
+**Elsewhere.** For the same reason, a job came back if it had been redriven or edited before it completed. An edited one then ran its older payload last.
+
+**Fix.** `Kin` decides for records too. A tick must also have its schedule's payload, since a producer may use that ID again. From cluster format 6, the record of a redriven or edited job has its lineage.
+
+**Cost.** Those records are larger by a lineage.
+
+**Tests.** `BackupTest.aTickThatTwoClustersMadeIsOneJob` and `MergeTest.aRecordShowsTheCompletionOfAJobWhoseTimeHadChanged`.

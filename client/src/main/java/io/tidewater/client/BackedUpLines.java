@@ -2,7 +2,6 @@ package io.tidewater.client;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.wire.Codec;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -44,14 +43,6 @@ final class BackedUpLines implements Closeable {
 
   BackedUpLines(Path folder) {
     this.folder = folder;
-  }
-
-  static boolean isInLine(JobView view) {
-    return OrderedId.isOne(view.job().id())
-        && switch (view.state()) {
-          case WAITING, DELAYED, DISPATCHED, LEASED -> true;
-          case DEAD, REMEMBERED, COMPLETED, CANCELLED -> false;
-        };
   }
 
   void add(List<JobView> page) throws IOException {

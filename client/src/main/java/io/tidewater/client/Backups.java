@@ -24,6 +24,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -90,7 +91,11 @@ public final class Backups {
 
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
-    return write(out, Path.of(System.getProperty("java.io.tmpdir")), progress);
+    return write(out, temporaryFolder(), progress);
+  }
+
+  private static Path temporaryFolder() {
+    return Path.of(System.getProperty("java.io.tmpdir"));
   }
 
   private Summary write(OutputStream out, Path scratch, LongConsumer progress) throws IOException {
@@ -160,7 +165,7 @@ public final class Backups {
             () -> engine.call(core -> CompletableFuture.completedFuture(core.restore(sender))));
     RestoreProgress done = new RestoreProgress(admin, start.clusterId(), merge);
     long[] restored = {0};
-    try {
+    try (var linesJoined = new FiledSet(temporaryFolder())) {
       forEachPart(
           in,
           jobs -> {
@@ -173,7 +178,11 @@ public final class Backups {
               settings.setLimitsAndPolicies();
             }
             var part = new ShardRequest.Restore.Part(done.nameOfPart(digest), merge);
-            engine.await(() -> engine.call(core -> restores.save(jobs, since, part)));
+            Set<Long> joined = linesJoined.among(ShardRequest.Restore.linesOf(jobs));
+            engine.await(() -> engine.call(core -> restores.save(jobs, since, part, joined)));
+            for (long line : joined) {
+              linesJoined.add(line);
+            }
             done.reached(digest);
             restored[0] += jobs.size();
             progress.accept(restored[0]);

@@ -71,8 +71,8 @@ final class Export implements BackedUpLines.Source, Closeable {
         page -> {
           page.forEach(ticks::noteCopied);
           noteCopied(page);
-          lines.add(page.stream().filter(BackedUpLines::isInLine).toList());
-          write(page.stream().filter(view -> !BackedUpLines.isInLine(view)).toList());
+          lines.add(page.stream().filter(JobView::isInLine).toList());
+          write(page.stream().filter(view -> !view.isInLine()).toList());
         });
     lines.drain(this, this::write);
     copySuccessors();

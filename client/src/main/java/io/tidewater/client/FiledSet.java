@@ -8,11 +8,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A set of hashes in a temporary file, so that it takes no memory however large it grows. */
+/** A set of hashes. All but the first go to a temporary file, so that its memory is bounded. */
 final class FiledSet implements Closeable {
+  private static final int IN_MEMORY_MAX = 1 << 13;
   private static final long FIRST_SLOTS = 1 << 12;
 
   /** Each table is so many times as large as the one before, which stays as it is. */
@@ -21,6 +25,7 @@ final class FiledSet implements Closeable {
   private static final long FREE = 0;
 
   private final Path folder;
+  private final Set<Long> first = new HashSet<>();
   private final ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
   private @Nullable FileChannel file;
   private long lastSlots = FIRST_SLOTS;
@@ -51,10 +56,24 @@ final class FiledSet implements Closeable {
         return true;
       }
     }
-    return false;
+    return first.contains(hash);
+  }
+
+  Set<Long> among(List<Long> hashes) throws IOException {
+    Set<Long> found = new HashSet<>();
+    for (long hash : hashes) {
+      if (contains(hash)) {
+        found.add(hash);
+      }
+    }
+    return found;
   }
 
   void add(long hash) throws IOException {
+    if (first.size() < IN_MEMORY_MAX) {
+      first.add(hash);
+      return;
+    }
     FileChannel open = file != null ? file : openScratch(folder);
     file = open;
     if (inLast >= lastSlots / 2) {

@@ -7,8 +7,10 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.ShardRequest.Restore.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ public final class Restores {
 
   private record Numbered(long serial, JobView view) {}
 
-  private record Batch(long floor, @Nullable Long purgedSinceMillis, @Nullable Part part) {}
+  private record Batch(
+      long floor, @Nullable Long purgedSinceMillis, @Nullable Part part, Set<Long> linesJoined) {}
 
   private final ShardCalls shards;
   private final Supplier<CompletableFuture<Topology>> topology;
@@ -38,14 +41,24 @@ public final class Restores {
    * Completes once all are saved. The next call must wait for that.
    *
    * @param purgedSinceMillis as in {@link ShardRequest.Restore}
+   * @param linesJoined likewise. It gains those that these jobs join
    */
   public CompletableFuture<Boolean> save(
-      List<JobView> jobs, @Nullable Long purgedSinceMillis, @Nullable Part part) {
-    Batch batch = new Batch(lastSerial + 1, purgedSinceMillis, part);
+      List<JobView> jobs,
+      @Nullable Long purgedSinceMillis,
+      @Nullable Part part,
+      Set<Long> linesJoined) {
+    Batch batch = new Batch(lastSerial + 1, purgedSinceMillis, part, linesJoined);
     List<Numbered> numbered = new ArrayList<>();
     jobs.forEach(job -> numbered.add(new Numbered(++lastSerial, job)));
     return send(numbered, batch)
         .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(asRefusalIfFull(thrown)));
+  }
+
+  /** For a restore of just one batch. */
+  public CompletableFuture<Boolean> save(
+      List<JobView> jobs, @Nullable Long purgedSinceMillis, @Nullable Part part) {
+    return save(jobs, purgedSinceMillis, part, new HashSet<>());
   }
 
   /** Whatever an earlier try has saved, the rest is refused, and a merge finishes it either way. */
@@ -85,6 +98,8 @@ public final class Restores {
     }
     long[] serials = jobs.stream().limit(count).mapToLong(Numbered::serial).toArray();
     List<JobView> views = jobs.stream().limit(count).map(Numbered::view).toList();
+    List<Long> joined =
+        ShardRequest.Restore.linesOf(views).stream().filter(batch.linesJoined::contains).toList();
     return shards
         .ask(
             views.get(0).key().hash(),
@@ -97,7 +112,13 @@ public final class Restores {
                     serials,
                     views,
                     batch.purgedSinceMillis,
-                    batch.part))
-        .thenCompose(page -> send(jobs.subList(page.count(), jobs.size()), batch));
+                    batch.part,
+                    joined.isEmpty() ? null : joined))
+        .thenCompose(page -> {
+          if (page.linesJoined() != null) {
+            batch.linesJoined.addAll(page.linesJoined());
+          }
+          return send(jobs.subList(page.count(), jobs.size()), batch);
+        });
   }
 }

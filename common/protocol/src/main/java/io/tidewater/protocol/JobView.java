@@ -161,6 +161,15 @@ public record JobView(
         sequel);
   }
 
+  /** Whether it is unfinished, and has an order key. */
+  public boolean isInLine() {
+    return OrderedId.isOne(job.id())
+        && switch (state) {
+          case WAITING, DELAYED, DISPATCHED, LEASED -> true;
+          case DEAD, REMEMBERED, COMPLETED, CANCELLED -> false;
+        };
+  }
+
   /** Whether it waits for its turn among the jobs of its order key, whatever its state says. */
   public boolean isBlocked() {
     return behind != null;

@@ -10,8 +10,11 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,9 +22,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -471,6 +476,108 @@ class MergeTest {
     bring(
         salvaged,
         endFirst ? new JobView[] {end, first, second} : new JobView[] {first, second, end});
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  private static String edit(int number) {
+    return OrderedId.whole("row", "e" + number);
+  }
+
+  /** Both edits have completed in the target, which has forgotten the first unless told not to. */
+  private List<JobView> completeTwoEdits(boolean byRecord, boolean knowsFirst) {
+    source.enqueue(edit(1), "1");
+    source.enqueue(edit(2), "2");
+    List<JobView> backup = allOf(source);
+    target.restore(backup);
+    waitASecond(target);
+    if (knowsFirst) {
+      keepEnds(byRecord);
+    }
+    target.run(edit(1), Action.COMPLETE);
+    keepEnds(byRecord);
+    target.run(edit(2), Action.COMPLETE);
+    return backup;
+  }
+
+  private @Nullable List<Long> send(List<JobView> backup, int index, @Nullable List<Long> joined) {
+    var request =
+        new ShardRequest.Restore(
+            1, 1, 77, 1, new long[] {index + 1}, List.of(backup.get(index)), null, null, joined);
+    return ((ShardReply.Page) target.cluster.ask("", _ -> request)).linesJoined();
+  }
+
+  @ParameterizedTest(name = "by a record: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCompletedJobRunsAgainBehindOneThatHasComeBack(boolean byRecord) {
+    List<JobView> backup = completeTwoEdits(byRecord, false);
+
+    send(backup, 0, null);
+    // The reply is lost, and the job runs before the resend.
+    target.run(edit(1), Action.COMPLETE);
+    send(backup, 1, send(backup, 0, null));
+
+    assertThat(target.contents()).containsExactly("2 WAITING");
+  }
+
+  @ParameterizedTest(name = "by a record: {0}")
+  @ValueSource(booleans = {false, true})
+  void butNotBehindOneThatWasLeftOut(boolean byRecord) {
+    List<JobView> backup = completeTwoEdits(byRecord, true);
+
+    send(backup, 0, null);
+    send(backup, 1, send(backup, 0, null));
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the newer ends by {0}")
+  @EnumSource(names = {"COMPLETE", "FAIL_PERMANENTLY"})
+  void aLetterLearnsThatItsPayloadWasReplaced(Action end) {
+    source.enqueue("doc", "older");
+    source.run("doc", Action.FAIL_PERMANENTLY);
+    target.restore(allOf(source));
+    source.edit("doc", "newer", 0);
+    source.run("doc", end);
+    waitASecond(target);
+
+    target.restore(allOf(source));
+    target.sweep(Operation.REDRIVE, ALL);
+
+    assertThat(target.contents()).contains("older DEAD").doesNotContain("newer DEAD");
+  }
+
+  @ParameterizedTest(name = "the letter is here: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLetterLearnsThatItsIdHasPassedOn(boolean letterIsHere) {
+    ShardUser first = letterIsHere ? target : source;
+    first.enqueue("doc", "older");
+    first.run("doc", Action.FAIL_PERMANENTLY);
+    waitASecond(source, target);
+    (letterIsHere ? source : target).enqueue("doc", "newer");
+
+    target.restore(allOf(source));
+    target.run("doc", Action.COMPLETE);
+    target.cluster.rememberRareIdsFor(HOUR);
+
+    assertThat(target.enqueue("doc", "third")).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
+  @ParameterizedTest(name = "edited, and not redriven: {0}, the end comes first: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aRecordShowsTheCompletionOfAJobWhoseTimeHadChanged(boolean edited, boolean endFirst) {
+    keepEnds(true);
+    source.enqueue("doc", "first");
+    List<JobView> first = allOf(source);
+    if (edited) {
+      source.edit("doc", "second", 0);
+    } else {
+      killAndRedrive(source);
+    }
+    source.run("doc", Action.COMPLETE);
+
+    target.restore(endFirst ? allOf(source) : first);
+    target.restore(endFirst ? first : allOf(source));
 
     assertThat(target.contents()).isEmpty();
   }

@@ -29,7 +29,8 @@ class PurgeNotesTest {
       cluster.ask(
           job.job().id(),
           shard ->
-              new ShardRequest.Restore(1, shard, 9, own[0], own, List.of(job), sinceMillis, null));
+              new ShardRequest.Restore(
+                  1, shard, 9, own[0], own, List.of(job), sinceMillis, null, null));
     }
   }
 

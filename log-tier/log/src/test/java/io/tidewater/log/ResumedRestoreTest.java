@@ -29,7 +29,15 @@ class ResumedRestoreTest {
         id,
         shard ->
             new Restore(
-                serial, shard, run, 1, new long[] {serial}, List.of(view), sinceMillis, part));
+                serial,
+                shard,
+                run,
+                1,
+                new long[] {serial},
+                List.of(view),
+                sinceMillis,
+                part,
+                null));
   }
 
   @Test

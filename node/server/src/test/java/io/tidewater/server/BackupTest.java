@@ -40,6 +40,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
@@ -830,21 +831,29 @@ class BackupTest {
     }
   }
 
-  @Test
-  void aTickThatTwoClustersMadeIsOneJob() throws Exception {
+  @ParameterizedTest(name = "by a record: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTickThatTwoClustersMadeIsOneJob(boolean byRecord) throws Exception {
     try (DatedNode old = start("old");
         DatedNode live = start("live")) {
       NewJob tick = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0]);
       String id = Schedule.jobIdOf("yearly", 0);
       live.client().admin().putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
-      set(live, "q", "*", Policy.EMPTY.withRemember(3_600_000L));
+      set(
+          live,
+          "q",
+          "*",
+          byRecord
+              ? Policy.EMPTY.withKeepFinished(3_600_000L)
+              : Policy.EMPTY.withRemember(3_600_000L));
       live.client().submit(tick.withId(id)).join().orThrow();
       report(live.client(), "q", Outcome.Action.COMPLETE, 0);
       old.client().submit(tick.withId(id)).join().orThrow();
 
       restore(live, backUp(old), true);
 
-      assertThat(live.client().admin().lookUp(id)).isEmpty();
+      assertThat(live.client().admin().lookUp(id).map(JobView::state))
+          .isEqualTo(byRecord ? Optional.of(JobView.State.COMPLETED) : Optional.empty());
     }
   }
 

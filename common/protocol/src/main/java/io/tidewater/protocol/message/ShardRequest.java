@@ -282,6 +282,8 @@ public sealed interface ShardRequest extends Request {
    *
    * @param purgedSinceMillis the jobs have been restored since then, so only those are taken that a
    *     purge may have removed. From cluster format 4
+   * @param linesJoined those of the jobs' lines to which this restore has added a job, as earlier
+   *     replies have said. The jobs that follow it run too, even if they have completed
    */
   @Tag(220)
   record Restore(
@@ -292,7 +294,8 @@ public sealed interface ShardRequest extends Request {
       long[] serials,
       List<JobView> jobs,
       @Extension(261) @Nullable Long purgedSinceMillis,
-      @Extension(value = 1200, advisory = true) @Nullable Part part)
+      @Extension(value = 1200, advisory = true) @Nullable Part part,
+      @Extension(value = 2110, advisory = true) @Nullable List<Long> linesJoined)
       implements ShardRequest {
     /**
      * The part of a backup that the jobs are from.
@@ -304,7 +307,16 @@ public sealed interface ShardRequest extends Request {
 
     public Restore(
         long requestId, int shard, long sender, long floor, long[] serials, List<JobView> jobs) {
-      this(requestId, shard, sender, floor, serials, jobs, null, null);
+      this(requestId, shard, sender, floor, serials, jobs, null, null, null);
+    }
+
+    /** A hash of the job's queue and order key. */
+    public static long lineOf(JobView view) {
+      return JobKey.hashOf(view.key().hash() + "/" + view.job().queue());
+    }
+
+    public static List<Long> linesOf(List<JobView> jobs) {
+      return jobs.stream().filter(JobView::isInLine).map(Restore::lineOf).distinct().toList();
     }
 
     public Restore {

@@ -4,21 +4,21 @@ import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Remembered.After;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.StandIns;
+import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Lineage;
+import io.tidewater.protocol.Schedule;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Tells which of the records with a restored job's ID are of that same job. */
+/** Tells which of the jobs, stand-ins and ends with a restored job's ID are of that same job. */
 final class Kin {
-  private static final Pattern TICK_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z");
-
   /** What a record here is to the job that arrives. */
   enum Relation {
     ANOTHER_JOB,
@@ -26,9 +26,13 @@ final class Kin {
     SAME_OR_LATER_STAGE
   }
 
-  /** A damaged record has no lineage, and nor has a stand-in from before cluster format 5. */
-  private record Known(@Nullable Lineage lineage, boolean redriven) {
-    static final Known NOTHING = new Known(null, false);
+  /**
+   * A damaged record has no lineage, and nor has a stand-in from before cluster format 5.
+   *
+   * @param isAsScheduled it has the ID of a tick, and its schedule's payload
+   */
+  private record Known(@Nullable Lineage lineage, boolean redriven, boolean isAsScheduled) {
+    static final Known NOTHING = new Known(null, false, false);
 
     boolean hasPayloadOf(Lineage other) {
       return lineage != null && lineage.payload() == other.payload();
@@ -38,7 +42,11 @@ final class Kin {
   private final Supplier<Policies> policies;
   private final Map<Long, Known> bySequence = new HashMap<>();
 
-  Kin(Supplier<Policies> policies) {
+  /** Salvaged records are of this cluster, which makes each tick once. */
+  private final boolean salvaged;
+
+  Kin(Supplier<Policies> policies, boolean salvaged) {
+    this.salvaged = salvaged;
     this.policies = policies;
   }
 
@@ -73,8 +81,56 @@ final class Kin {
           record.sequence(),
           job == null || (record.isStandIn() && job.lineage() == null)
               ? Known.NOTHING
-              : new Known(Lineage.of(job), job.redrivenFromMillis() != null));
+              : knownOf(job));
     }
+  }
+
+  private Known knownOf(Job job) {
+    Schedule schedule = salvaged ? null : scheduleOf(job);
+    return new Known(
+        Lineage.of(job),
+        job.redrivenFromMillis() != null,
+        schedule != null && Arrays.equals(schedule.job().payload(), job.payload()));
+  }
+
+  /** The schedule of whose tick this is the job, unless it has been edited. */
+  private @Nullable Schedule scheduleOf(Job job) {
+    Schedule.Tick tick = Schedule.tickOf(job.id());
+    Scheduled scheduled =
+        tick == null
+            ? null
+            : policies.get().topology().map().defined().schedules().get(tick.name());
+    return scheduled != null && job.version() == null && Lineage.of(job).editedAtMillis().isEmpty()
+        ? scheduled.schedule()
+        : null;
+  }
+
+  /** Whether the record of a finished job shows that this one has completed. */
+  boolean completes(@Nullable JobView end, Job job) {
+    return end != null && completes(end, knownOf(job), job.type(), job.enqueuedAtMillis());
+  }
+
+  /**
+   * A record has no payload, and is mostly known by its times. If it finished after the millisecond
+   * of its enqueue, no later job with its ID can share that. A cancellation completes nothing: a
+   * merge is how a purge is undone, and an old cluster is often purged after a move.
+   */
+  private boolean completes(JobView end, Known job, String type, long enqueuedAtMillis) {
+    if (end.state() != JobView.State.COMPLETED) {
+      return false;
+    }
+    Lineage done = end.job().lineage();
+    Lineage own = job.lineage;
+    if (done != null && own != null && (job.hasPayloadOf(done) || done.replaces(own))) {
+      return true;
+    }
+    long time = end.job().enqueuedAtMillis();
+    boolean hasTime =
+        time == enqueuedAtMillis
+            || (own != null && own.editedAtMillis().isEmpty() && time == own.firstMillis());
+    return end.job().type().equals(type)
+        && ((hasTime && end.atMillis() > time)
+            || (job.isAsScheduled && scheduleOf(end.job()) != null));
   }
 
   boolean holdsPayloadOf(JobRef record, Job job) {
@@ -84,13 +140,14 @@ final class Kin {
   /** Whether what arrives shows that this job has completed with its newest payload, or a later. */
   boolean isCompletedBy(CurrentJob here, JobView arrived) {
     Known newest = known(here.newest());
+    Lineage present = lineageOf(here);
     if (arrived.end() != null) {
-      String type = here.job().name().type();
-      return KnownEnds.completes(arrived, type, here.enqueuedAtMillis()) && here.newest() != null;
+      var job = new Known(present, newest.redriven, newest.isAsScheduled);
+      return here.newest() != null
+          && completes(arrived, job, here.job().name().type(), here.enqueuedAtMillis());
     }
     // Only a completion's stand-in names a payload.
     Lineage done = arrived.state() == JobView.State.REMEMBERED ? arrived.job().lineage() : null;
-    Lineage present = lineageOf(here);
     return done != null
         && !done.equals(StandIns.OF_REMOVAL)
         && (newest.hasPayloadOf(done)
@@ -100,22 +157,11 @@ final class Kin {
 
   /** Two clusters with one schedule each make a tick's job, at times of their own. */
   private boolean isSameTick(CurrentJob here, Job arrived) {
-    int at = arrived.id().lastIndexOf('@');
     Known own = known(here.job());
-    return at > 0
-        && policies
-            .get()
-            .topology()
-            .map()
-            .defined()
-            .schedules()
-            .containsKey(arrived.id().substring(0, at))
-        && TICK_TIME.matcher(arrived.id().substring(at + 1)).matches()
+    return scheduleOf(arrived) != null
         && here.job().name().type().equals(arrived.type())
         && own.lineage != null
-        && own.lineage.editedAtMillis().isEmpty()
-        && arrived.version() == null
-        && Lineage.of(arrived).editedAtMillis().isEmpty();
+        && own.lineage.editedAtMillis().isEmpty();
   }
 
   private static boolean isRemoval(JobRef record) {

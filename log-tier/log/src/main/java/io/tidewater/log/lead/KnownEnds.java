@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The latest record of a finished job that a shard keeps, for each ID of one restore request. */
 final class KnownEnds {
@@ -30,21 +31,9 @@ final class KnownEnds {
     return isNews;
   }
 
-  boolean showCompletionOf(Job job) {
-    JobView end = completed.get(idOf(job));
-    return end != null && completes(end, job.type(), job.enqueuedAtMillis());
-  }
-
-  /**
-   * A record has no payload, and is known by its times. If it finished after the millisecond of its
-   * enqueue, no later job with its ID can share that. A cancellation completes nothing: a merge is
-   * how a purge is undone, and an old cluster is often purged after a move.
-   */
-  static boolean completes(JobView end, String type, long enqueuedAtMillis) {
-    return end.state() == JobView.State.COMPLETED
-        && end.job().type().equals(type)
-        && end.job().enqueuedAtMillis() == enqueuedAtMillis
-        && end.atMillis() > enqueuedAtMillis;
+  /** The latest completion of a job with this one's ID. */
+  @Nullable JobView completionWithIdOf(Job job) {
+    return completed.get(idOf(job));
   }
 
   private static ScopedId idOf(Job job) {

@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.life.JobEvent.Advance;
 import io.tidewater.log.life.JobEvent.Displace;
+import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.Supersede;
@@ -15,6 +16,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.Sequel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -53,13 +55,15 @@ final class Merger {
     this.salvaged = salvaged;
   }
 
-  void take(JobView view, List<JobRef> sameId, Kin kin) {
+  /** With {@code runsAgain}, a completion of this very job does not keep it out. */
+  void take(JobView view, List<JobRef> sameId, Kin kin, boolean runsAgain) {
     if (salvaged && view.cause() == Cause.SALVAGED) {
       takeLetter(view, sameId, kin);
       return;
     }
     List<CurrentJob> others = new ArrayList<>();
     List<JobRef> earlierStages = new ArrayList<>();
+    List<JobRef> completions = new ArrayList<>();
     for (JobRef record : sameId) {
       if (!JobViews.travels(record.state())) {
         continue;
@@ -70,22 +74,62 @@ final class Merger {
         case ANOTHER_JOB -> others.add(here);
         case EARLIER_STAGE -> earlierStages.add(record);
         case SAME_OR_LATER_STAGE -> {
-          if (!salvaged && kin.isTwin(here, view.job())) {
-            advance(record, view);
+          if (runsAgain && record.isStandIn()) {
+            completions.add(record);
+          } else {
+            if (!salvaged) {
+              catchUp(here, view, kin);
+            }
+            return;
           }
-          return;
         }
       }
     }
+
     fitIn(view, others);
     earlierStages.forEach(this::supersede);
+    idHolders.forgetStandIns(completions);
+  }
+
+  /** Gives the job here whatever else its copy knows. */
+  private void catchUp(CurrentJob here, JobView view, Kin kin) {
+    boolean isTwin = kin.isTwin(here, view.job());
+    if (isTwin) {
+      advance(here.job(), view);
+    }
+    // A payload stays replaced, however often it was redriven here.
+    Sequel sequel = view.sequel();
+    boolean hasPayload = here.newest() != null && kin.holdsPayloadOf(here.newest(), view.job());
+    if (sequel != null && (sequel == Sequel.REPLACEMENT ? hasPayload : isTwin)) {
+      follow(here.job(), sequel);
+    }
+  }
+
+  private void follow(JobRef letter, Sequel sequel) {
+    if (proposals.hasFormat(6)) {
+      transitions.apply(letter, new Follow(sequel));
+    }
+  }
+
+  /** The state in which it arrives. A letter's ID has passed on if a job here came after it. */
+  private JobState stateOf(JobView view, List<CurrentJob> here) {
+    JobState state = JobViews.imported(view, clock.wallMillis());
+    if (!(state instanceof Dead letter)) {
+      return state;
+    }
+    if (!proposals.hasFormat(6)) {
+      return letter.followedBy(null);
+    }
+    boolean isFollowed =
+        !salvaged && here.stream().anyMatch(other -> other.enqueuedAtMillis() > view.atMillis());
+    return isFollowed && letter.sequel() == null ? letter.followedBy(Sequel.ANOTHER_JOB) : letter;
   }
 
   private void advance(JobRef job, JobView view) {
     // A lease's own attempt may yet be given back, and so shows no progress.
     if (job.state() instanceof Whole own
         && (view.state() != JobView.State.LEASED || view.attempts() > own.past().attempts() + 1)
-        && JobViews.imported(view, clock.wallMillis()) instanceof Whole elsewhere
+        && stateOf(view, List.of()) instanceof Whole elsewhere
         && transitions.apply(job, new Advance(elsewhere))
         && elsewhere instanceof Waiting) {
       proposals.afterCommit(() -> relay.get().withdraw(job));
@@ -113,7 +157,7 @@ final class Merger {
   /** It changes no job here, and is left out only if one has its very payload. */
   private void takeLetter(JobView view, List<JobRef> sameId, Kin kin) {
     if (!needsNoLetterFor(view, sameId, kin)) {
-      proposals.restore(view.job(), JobViews.imported(view, clock.wallMillis()));
+      proposals.restore(view.job(), stateOf(view, List.of()));
     }
   }
 
@@ -128,8 +172,13 @@ final class Merger {
 
   private void fitIn(JobView view, List<CurrentJob> here) {
     Job job = view.job();
-    JobState state = JobViews.imported(view, clock.wallMillis());
+    JobState state = stateOf(view, here);
     long time = job.enqueuedAtMillis();
+    for (CurrentJob other : here) {
+      if (!salvaged && other.job().isDead() && other.job().atMillis() < time) {
+        follow(other.job(), Sequel.ANOTHER_JOB);
+      }
+    }
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
     if (!(state instanceof Whole arrived)) {
       takeStandIn(job, state, unfinished, here);

@@ -367,7 +367,7 @@ public final class Proposals {
   }
 
   private void keep(JobView finished, long sequence) {
-    Finished record = Finished.of(nextFinished++, sequence, finished);
+    Finished record = Finished.of(nextFinished++, sequence, finished, hasFormat(6));
     open().ended.add(record);
     if (record.keepMillis() > 0) {
       lastKept.put(record.queue(), record.number());

@@ -15,10 +15,12 @@ import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.finished.Search;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.RestoreLimits;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
@@ -40,6 +42,10 @@ final class Restores {
   /** An ID may have any number of dead letters, and each that is read takes memory. */
   private static final int READ_BYTES = 1 << 20;
 
+  /** What a resend learns of an ordered job that was left out. */
+  private static final EnqueueResult LEFT_OUT =
+      new EnqueueResult(EnqueueResult.Status.DUPLICATE, "", "", "");
+
   private final Group group;
   private final ShardStore store;
   private final StoreReads reads;
@@ -57,6 +63,9 @@ final class Restores {
   /** The IDs that had an unfinished job before {@link #ends} were read. */
   private final Set<ScopedId> hadJob = new HashSet<>();
 
+  /** The {@linkplain Restore#lineOf lines} to which this restore has added a job. */
+  private final Set<Long> linesJoined = new TreeSet<>();
+
   Restores(
       Group group,
       ShardStore store,
@@ -70,7 +79,7 @@ final class Restores {
       Merger merger,
       boolean salvaged) {
     this.salvaged = salvaged;
-    kin = new Kin(policies);
+    kin = new Kin(policies, salvaged);
     this.group = group;
     this.store = store;
     this.reads = reads;
@@ -93,6 +102,9 @@ final class Restores {
     if (problem != null) {
       call.reply(new Refusal.Rejected(call.id(), "invalid", problem));
       return;
+    }
+    if (request.linesJoined() != null) {
+      linesJoined.addAll(request.linesJoined());
     }
     List<ScopedId> ids =
         request.jobs().stream()
@@ -184,7 +196,8 @@ final class Restores {
       call.redirect();
       return;
     }
-    var reply = new ShardReply.Page(call.id(), done, List.of(), new byte[0]);
+    List<Long> joined = linesJoined.isEmpty() ? null : List.copyOf(linesJoined);
+    var reply = new ShardReply.Page(call.id(), done, List.of(), new byte[0], null, joined);
     proposals.afterCommit(() -> call.reply(reply));
   }
 
@@ -242,21 +255,54 @@ final class Restores {
     if (!owns.test(id.hash())) {
       return false;
     }
-    if ((hasRunOrIsHere(request, i, id) && damagedWith(id, matches).isEmpty())
-        || proposals.marks().isSaved(request.sender(), serial)
-        || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
+    JobView view = request.jobs().get(i);
+    EnqueueResult earlier = proposals.marks().answerTo(request.sender(), serial);
+    if (earlier != null) {
+      noteLineOf(view, !earlier.equals(LEFT_OUT));
       return true;
     }
-    JobView view = request.jobs().get(i);
+    if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
+      return true;
+    }
+    if (hasRunOrIsHere(request, i, id) && damagedWith(id, matches).isEmpty()) {
+      noteLineOf(view, isInLine(view) && holdsUpItsLine(view.job(), matches.of(id)));
+      return true;
+    }
+    long firstFree = proposals.nextSequence();
     boolean isTaken =
         endCompletedBy(view, request, id, matches)
             && (view.end() != null ? takeFinished(view) : takeJob(view, id, matches, hasRoom));
     if (isTaken) {
+      JobRef added = proposals.addedWithId(id.queue(), id.id());
+      boolean joins = added != null && added.sequence() >= firstFree && added.isUnfinished();
+      noteLineOf(view, joins);
+      long[] serials = {serial};
+      var answers =
+          isInLine(view) && !joins ? List.of(new Changes.Answer(LEFT_OUT, serials)) : null;
       proposals.mark(
-          new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
+          new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, serials, answers));
       notePlace(request, serial);
     }
     return isTaken;
+  }
+
+  private boolean isInLine(JobView view) {
+    return !salvaged && view.isInLine();
+  }
+
+  private void noteLineOf(JobView view, boolean isJoined) {
+    if (isJoined && isInLine(view)) {
+      linesJoined.add(Restore.lineOf(view));
+    }
+  }
+
+  /** If so, a later job of its key can have completed only before it came back. */
+  private boolean holdsUpItsLine(Job job, List<JobRef> sameId) {
+    Integer turns = policies.get().topology().policyOf(job.queue(), TypeName.ANY).keyConcurrency();
+    return (turns == null || turns <= 1)
+        && sameId.stream()
+            .anyMatch(
+                here -> here.isUnfinished() && here.enqueuedAtMillis() == job.enqueuedAtMillis());
   }
 
   /**
@@ -304,9 +350,12 @@ final class Restores {
       // It has finished since the ends were read.
       return false;
     }
+    // Behind a job that runs again, it must run again too.
+    boolean runsAgain = isInLine(view) && linesJoined.contains(Restore.lineOf(view));
     if (!salvaged
+        && !runsAgain
         && view.state() != JobView.State.REMEMBERED
-        && ends.showCompletionOf(view.job())) {
+        && kin.completes(ends.completionWithIdOf(view.job()), view.job())) {
       return true;
     }
     if (!hasRoom) {
@@ -314,7 +363,7 @@ final class Restores {
       return ruin == null && merger.needsNoLetterFor(view, sameId, kin);
     }
     if (ruin == null) {
-      merger.take(view, sameId, kin);
+      merger.take(view, sameId, kin, runsAgain);
     } else if (ruin.isLaterPayload()) {
       sameId.addAll(proposals.withId(id, damaged));
       mendPayload(view.job(), ruin, sameId);
@@ -325,7 +374,8 @@ final class Restores {
       merger.take(
           carriesOn ? JobViews.exported(view.key(), view.job(), ruin.statusOrInitial()) : view,
           sameId,
-          kin);
+          kin,
+          runsAgain);
     }
 
     return true;

@@ -191,7 +191,7 @@ public sealed interface JobState {
       return new Dead(cause, diedAtMillis, dueAtMillis, lease, past, changed, sequel);
     }
 
-    Dead followedBy(Sequel later) {
+    public Dead followedBy(@Nullable Sequel later) {
       return new Dead(cause, diedAtMillis, dueAtMillis, lease, past, payload, later);
     }
 

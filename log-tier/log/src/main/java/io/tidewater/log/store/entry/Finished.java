@@ -5,8 +5,10 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.State;
 import io.tidewater.protocol.LastRun;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,12 @@ public record Finished(
   private static final Codec<Details> DETAILS = Codec.of(Details.class);
   private static final int OBJECT_BYTES = 160;
 
-  /** A restored job has no number, and {@code sequence} is then 0. */
+  /**
+   * A restored job has no number, and {@code sequence} is then 0.
+   *
+   * @param lineage only of a completed job whose time a redrive or an edit had changed. From
+   *     cluster format 6
+   */
   record Details(
       long sequence,
       boolean cancelled,
@@ -34,11 +41,13 @@ public record Finished(
       int attempts,
       String lastError,
       @Nullable LastRun run,
-      byte @Nullable [] result) {}
+      byte @Nullable [] result,
+      @Extension(2112) @Nullable Lineage lineage) {}
 
-  public static Finished of(long number, long sequence, JobView view) {
+  public static Finished of(long number, long sequence, JobView view, boolean withLineage) {
     Job job = view.job();
     JobView.End end = Objects.requireNonNull(view.end());
+    boolean isRetimed = job.lineage() != null || job.redrivenFromMillis() != null;
     var details =
         new Details(
             sequence,
@@ -51,7 +60,8 @@ public record Finished(
             view.attempts(),
             view.lastError(),
             end.run(),
-            end.result());
+            end.result(),
+            withLineage && isRetimed && view.state() == State.COMPLETED ? Lineage.of(job) : null);
     return new Finished(
         number,
         view.atMillis(),
@@ -77,7 +87,7 @@ public record Finished(
             null,
             null,
             null,
-            null,
+            all.lineage,
             all.standing,
             all.orderSequence);
     return JobView.finished(
