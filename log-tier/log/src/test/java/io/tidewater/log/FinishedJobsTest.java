@@ -149,6 +149,43 @@ class FinishedJobsTest {
     assertThat(kept("job", 100)).isEqualTo(kept);
   }
 
+  @Test
+  void aMendKeepsThemThoughThePeersStillHaveManyThatHaveExpired() {
+    cluster.host(1).crash();
+    for (int i = 0; i < 20; i++) {
+      keepFor(60_000);
+      finish("brief" + i + "-", 6, 0);
+      keepFor(HOUR);
+      cluster.enqueue("job" + i);
+      complete("job" + i, 4_000);
+    }
+    cluster.enqueueBacklog("a-job-that-takes-the-log-past-the-results-", 1_200);
+    cluster.world.runFor(60_000);
+    cluster.host(1).start();
+    cluster.lead(1);
+    cluster.enqueueBacklog("another-job-that-takes-the-log-past-them-", 1_200);
+    cluster.world.runFor(5_000);
+
+    damageTables(1, 5_000);
+    cluster.world.runFor(20_000);
+
+    assertThat(kept("job", 20)).hasSize(20);
+  }
+
+  @Test
+  void aNodeThatMeetsDamageWhileItsPeersAreDownMendsItOnceTheyAreBack() {
+    finishAndStore();
+    List.of(2, 3).forEach(node -> cluster.host(node).crash());
+    damageTables(1, 5_000);
+    cluster.world.runFor(20_000);
+
+    List.of(2, 3).forEach(node -> cluster.host(node).start());
+    cluster.lead(1);
+
+    assertThat(kept("job", 100)).hasSize(100);
+    assertThat(statsOn(1).dropped()).isZero();
+  }
+
   private void finishAndStore() {
     finish("job", 100, 1_000);
     cluster.enqueueBacklog("a-job-that-takes-the-log-past-the-results-", 1_200);

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** Mends a replica's damaged tables of finished jobs, one at a time, from all of its peers. */
 public final class FinishedRepair {
-  /** Reads wait for a mend, so a silent peer is soon done without. */
+  /** Reads wait for a mend, so a silent minority is soon done without. */
   private static final long PATIENCE_MILLIS = 3_000;
 
   private static final long ASK_EVERY_MILLIS = 1_000;
@@ -52,13 +52,20 @@ public final class FinishedRepair {
     } else if (!finished.needs(mend)) {
       end();
     } else if (now() >= giveUpAtMillis) {
-      finished.giveUp(mend);
-      retryAtMillis = now() + RETRY_MILLIS;
+      if (hasHeardMost()) {
+        finished.giveUp(mend);
+        retryAtMillis = now() + (awaited.isEmpty() ? RETRY_MILLIS : PATIENCE_MILLIS);
+      }
       end();
     } else if (now() >= askAtMillis) {
       askAtMillis = now() + ASK_EVERY_MILLIS;
       awaited.forEach((peer, progress) -> ask(peer, progress.from));
     }
+  }
+
+  /** Until then the shard serves nothing, so reads lose nothing by waiting. */
+  private boolean hasHeardMost() {
+    return awaited.isEmpty() || 2 * awaited.size() < group.voters().size();
   }
 
   private void begin(TableMend read, boolean peersCanAnswer) {
@@ -98,11 +105,17 @@ public final class FinishedRepair {
   }
 
   public void receive(int peer, FinishedFetched reply) {
+    TableMend current = mend;
+    if (current != null && awaited.containsKey(peer)) {
+      finished.gather(current, reply.records(), () -> advance(current, peer, reply));
+    }
+  }
+
+  private void advance(TableMend gathering, int peer, FinishedFetched reply) {
     Progress before = awaited.get(peer);
-    if (mend == null || before == null || before.from != reply.from()) {
+    if (mend == null || !mend.equals(gathering) || before == null || before.from != reply.from()) {
       return;
     }
-    mend.add(reply.records());
     giveUpAtMillis = now() + PATIENCE_MILLIS;
     boolean hasGaps = before.hasGaps || reply.hasGaps();
     boolean isThrough = reply.below() > mend.through();

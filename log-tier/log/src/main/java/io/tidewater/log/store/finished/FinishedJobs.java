@@ -335,6 +335,27 @@ public final class FinishedJobs {
     return table != null;
   }
 
+  /** Replicas shed expired records at different times, so a peer may send any number of those. */
+  public void gather(TableMend mend, List<Finished> fetched, Runnable done) {
+    List<FinishedTable> others =
+        tables.stream().filter(table -> !table.equals(mend.table())).toList();
+    List<Finished> gathered = mend.records();
+    long now = clock.passedMillis();
+    gate.run(
+        Pool.READ,
+        () -> {
+          List<Finished> all =
+              Stream.concat(gathered.stream(), mend.inRange(fetched).stream())
+                  .sorted(Comparator.comparingLong(Finished::number))
+                  .toList();
+          return Lifetimes.needed(all, Lifetimes.ofExpired(all, others, now), now);
+        },
+        needed -> {
+          mend.add(needed);
+          done.run();
+        });
+  }
+
   /** Has the gathered records take the table's place. */
   public void rewrite(TableMend mend) {
     mend.table().setMended(mend.records());

@@ -1,6 +1,7 @@
 package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
+import io.tidewater.protocol.JobKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ public final class TableMend {
   private final long from;
   private final TreeMap<Long, Finished> records = new TreeMap<>();
   private final int unreadable;
+  private final long firstReadable;
 
   /** The table has no record below {@code from}. Blocks. */
   TableMend(FinishedTable table, long from) throws IOException {
@@ -18,6 +20,7 @@ public final class TableMend {
     this.from = from;
     table.visitFrom(0, record -> records.put(record.number(), record) == null);
     unreadable = table.row().records() - records.size();
+    firstReadable = records.isEmpty() ? Long.MAX_VALUE : records.firstKey();
   }
 
   public long from() {
@@ -28,15 +31,22 @@ public final class TableMend {
     return table.lastNumber();
   }
 
-  public void add(List<Finished> fetched) {
-    for (Finished record : fetched) {
-      if (record.number() >= from && record.number() <= through()) {
-        records.putIfAbsent(record.number(), record);
-      }
-      // A peer may have any number of older ones, which have been dropped here.
-      if (records.size() > 2 * table.row().records()) {
-        records.pollFirstEntry();
-      }
+  /** Those of a peer's records that this table could have held. */
+  List<Finished> inRange(List<Finished> fetched) {
+    return fetched.stream()
+        .filter(record -> record.number() >= from && record.number() <= through())
+        .filter(record -> JobKey.hashOf(record.id()) <= table.row().lastHash())
+        .toList();
+  }
+
+  /**
+   * Takes records that are still needed. The table held all such from its first on, so any past its
+   * count are older ones, which this replica has dropped for room.
+   */
+  void add(List<Finished> needed) {
+    needed.forEach(record -> records.putIfAbsent(record.number(), record));
+    while (records.size() > 2 * table.row().records() && records.firstKey() < firstReadable) {
+      records.pollFirstEntry();
     }
   }
 
