@@ -10,4 +10,8 @@
 
 **Test.** `MergeTest.aFinishedRecordIsKeptOnce`.
 
-**Still open.** If the records of both clusters do not fit, they are dropped in order of arrival, so the cluster's own go before older ones of the backup. Dropping tables by time was considered and not built: a table mixes both kinds, and an older record of an ID could outlive its latest.
+**What that left.** If the records of both clusters did not fit, they were dropped in order of arrival, so the cluster's own went before older ones of the backup. Dropping whole tables by time does not work: a table mixes both kinds, and an older record of an ID could outlive its latest.
+
+Now a replica picks a time, and drops all records up to it from the first table on, until the rest fit. A table that also has later ones is written again without them. The tables' times are read at the start, so nothing new is stored. `FinishedJobsTest.olderOnesFromAMergeGoBeforeTheClustersOwn` shows it.
+
+**Cost.** The records may be half over their room while such tables are rewritten. Past that, or on a full disk, the first table goes whole, as before.

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
@@ -67,6 +70,46 @@ class FinishedJobsTest {
         .isEqualTo(IntStream.range(1_000 - kept.size(), 1_000).boxed().toList());
     assertThat(statsOn(1).dropped()).isEqualTo(1_000 - kept.size());
     assertThat(statsOn(1).bytes()).isLessThanOrEqualTo(QUOTA_BYTES / 8);
+  }
+
+  @Test
+  void olderOnesFromAMergeGoBeforeTheClustersOwn() {
+    cluster.world.runFor(10_000);
+    for (int i = 0; i < 800; i++) {
+      if (i % 20 == 0) {
+        cluster.enqueue("own" + i / 20);
+        complete("own" + i / 20, 100);
+      }
+      merge("old" + i, i);
+    }
+    cluster.world.runFor(10_000);
+
+    List<Integer> merged = kept("old", 800);
+    assertThat(kept("own", 40)).hasSize(40);
+    assertThat(merged)
+        .hasSizeBetween(300, 450)
+        .isEqualTo(IntStream.range(800 - merged.size(), 800).boxed().toList());
+    assertThat(statsOn(1).dropped()).isEqualTo(800 - merged.size());
+    assertThat(statsOn(1).bytes()).isLessThanOrEqualTo(QUOTA_BYTES / 8);
+  }
+
+  private void merge(String id, long atMillis) {
+    JobView record =
+        JobView.finished(
+            new JobKey(JobKey.hashOf(id), 0),
+            Job.of(ShardUser.job(id, "", 0), 0, 0),
+            JobView.State.COMPLETED,
+            1,
+            atMillis,
+            "",
+            new JobView.End(
+                cluster.host(1).wallMillis() + HOUR,
+                null,
+                (id + " ".repeat(10_000)).getBytes(UTF_8)));
+    long[] serial = {atMillis + 1};
+    cluster.ask(
+        id,
+        shard -> new ShardRequest.Restore(serial[0], shard, 9, serial[0], serial, List.of(record)));
   }
 
   @Test

@@ -100,6 +100,11 @@ public record Finished(
         new JobView.End(untilMillis(), all.run, all.result));
   }
 
+  /** Whether it came by a restore or a salvage. The details begin with the job's number. */
+  public boolean isRestored() {
+    return keepMillis > 0 && details[0] == 0;
+  }
+
   public long untilMillis() {
     return atMillis + keepMillis;
   }

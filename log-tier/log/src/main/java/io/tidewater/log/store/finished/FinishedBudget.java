@@ -31,7 +31,9 @@ public final class FinishedBudget {
     return members.stream().mapToLong(FinishedJobs::diskBytes).sum();
   }
 
-  /** Drops the oldest tables until the rest fit. */
+  /**
+   * Drops the oldest records until the rest fit. They may be half over while some are picked out.
+   */
   public void trimTo(long bytesMax) {
     hasRoom = bytesMax > 0;
     long bytes = 0;
@@ -41,7 +43,7 @@ public final class FinishedBudget {
     for (long freed = 1; bytes > bytesMax && freed > 0; bytes -= freed) {
       freed =
           Collections.min(members, Comparator.comparingLong(FinishedJobs::oldestMillis))
-              .dropOldest();
+              .dropOldest(bytes - bytesMax < bytesMax / 2);
     }
   }
 }

@@ -88,6 +88,11 @@ public final class FinishedJobs {
   private long tableBytes;
   private long garbageBytes;
   private long dropped;
+
+  /** The least of the tables' {@link FinishedTable#latestRestoredMillis}. */
+  private long restoredMillis = Long.MAX_VALUE;
+
+  private boolean wantsThinning;
   private long lastHash = Long.MAX_VALUE;
   private long tidyAtMillis = Long.MIN_VALUE;
   private @Nullable TableWrite writing;
@@ -416,6 +421,7 @@ public final class FinishedJobs {
           found -> {
             found.forEach((queue, until) -> keptUntil.merge(queue, until, Math::max));
             unsurveyed.remove(table);
+            noteRestored();
             surveying = false;
             surveyNext();
           });
@@ -438,12 +444,38 @@ public final class FinishedJobs {
   }
 
   long oldestMillis() {
-    return tables.isEmpty() ? Long.MAX_VALUE : tables.getFirst().row().latestMillis();
+    return tables.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.min(restoredMillis, tables.getFirst().row().latestMillis());
   }
 
-  /** Returns the bytes that this frees, which are none while that table is being rewritten. */
-  long dropOldest() {
-    FinishedTable oldest = tables.getFirst();
+  /**
+   * A merge adds old records behind newer ones. They go from the first table on, so that no record
+   * outlasts a later one with its ID.
+   */
+  private FinishedTable firstWithOldest() {
+    long through = oldestMillis();
+    return tables.stream()
+        .filter(table -> table.earliestMillis() <= through)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the bytes that this frees, which are none while that table is being rewritten.
+   *
+   * @param mayWait there is time to rewrite a table that also has newer records
+   */
+  long dropOldest(boolean mayWait) {
+    FinishedTable oldest = firstWithOldest();
+    if (oldest.row().latestMillis() > oldestMillis()) {
+      if (mayWait && !oldest.isDamaged()) {
+        wantsThinning = writing == null || !writing.merged().contains(oldest);
+        writeIfDue();
+        return 0;
+      }
+      oldest = tables.getFirst();
+    }
     if (writing != null && writing.merged().contains(oldest)) {
       return 0;
     }
@@ -486,8 +518,14 @@ public final class FinishedJobs {
     gate.afterReadsInFlight(() -> garbage.addAll(gone));
   }
 
+  private void noteRestored() {
+    restoredMillis =
+        tables.stream().mapToLong(FinishedTable::latestRestoredMillis).min().orElse(Long.MAX_VALUE);
+  }
+
   private void setTables(List<FinishedTable> next) {
     tables = next;
+    noteRestored();
     tableBytes = bytesOf(next);
     long bytesLeft = cacheBytes();
     for (FinishedTable table : next.reversed()) {
@@ -506,6 +544,12 @@ public final class FinishedJobs {
     if (writing != null || stopped || nextNumber == 0) {
       return;
     }
+    boolean thins = wantsThinning && !tables.isEmpty();
+    wantsThinning = false;
+    if (thins) {
+      write(List.of(firstWithOldest()), List.of(), oldestMillis());
+      return;
+    }
     boolean isWanted = !waiters.isEmpty() || unwrittenBytes >= bytesPerWrite();
     // The two take turns, or a steady flow would fill the budget with expired records.
     if (clock.monotonicMillis() >= tidyAtMillis && !(isWanted && tidiedLast)) {
@@ -515,7 +559,7 @@ public final class FinishedJobs {
     if (isWanted && writing == null) {
       tidiedLast = false;
       int start = rewrites.startOfMerge(tables, tables.size(), unwrittenBytes);
-      write(tables.subList(start, tables.size()), List.copyOf(unwritten));
+      write(tables.subList(start, tables.size()), List.copyOf(unwritten), TableWrite.DROPS_NONE);
     }
   }
 
@@ -531,16 +575,25 @@ public final class FinishedJobs {
       tidyAtMillis = clock.monotonicMillis() + TIDY_MILLIS;
     }
     if (!due.isEmpty() || !garbage.isEmpty() || !orphans.isEmpty()) {
-      write(due, List.of());
+      write(due, List.of(), TableWrite.DROPS_NONE);
     }
   }
 
   /** Makes one table of these tables and batches, and deletes the garbage. */
-  private void write(List<FinishedTable> merged, List<List<Finished>> batches) {
+  private void write(
+      List<FinishedTable> merged, List<List<Finished>> batches, long dropsThroughMillis) {
     List<FinishedTable> deleted = List.copyOf(garbage);
     var write =
         new TableWrite(
-            disk, index, keys, nextTable++, merged, batches, deleted, List.copyOf(orphans));
+            disk,
+            index,
+            keys,
+            nextTable++,
+            merged,
+            batches,
+            deleted,
+            List.copyOf(orphans),
+            dropsThroughMillis);
     long now = clock.passedMillis();
     long ownThrough = lastHash;
     boolean mayWrite = budget.hasRoom() || batches.isEmpty();
@@ -564,6 +617,7 @@ public final class FinishedJobs {
       unwrittenBytes -= batch.stream().mapToLong(Finished::heapBytes).sum();
     }
     if (result.isDone()) {
+      countDropped(result.dropped());
       orphans.clear();
       garbage.subList(0, write.deleted().size()).clear();
       garbageBytes -= bytesOf(write.deleted());
@@ -575,6 +629,8 @@ public final class FinishedJobs {
         // An older record must not be taken for the latest of its ID.
         countDropped(countOf(write.batches()));
         drop(tables);
+      } else if (write.dropsThroughMillis() != TableWrite.DROPS_NONE) {
+        drop(List.of(tables.getFirst()));
       }
     }
     long oldest = unwritten.isEmpty() ? Long.MAX_VALUE : unwritten.element().getFirst().number();

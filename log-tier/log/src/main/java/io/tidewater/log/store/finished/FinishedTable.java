@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +96,11 @@ public final class FinishedTable {
   /** By queue. A table that was there at the start has none until its {@link #survey}. */
   private volatile @Nullable Map<String, Long> keptUntil;
 
+  /** Likewise, these two say nothing until then. */
+  private volatile long earliestMillis = Long.MIN_VALUE;
+
+  private volatile long latestRestoredMillis = Long.MAX_VALUE;
+
   private FinishedTable(Index index, Keys keys, Row row) {
     this.index = index;
     this.keys = keys;
@@ -161,9 +165,9 @@ public final class FinishedTable {
     changes.add(new Index.PutBlob(keys.of(Keys.FINISHED_BLOB, id), ByteBufUtil.getBytes(blob)));
     changes.add(new Index.Put(keys.of(Keys.FINISHED_TABLE, id), ROWS.encode(row)));
     var table = new FinishedTable(index, keys, row);
-    table.keptUntil =
-        records.stream()
-            .collect(Collectors.toMap(Finished::queue, Finished::untilMillis, Math::max));
+    var survey = new Survey();
+    records.forEach(survey::add);
+    table.adopt(survey);
     return table;
   }
 
@@ -178,16 +182,51 @@ public final class FinishedTable {
     Objects.requireNonNull(keptUntil).forEach(keptUntilMillis);
   }
 
+  /** When the first of its jobs finished. */
+  long earliestMillis() {
+    return earliestMillis;
+  }
+
+  /** When the last of its restored jobs finished. The largest long if it has none. */
+  long latestRestoredMillis() {
+    return latestRestoredMillis;
+  }
+
+  /** What a table's row does not say of its records. */
+  private static final class Survey {
+    final Map<String, Long> keptUntil = new HashMap<>();
+    long earliestMillis = Long.MAX_VALUE;
+    long latestRestoredMillis = Long.MIN_VALUE;
+
+    void add(Finished record) {
+      keptUntil.merge(record.queue(), record.untilMillis(), Math::max);
+      earliestMillis = Math.min(earliestMillis, record.atMillis());
+      if (record.isRestored()) {
+        latestRestoredMillis = Math.max(latestRestoredMillis, record.atMillis());
+      }
+    }
+  }
+
+  private void adopt(Survey survey) {
+    keptUntil = survey.keptUntil;
+    if (!damaged) {
+      earliestMillis = survey.earliestMillis;
+    }
+    if (survey.latestRestoredMillis != Long.MIN_VALUE) {
+      latestRestoredMillis = survey.latestRestoredMillis;
+    }
+  }
+
   Map<String, Long> survey() throws IOException {
-    Map<String, Long> found = new HashMap<>();
+    var survey = new Survey();
     visitFrom(
         0,
         record -> {
-          found.merge(record.queue(), record.untilMillis(), Math::max);
+          survey.add(record);
           return true;
         });
-    keptUntil = found;
-    return found;
+    adopt(survey);
+    return survey.keptUntil;
   }
 
   /** The slot that has its queue and ID, or else the free one that is to. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One write of the index, which makes a table of some tables and batches, and deletes others.
  *
  * @param merged their blobs stay for the reads that are under way
+ * @param dropsThroughMillis it leaves out the records of jobs that had finished by then
  */
 record TableWrite(
     Disk disk,
@@ -26,12 +27,14 @@ record TableWrite(
     List<FinishedTable> merged,
     List<List<Finished>> batches,
     List<FinishedTable> deleted,
-    List<Index.Change> orphans) {
-  static final Result NO_ROOM = new Result(false, false, null);
-  private static final Result MET_DAMAGE = new Result(false, true, null);
+    List<Index.Change> orphans,
+    long dropsThroughMillis) {
+  static final long DROPS_NONE = Long.MIN_VALUE;
+  static final Result NO_ROOM = new Result(false, false, null, 0);
+  private static final Result MET_DAMAGE = new Result(false, true, null, 0);
 
   /** There is no table if no record was left for it. */
-  record Result(boolean isDone, boolean metDamage, @Nullable FinishedTable table) {}
+  record Result(boolean isDone, boolean metDamage, @Nullable FinishedTable table, long dropped) {}
 
   /** Leaves out the records that are no longer needed, or have higher hashes. Blocks. */
   Result run(List<FinishedTable> all, long nowMillis, long lastHash) throws IOException {
@@ -46,6 +49,12 @@ record TableWrite(
       changes.add(new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())));
     }
     records.removeIf(record -> JobKey.hashOf(record.id()) > lastHash);
+    long dropped =
+        records.stream()
+            .filter(record ->
+                record.atMillis() <= dropsThroughMillis && record.untilMillis() > nowMillis)
+            .count();
+    records.removeIf(record -> record.atMillis() <= dropsThroughMillis);
     batches.forEach(records::addAll);
     List<FinishedTable> others = all.stream().filter(table -> !merged.contains(table)).toList();
     long[] lifetimes = Lifetimes.of(records, others, nowMillis);
@@ -63,7 +72,7 @@ record TableWrite(
       }
       KeptCount.of(Stream.concat(others.stream(), Stream.ofNullable(table)).toList())
           .store(disk, keys.shard());
-      return new Result(true, false, table);
+      return new Result(true, false, table, dropped);
     } catch (DiskFullException _) {
       return NO_ROOM;
     }
