@@ -21,6 +21,7 @@ class ResentEndingTest {
   void aLossThatCostNoAttemptCountsOnce(long deafMillis) {
     cluster.enqueue("one");
     cluster.enqueue("other");
+    cluster.world.runFor(100); // A poll does not wait for a second job that is on its way.
     assertThat(cluster.lease(List.of(), 2, 500)).hasSize(2);
     cluster
         .world
