@@ -38,7 +38,7 @@ Where the manual was silent or too broad, and the product sensible, the manual g
 
 Seen, and left as they are:
 
-- One job that failed after 2.5 s backed its type off to one job at a time, for as long as another ran.
+- One job that failed after 2.5 s backed its type off to one job at a time, for as long as another ran. That has [since been fixed](bugs/lone-poller-is-refused.md).
 - An SQS send that was answered as a duplicate can still make its one message, if an earlier try was held up until the ID was free.
 - A cancel frees an ID from a dead letter's `remember_ms` only until the next job with that ID has finished.
 - Under slow reads, a cancel of a spilled job sometimes ended as unknown with no fault, and a listing showed a dead letter that was being deleted as damaged. Both are fixed. A read took the slot tables when its task began, by when a checkpoint could have dropped the job's. It now takes them when it is asked for. Making the checkpoint wait for the reads was not tried, as it would slow every one.
@@ -75,7 +75,7 @@ With shards made to recognise no resend, 50 scripts through the proxy failed for
 - A bulk call is one step for each ID. It is not: it can meet an ID twice, and two scans can pass each other among one ID's dead letters.
 - Statistics show some moment of the last second. They can count a finished job beside its successor, so they are judged only at rest.
 - A job that ends at once need not be counted against its limit. That hid a passed limit, which showed only when a new script failed to fail.
-- An empty poll needs a pause or a limit to explain it. The slot policy's reserve and back-off are reasons too, while the type has a job running.
+- An empty poll needs a pause or a limit to explain it. The slot policy's reserve is a reason too, while the type has a job running.
 
 ## Workers
 

@@ -19,3 +19,6 @@ And keeping the reserve from every old backlog: a healthy type whose jobs waited
 **Pollers** say nothing of running jobs, so [the shards speak for them](../left-leases.md). A hang that began less than a second before the failover is not covered.
 
 **Tests.** `InheritedHangTest`, `MovedHangTest` and `SubscriptionTest`.
+
+**Open (K79).** Where the reserve is a single poller, the next dispatcher gives it to the hung type. It cannot tell eleven pollers that hang from eleven that have died, and [a lone poller must be served](lone-poller-is-refused.md).
+No fix was built. `MovedHangTest.theLastPollerIsKeptFromAHungTypeAtTheNextDispatcher` is expected to fail.

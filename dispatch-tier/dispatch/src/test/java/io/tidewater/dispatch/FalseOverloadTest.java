@@ -40,6 +40,21 @@ class FalseOverloadTest {
     assertNoBackOffAfter(End.CANCEL);
   }
 
+  @Test
+  void norDoTwoLateFailures() {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    for (int i = 0; i < 2; i++) {
+      enqueueAndTakeAfter(700);
+      shard.enqueue("t", 100, 0);
+      rig.runMillis(2_500);
+      poller.report(poller.leases.getLast(), Action.FAIL);
+    }
+
+    for (int i = 0; i < 4; i++) {
+      enqueueAndTakeAfter(10);
+    }
+  }
+
   /** Timeouts bring the limit down, below the number of earlier jobs that never end. */
   @ParameterizedTest(name = "they are of type {0}")
   @ValueSource(strings = {"t", "other"})

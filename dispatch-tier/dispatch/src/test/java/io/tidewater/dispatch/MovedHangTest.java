@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dispatcher takes over workers whose slots are held by jobs that it did not start. */
 class MovedHangTest {
@@ -96,6 +97,10 @@ class MovedHangTest {
   /** A poll says nothing of the jobs that its worker, or any other, is running. */
   @Test
   void pollersKeepTheirReserveAtTheNextDispatcher() {
+    assertPollersKeepTheirReserve(32);
+  }
+
+  private static void assertPollersKeepTheirReserve(int pollers) {
     var moving = new Rig(1, 4 << 20, 2, 1, 1);
     FakeShard first = moving.shards.getFirst();
     FakeWorker.Handler handler =
@@ -104,7 +109,7 @@ class MovedHangTest {
             FakeWorker.sleeping(moving, 1).run(job, done);
           }
         };
-    IntStream.range(0, 32).forEach(_ -> new FakeWorker(moving, List.of(), 1, true, handler));
+    IntStream.range(0, pollers).forEach(_ -> new FakeWorker(moving, List.of(), 1, true, handler));
     first.enqueue(HEALTHY, 10, 0);
     moving.runMillis(1_000);
     IntStream.range(0, 100).forEach(_ -> first.enqueue(HUNG, 10, 0));
@@ -142,6 +147,14 @@ class MovedHangTest {
     // The new job has its turn after the older ones that the hung poller left.
     moving.runMillis(100);
     assertThat(jobs.getLast().finished).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restart-gives-reserve-to-hung-type",
+      withExceptions = AssertionError.class)
+  void theLastPollerIsKeptFromAHungTypeAtTheNextDispatcher() {
+    assertPollersKeepTheirReserve(12);
   }
 
   private List<FakeJob> oldBacklogOf(String type) {

@@ -134,7 +134,8 @@ final class ConcurrencySearch {
     if (!follows && beside > 0) {
       round.add(startedAt, beside, answered, now);
       // Deciding at once keeps a whole batch from starting under the old limit.
-      if ((isLimiting() || now - boundAt <= LASTING) && round.isComplete(now)) {
+      if ((isLimiting() || (now - boundAt <= LASTING && round.hasSeveralJobs()))
+          && round.isComplete(now)) {
         // Few are held while a batch of jobs ends, but this one ran beside them all.
         decide(Math.max(held, beside), now);
       }

@@ -63,6 +63,11 @@ final class Round {
             && (jobs >= JOBS_ENOUGH || now - firstStart > LASTING));
   }
 
+  /** Fewer may all have failed by chance. */
+  boolean hasSeveralJobs() {
+    return jobs >= Conduct.STRIKES_MAX;
+  }
+
   boolean mostlyTimedOut() {
     return answered < jobs - answered;
   }

@@ -18,6 +18,7 @@ public final class PoolSlots implements Slots {
   private int pollsPeak;
   private int pollersPeak;
   private long recountAt;
+  private long severalAt;
 
   PoolSlots(Pool pool) {
     this.pool = pool;
@@ -28,6 +29,12 @@ public final class PoolSlots implements Slots {
     firstCountAt = Math.min(firstCountAt, now);
     pollsPeak = Math.max(pollsPeak, pool.takersWithRoom());
     pollersPeak = Math.max(pollersPeak, pool.takersWithRoom() + pool.running());
+    severalAt = pool.takersWithRoom() + pool.running() > 1 ? now : severalAt;
+    if (pool.freeSlots() > 0
+        && now - Math.max(severalAt, pool.nextTaker().admittedAt()) > GATHERS_FOR) {
+      // The others have gone.
+      pollsPeak = 1;
+    }
     if (now >= recountAt) {
       pollsPeak = Math.min(pollsPeak, pollersPeak);
       pollersPeak = 0;

@@ -158,7 +158,7 @@ final class Slots {
     long sharing =
         unseen + open.stream().filter(slot -> mayShare(queue, slot.offer.type(), when)).count();
 
-    return (own > 0 && (mayKeepPollForOthers(asker, type, when) || mayBeBackedOff(queue, when)))
+    return (own > 0 && mayKeepPollForOthers(asker, type, when))
         || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
         || (mayShare(queue, type, when)
             && policies.sharedConcurrency(queue, when).anyMatch(n -> sharing >= n))
@@ -188,15 +188,6 @@ final class Slots {
                     && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
   }
 
-  /** Once a slow job has ended, the dispatcher may try running fewer at once. */
-  private boolean mayBeBackedOff(String queue, Span when) {
-    return slots.stream()
-        .anyMatch(slot ->
-            slot.queue().equals(queue)
-                && slot.surely.to() <= when.to()
-                && slot.maybe.to() - slot.maybe.from() > 1_000);
-  }
-
   /** Polls or workers side by side are a pool, which keeps slots free for its other types. */
   private boolean mayKeepPollForOthers(Call.Poll asker, String type, Span when) {
     String queue = asker.queue();
@@ -210,7 +201,8 @@ final class Slots {
             .anyMatch(slot ->
                 areWorkersOfOnePool(asker, (Call.Poll) slot.poll.call())
                     && slot.maybe.overlaps(when));
-    return (hasBusyWorker
+    return asker.type() == null
+        && (hasBusyWorker
             || IntStream.range(1, polls.size())
                 .anyMatch(i -> !polls.get(i - 1).precedes(polls.get(i))))
         && past.stream()
