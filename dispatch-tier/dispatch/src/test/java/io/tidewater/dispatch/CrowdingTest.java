@@ -104,6 +104,50 @@ class CrowdingTest {
     assertThat(jobs).allMatch(job -> job.finished);
   }
 
+  @Test
+  void aLargestJobStartsWithinASecondBesideTheBacklogsOfOthers() {
+    var rig = new Rig(1, 4 << 20, 1, 1);
+    FakeShard shard = rig.shards.getFirst();
+    List<String> busy = IntStream.range(0, 4_000).mapToObj(i -> "type" + i).toList();
+    new FakeWorker(rig, busy, 64, false, FakeWorker.sleeping(rig, 20));
+    new FakeWorker(rig, List.of("long"), 800, false, FakeWorker.sleeping(rig, 20_000));
+    IntStream.range(0, 800).forEach(_ -> shard.enqueue("long", 10, 0));
+    rig.runMillis(3_000);
+    new FakeWorker(rig, List.of("large"), 1, false, FakeWorker.sleeping(rig, 1));
+    IntStream.range(0, 20_000).forEach(i -> shard.enqueue(busy.get(i % busy.size()), 5_000, 0));
+    rig.runMillis(3_000);
+
+    FakeJob large = shard.enqueue("large", 1_000_000, 0);
+    rig.runMillis(1_000);
+
+    assertThat(large.finished).isTrue();
+  }
+
+  @Test
+  void aTypeWithAnIdleWorkerFindsRoomBesideItsQueuesRunningTypes() {
+    var rig = new Rig(1, MEMORY, 1, 1);
+    FakeShard shard = rig.shards.getFirst();
+    new FakeWorker(
+        rig,
+        List.of(),
+        1_000,
+        false,
+        (job, done) -> {
+          if (job.type.equals("late")) {
+            FakeWorker.sleeping(rig, 1).run(job, done);
+          }
+        });
+    for (int i = 0; i < 48; i++) {
+      shard.enqueue("type" + i, 10, 0);
+      rig.runMillis(50);
+    }
+
+    FakeJob late = shard.enqueue("late", 10, 0);
+    rig.runMillis(1_000);
+
+    assertThat(late.finished).isTrue();
+  }
+
   @ParameterizedTest(name = "{0} slots")
   @ValueSource(ints = {4, 100})
   void everyTypeIsServedThoughAllHaveBacklogs(int slots) {

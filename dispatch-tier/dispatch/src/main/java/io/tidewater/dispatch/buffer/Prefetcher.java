@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** Shares the buffer among types: pulls jobs ahead of their turn, and evicts those in the way. */
 public final class Prefetcher {
@@ -26,6 +27,9 @@ public final class Prefetcher {
 
   private static final long UNBLOCK_EVERY = 50 * Nanos.MILLI;
   private static final long STALE_AFTER = 100 * Nanos.MILLI;
+
+  /** Open pulls or unsent jobs may be stuck, and others must still start within their second. */
+  private static final long CLEARS_FOR = 400 * Nanos.MILLI;
 
   private final Clock clock;
   private final Memory memory;
@@ -48,6 +52,9 @@ public final class Prefetcher {
   private final SequencedSet<Lane> deferred = new LinkedHashSet<>();
 
   private long unblockedAt = Nanos.NEVER;
+
+  /** A worker is idle for its next job, which needs most of the buffer. Others wait. */
+  private @Nullable Lane clearingFor;
 
   public Prefetcher(Clock clock, Memory memory, Catalog catalog) {
     this.clock = clock;
@@ -111,6 +118,15 @@ public final class Prefetcher {
   }
 
   public void pull(long now) {
+    if (clearingFor != null) {
+      if (now - unblockedAt < CLEARS_FOR
+          && needsClearing(clearingFor, now)
+          && !clearFor(clearingFor, now)) {
+        return;
+      }
+      clearingFor = null;
+      unblockedAt = now;
+    }
     if (pullFor(thin, memory.bufferBytesMax(), now)
         && pullFor(urgent, memory.bufferBytesMax(), now)
         && pullFor(ordinary, memory.bufferBytesMax() * 3 / 4, now)) {
@@ -196,19 +212,44 @@ public final class Prefetcher {
           }
           return false;
         }
-        memory.take(Use.BUFFER, pull.bytesMax());
-        Session session = catalog.sessionAt(lane.backlog().open(pull));
-        session.pull(pull);
-        // Where pulls are all that a type waits for, its fresh jobs had better not join them.
-        if (lane.backlog().held() && (!isStarved(lane, now) || lane.backlog().isFetchedEarly())) {
-          session.hold(lane.name());
-        }
-        lane.type().queue().countOpenPulls(1);
+        send(lane, pull, now);
       }
       lanes.removeFirst();
       consider(lane, now);
     }
     return true;
+  }
+
+  private void send(Lane lane, Pull pull, long now) {
+    memory.take(Use.BUFFER, pull.bytesMax());
+    Session session = catalog.sessionAt(lane.backlog().open(pull));
+    session.pull(pull);
+    // Where pulls are all that a type waits for, its fresh jobs had better not join them.
+    if (lane.backlog().held() && (!isStarved(lane, now) || lane.backlog().isFetchedEarly())) {
+      session.hold(lane.name());
+    }
+    lane.type().queue().countOpenPulls(1);
+  }
+
+  private boolean needsClearing(Lane lane, long now) {
+    if (!wantsPull(lane) || !hasIdleWorker(lane, now)) {
+      return false;
+    }
+    long bytes = lane.nextPull(memory.bufferBytesMax()).bytesMax();
+    return bytes > memory.bufferBytesMax() / 2
+        && bytes <= memory.roomBytes() + memory.bytesOf(Use.BUFFER) + memory.bytesOf(Use.UNSENT);
+  }
+
+  /** Returns whether it then had the room, and has pulled. */
+  private boolean clearFor(Lane lane, long now) {
+    long bytes = lane.nextPull(memory.bufferBytesMax()).bytesMax();
+    evict(bytes - memory.roomBytes(), now, true, now);
+    Pull pull = lane.nextPull(memory.bufferBytesMax());
+    boolean fits = pull.bytesMax() <= memory.roomBytes();
+    if (fits) {
+      send(lane, pull, now);
+    }
+    return fits;
   }
 
   private static void hold(Session session, Lane lane) {
@@ -254,6 +295,11 @@ public final class Prefetcher {
       evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER, workersIdle, now);
       pullFor(urgent, memory.bufferBytesMax(), now);
     }
+    clearingFor =
+        urgent.stream()
+            .filter(lane -> needsClearing(lane, now))
+            .min(Comparator.comparingLong(lane -> lane.type().startedAt()))
+            .orElse(null);
   }
 
   /** Evicts jobs that arrived by the given time, from the types whose turn is furthest off. */

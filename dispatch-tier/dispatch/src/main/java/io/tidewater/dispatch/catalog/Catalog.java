@@ -174,7 +174,7 @@ public final class Catalog {
     boolean paid =
         fits
             ? memory.tryRecord(Use.TYPES, moreBytes)
-            : victims == Victims.ANY && queue.types().isEmpty() && tryBorrow(name, moreBytes);
+            : victims == Victims.ANY && tryBorrow(queue, name, moreBytes);
     if (!paid) {
       missed(queue, name.type(), session);
       return null;
@@ -185,11 +185,14 @@ public final class Catalog {
   }
 
   /**
-   * Running jobs pin their types, perhaps for hours. So a queue with an idle worker and no type may
-   * take a little of the jobs' room, which {@link #tick} wins back.
+   * Running jobs pin their types, perhaps for hours. So a type with an idle worker may take a
+   * little of the jobs' room, which {@link #tick} wins back. Half of that is kept for queues that
+   * have no type.
    */
-  private boolean tryBorrow(TypeName name, int bytes) {
-    return bytes <= memory.recordRoomBytes(Use.TYPES) + memory.limitBytes() / 32
+  private boolean tryBorrow(JobQueue queue, TypeName name, int bytes) {
+    return bytes
+            <= memory.recordRoomBytes(Use.TYPES)
+                + memory.limitBytes() / (queue.types().isEmpty() ? 16 : 32)
         && bytes <= memory.roomBytes()
         && isServed(name)
         && hasIdleWorkerFor(name)
