@@ -10,6 +10,6 @@ Fixed. **Found by** reading, after [an earlier fix](paused-orphan-lease-never-en
 
 **Cost,** not measured. After a restart the index does not say which spilled statuses are leases, so a new leader reads those of delayed jobs too.
 
-**What it leaves.** The list of workers still has only the leases that `LeftLeases` has room for.
+**The list of workers** still had only the leases that `LeftLeases` had room for: 2,048 of 6,000 (K21). The rest are now counted by type in `LeaseTallies`, as bitmaps of their numbers, and the walk of `Expiry` brings the spilled ones. `StaleCountsTest.theListOfWorkersHasThemAllUntilThen` shows it. A shard still tells a dispatcher of 4,096 types at most.
 
 **Test.** `StaleCountsTest.aNewLeaderEndsMoreSpilledLeasesThanItsRelayHasRoomFor`.

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * The open leases that were left behind when their dispatcher was lost or their queue moved. Each
@@ -36,6 +37,10 @@ final class LeftLeases {
   private final LongSupplier budgetBytes;
   private final Consumer<JobRef> watchEnd;
   private final Map<Long, Left> bySequence = new LinkedHashMap<>();
+
+  /** Those past the budget. */
+  private final LeaseTallies surplus = new LeaseTallies(TYPES_TOLD_MAX);
+
   private long reviewAtMillis = Long.MAX_VALUE;
 
   LeftLeases(Clock clock, LongSupplier budgetBytes, Consumer<JobRef> watchEnd) {
@@ -58,8 +63,11 @@ final class LeftLeases {
     if (before != null || bySequence.size() < budgetBytes.getAsLong() / BYTES_PER_LEASE) {
       long since = before != null ? before.sinceMillis : lastRenewalOf(leased.lease());
       bySequence.put(job.sequence(), new Left(job.name().whole(), since, job.atMillis()));
-      reviewAtMillis = reviewAtMillis == Long.MAX_VALUE ? Long.MIN_VALUE : reviewAtMillis;
+      surplus.remove(job.sequence());
+    } else {
+      surplus.add(job.name().whole(), job.sequence(), lastRenewalOf(leased.lease()));
     }
+    reviewAtMillis = reviewAtMillis == Long.MAX_VALUE ? Long.MIN_VALUE : reviewAtMillis;
   }
 
   void noteCold(ShardStore store) {
@@ -71,6 +79,7 @@ final class LeftLeases {
   }
 
   void forget(long sequence) {
+    surplus.remove(sequence);
     if (!bySequence.isEmpty()) {
       bySequence.remove(sequence);
     }
@@ -97,7 +106,19 @@ final class LeftLeases {
         each.remove();
       } else if (target != null && queue.feeds(target)) {
         int holder = out == null ? 0 : out.session().node();
-        count(lease, holder, news.computeIfAbsent(target, _ -> new LinkedHashMap<>()));
+        count(
+            new ForeignLeases(lease.name, holder, 1, lease.sinceMillis),
+            news.computeIfAbsent(target, _ -> new LinkedHashMap<>()));
+      }
+    }
+    if (!surplus.isEmpty()) {
+      LongStream.of(inFlight.select(_ -> true)).forEach(surplus::remove);
+    }
+    for (ForeignLeases leases : surplus.list()) {
+      QueueLanes queue = lanes.queue(leases.name().queue());
+      Session target = queue.target();
+      if (target != null && queue.feeds(target)) {
+        count(leases, news.computeIfAbsent(target, _ -> new LinkedHashMap<>()));
       }
     }
     for (Session session : sessions.all()) {
@@ -105,19 +126,21 @@ final class LeftLeases {
           news.getOrDefault(session, Map.of()).values().stream().limit(TYPES_TOLD_MAX).toList());
     }
     reviewAtMillis =
-        bySequence.isEmpty() ? Long.MAX_VALUE : clock.monotonicMillis() + REVIEW_MILLIS;
+        bySequence.isEmpty() && surplus.isEmpty()
+            ? Long.MAX_VALUE
+            : clock.monotonicMillis() + REVIEW_MILLIS;
   }
 
-  private static void count(Left lease, int holder, Map<Kind, ForeignLeases> counts) {
+  private static void count(ForeignLeases more, Map<Kind, ForeignLeases> counts) {
     counts.merge(
-        new Kind(lease.name, holder),
-        new ForeignLeases(lease.name, holder, 1, lease.sinceMillis),
+        new Kind(more.name(), more.holder()),
+        more,
         (sum, _) ->
             new ForeignLeases(
-                lease.name,
-                holder,
-                sum.count() + 1,
-                Math.min(sum.sinceMillis(), lease.sinceMillis)));
+                more.name(),
+                more.holder(),
+                sum.count() + more.count(),
+                Math.min(sum.sinceMillis(), more.sinceMillis())));
   }
 
   private long lastRenewalOf(Lease lease) {

@@ -4,15 +4,15 @@ import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** A set of jobs' numbers that may come to hold a whole backlog. */
-final class SequenceBits {
+public final class SequenceBits {
   private final Roaring64NavigableMap bits = new Roaring64NavigableMap();
   private long turn;
 
-  void add(long sequence) {
+  public void add(long sequence) {
     bits.addLong(sequence);
   }
 
-  boolean remove(long sequence) {
+  public boolean remove(long sequence) {
     boolean had = contains(sequence);
     if (had) {
       bits.removeLong(sequence);
@@ -24,11 +24,11 @@ final class SequenceBits {
     return bits.contains(sequence);
   }
 
-  long size() {
+  public long size() {
     return bits.getLongCardinality();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return bits.isEmpty();
   }
 
