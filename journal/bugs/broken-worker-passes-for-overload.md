@@ -1,6 +1,6 @@
 # A broken worker's failures pass for an overload
 
-**Mostly fixed. Open in small fleets.** **Found by** [the closing checks](../closing-checks.md). 18101d19 had the symptom, and we took it for fixed when six runs passed.
+**Mostly fixed.** **Found by** [the closing checks](../closing-checks.md). 18101d19 had the symptom, and we took it for fixed when six runs passed.
 
 **How it shows.** One worker of nine throws on every job. On a busy machine the other eight did 18,411, 5,151 and 18,237 of a possible 19,200 jobs in 30 s. Four of 24 shorter runs were slow too, and those whose statistics were read had the cause `backed_off`. On quiet cores three of three passed.
 
@@ -59,8 +59,11 @@ On a real node of a busy machine, eight healthy workers did so many of a possibl
 
 With step 1 alone, two of 15 shorter tries stayed slow too. None was caught in a trace. Step 2 would explain them, but six good tries do not prove that: six had passed before any fix.
 
-## What is left
+## Small fleets (K81)
 
-The rule is off while the broken worker holds half of the jobs: in a fleet of two, or once a limit is low. So it can still slow two healthy workers that run many types, or one that runs any. Pollers of jobs of a second or more are also slowed in some runs, which was not traced.
+That rule was off while the broken worker held half of the jobs, as in a fleet of two. The healthy one then did 700 of a possible 2,400 jobs.
+A worker that has had all of the failures during a run may now hold up to two thirds of the jobs. The healthy one then does over 85%.
 
-**Tests.** `BrokenWorkerTest`, whose `norDoesOneOfTwo` is expected to fail, and `CollapseTest`.
+Pollers of jobs of a second or more were also slowed in some runs, which was not traced.
+
+**Tests.** `BrokenWorkerTest` and `CollapseTest`.

@@ -1,4 +1,4 @@
-# Open: a cut link uses up the start of a slow rate
+# A cut link used up the start of a slow rate
 
 **Found by** an independent, model-run attempt to break 025a3f52. Its parent does not have it.
 
@@ -6,6 +6,9 @@
 
 **Cause, from reading.** The claim to a start goes round the cut, but the lease's record does not. `Leases.stop` then counts the start as used, because an extension is pending.
 
-**Test.** `UnusedStartTest.norDoesOneWhoseRecordACutLinkHeldUp` is expected to fail. The dispatcher answers the worker `unknown` and the shard `stale`, so only the shard knows that the job never started.
+**Fix (K92).** Calling every such start unused could pass the rate, where the record arrived and the worker then asked the shard. So that decision now has one owner. Under a slow rate a shard answers such a check `unknown`, and only the dispatcher can let the job start.
+If it has not done so when the lease ends, it takes the start back. It relies on this from cluster format 6, when no shard of 0.3.0 is left.
 
-No fix has been tried. Calling every such start unused could pass the rate, where the record arrived and only its answer was lost. [The bug that 025a3f52 fixed](slow-rate-counts-unused-start.md) had the same effect after a plain restart.
+**Cost.** A job whose dispatcher dies between the record and the answer no longer starts, and its start counts.
+
+**Tests.** `UnusedStartTest.norDoesOneWhoseRecordACutLinkHeldUp` and `aShardAllowsNoStartThatTheDispatcherWouldTakeForUnused`.

@@ -10,6 +10,14 @@
 
 **Not done.** The place in line alone is not enough, by reasoning: with several edits to a turn, the job would be away whenever a slot came free.
 
-**Cost.** One small pull for each edit of a buffered job. A job that is edited faster than a pull's round trip can still miss its turns.
+**Cost.** One small pull for each edit of a buffered job.
 
 **Test.** `EditedJobTest.itKeepsItsPlaceInLineHoweverOftenItIsEdited`.
+
+## Edits that are faster than a read (K91)
+
+Found by reading. A pull dropped a job that had changed while it was read. With an edit every 10 ms and reads of 30 ms, an idle poller got nothing for as long as the edits went on.
+
+**Fix.** A pull keeps the payloads that its jobs are given meanwhile, up to its own size, and sends the newest. `EditedJobTest.itStartsThoughEditsComeFasterThanItCanBeRead` shows it.
+
+Among busy workers such a job is still away for part of the time, so it can miss some turns. Replacing it in the dispatcher's buffer would need credit for each edit, and was not built.

@@ -12,6 +12,15 @@ payload all put that count back. Failures and releases were remembered by lease 
 gives up a report that has gone unanswered for one. Reusing the code of a release was the first idea, but a worker's resent release would then be confirmed after it had been called stale.
 The new endings stand under the complement of the lease's ID, in blocks of the same format, which an older node keeps and never consults.
 
-**Cost.** Two bits for each expired lease. A shard that has had over 65,000 words of endings in two minutes drops the oldest early, and a resend of one of those is again judged by attempts alone.
+**Cost.** Two bits for each expired lease. A shard that has had over 65,000 words of endings in two minutes drops the oldest early.
 
 **Test.** `ResentEndingTest`. Without the fix one loss counted twice, and eight times where verdicts were lost for long. The seed passes, and still resends that expiry.
+
+## Past that memory (K24)
+
+Found by reading. A resend of a dropped ending was judged by attempts alone, and `ForgottenEndingTest` showed it cut a snooze of a minute short.
+
+**Fix.** A dispatcher repeats a report only in a new round. So for a job that it has from an earlier round, it can no longer vouch for a lease whose ending may have been dropped. The lease is treated as one whose dispatcher was lost.
+A floor on lease IDs was not built: it would refuse first reports too, for as long as a quiet dispatcher stays in one block.
+
+**Cost.** In that state a young lease that spans two rounds cannot be recorded or failed, so its job may run again at once, and at no cost in attempts.

@@ -24,3 +24,16 @@ The price is that a job which a worker gave back unstarted, before there was an 
 `ExpiryTest.aJobThatWasHandedOutWithNoExpiryRunsAgainThoughOneIsSet` failed before in all five forms.
 
 **Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it. `ConformanceTest.aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire` failed before for each client.
+
+## Deliveries that were held up (K30)
+
+The late starts had no limit, and the record is gone. But two paths allowed just that, and tests show both. Only the dispatcher looked at the expiry, as it sent the job.
+
+- A gateway or Java client passed on a delivery that was up to 750 ms old with no check. That fits 0.6 s around a kill.
+- An older one was checked, but the check ignored the expiry. So did the record of a slow rate's lease.
+
+**Fix.** A delivery says how long its job has left, and past that the Java client and the gateways check it. Dispatchers and shards refuse the check of an overdue job, which then expires. The field is advisory, so 0.3.0 skips it.
+
+**Tests.** `SubscriptionTest.aJobThatExpiresOnItsWayDoesNotStartUnchecked` and `ExpiryTest.norDoesOneWhoseDeliveryWasHeldUp`.
+
+**Not covered.** The time between a gateway's reply and an HTTP worker's handler.

@@ -18,5 +18,18 @@ The cost is that such a worker stays marked, so the first eight losses of a job 
 
 **Tests.** `SubscriptionTest.aReplacedDispatcherIsToldOfOtherSourcesBeforeItsWorkerLeaves` and `twoDispatchersAreToldOfOtherSourcesIfTheirJobsRunTogether` failed without the fix. With it the check charged 0 of 12 good jobs.
 
-**Not covered, by reading.** The notice is not acknowledged, so a dispatcher may miss it if the worker is cut off from it or dies in that instant.
-Two workers of one queue in one process do not see each other's jobs, which matters in a failover in which neither leaves a dispatcher.
+## What that left (K23)
+
+Found by reading: the notice is not acknowledged, and two workers of one client did not see each other's jobs.
+
+| Case | Fix | Test |
+|---|---|---|
+| Two workers of one client have jobs of different dispatchers | `Sources` watches all of a client's workers | `SubscriptionTest.soAreTheyIfTheJobsAreOfTwoWorkersOfOneClient` |
+| The old dispatcher misses the notice | It needs none: a dead worker's loss is shared if a shard recalled its jobs, or was silent, during the lease | `CrashSuspectsTest.norIsASuspectWhoseDispatcherMayHaveMissedWordOfAnother` |
+| The old dispatcher is gone, and the shard judges | A renewal that comes straight from the worker marks the lease as in company | `norOneWhoseWorkerHadOutlivedItsDispatcher` |
+
+The third showed only when the test of the second paused the dispatcher for too long. An acknowledgement was not built, as a worker that is cut off would wait for it and run nothing.
+
+**Cost.** A culprit can crash one more worker for each such fault, up to the usual eight.
+
+**Open.** If the dispatcher is lost, and the worker dies before its next renewal, a suspect that ran alone is still charged. The shard cannot tell that from a job that killed both, as in an embedded node. `norIfThatWorkerDiesBeforeItsNextRenewal` is expected to fail.

@@ -41,6 +41,7 @@ final class Cluster {
   private final Dialer dialer;
   private final Consumer<Reply> unclaimed;
   private final Set<String> workedQueues = new HashSet<>();
+  private final Sources sources = new Sources();
   private final List<Peer> seeds = new ArrayList<>();
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Map<Place, List<Integer>> rankings = new HashMap<>();
@@ -279,6 +280,10 @@ final class Cluster {
 
   void unclaimed(Reply reply) {
     unclaimed.accept(reply);
+  }
+
+  Sources sources() {
+    return sources;
   }
 
   void noteWorkerOf(String queue) {

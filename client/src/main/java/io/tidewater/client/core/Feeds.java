@@ -90,6 +90,7 @@ final class Feeds {
     this.owner = owner;
     lot = cluster.random.nextInt();
     cluster.noteWorkerOf(demand.queue());
+    cluster.sources().add(this);
     retry =
         cluster.scheduler.alarm(() -> {
           refusing.clear();
@@ -172,8 +173,12 @@ final class Feeds {
     shared = shares;
   }
 
+  boolean runsJobsUnknownTo(int dispatcher) {
+    return owner.busyUnknownTo(dispatcher) > 0;
+  }
+
   /** Only an open subscription can say so. */
-  private void tellOfOtherSources() {
+  void tellOfOtherSources() {
     hasOtherSources = true;
     for (Feed feed : feeds) {
       if (feed.slots > 0 && !feed.toldOfOtherSources) {
@@ -264,6 +269,7 @@ final class Feeds {
   /** Follows {@link #stop}. Jobs on their way are given back, whether or not they arrive. */
   void forget() {
     forgotten = true;
+    cluster.sources().remove(this);
     feeds.clear();
   }
 
@@ -379,10 +385,8 @@ final class Feeds {
           // Jobs from a new side suggest a failover, which an idle connection would not notice.
           source = peer.id;
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
-          if (!hasOtherSources && owner.busyUnknownTo(peer.id) > 0) {
-            tellOfOtherSources();
-          }
         }
+        cluster.sources().jobsCameFrom(peer.id);
         owner.delivered(got, Freshness.ofDelivery(replySentAtMillis()));
         deliveredAtMillis = cluster.scheduler.now();
         lull.ringWithin(LULL_MILLIS);

@@ -45,7 +45,7 @@ final class PolledJobs {
       Settlements settlements,
       ObjLongConsumer<List<Delivery>> done,
       Runnable allDecided) {
-    boolean areFresh = jobs.isEmpty() || sent.holdsAt(scheduler.now());
+    boolean areFresh = jobs.stream().allMatch(job -> sent.of(job).holdsAt(scheduler.now()));
     if (areFresh && jobs.stream().allMatch(job -> job.lease().epoch() == null)) {
       done.accept(jobs, sent.sinceMillis());
       allDecided.run();
@@ -55,9 +55,9 @@ final class PolledJobs {
     polled.awaited = jobs.size();
     for (Delivery job : jobs) {
       if (areFresh && job.lease().epoch() == null) {
-        polled.decided(job, sent);
+        polled.decided(job, sent.of(job));
       } else {
-        settlements.check(job, sent, checked -> polled.decided(job, checked));
+        settlements.check(job, sent.of(job), checked -> polled.decided(job, checked));
       }
     }
   }
@@ -66,7 +66,7 @@ final class PolledJobs {
     if (freshness != null && !handedOver) {
       ready.add(job);
       freshSinceMillis = Math.min(freshSinceMillis, freshness.sinceMillis());
-      freshUntilMillis = Math.min(freshUntilMillis, freshness.untilMillis());
+      freshUntilMillis = Math.min(freshUntilMillis, freshness.lastMillis());
       patience.ringWithin(Math.min(STRAGGLER_MILLIS, (freshUntilMillis - scheduler.now()) / 2));
     } else {
       settlements.release(List.of(job));

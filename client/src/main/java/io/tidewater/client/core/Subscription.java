@@ -243,7 +243,7 @@ public final class Subscription implements Part {
           if (mayStart && !stopping) {
             start(lease);
           } else {
-            finish(lease, Outcome.Action.RELEASE, "", Outcome.BY_POLICY);
+            finish(lease, Outcome.givingBack(lease.delivery().lease()));
           }
         });
   }
@@ -333,7 +333,7 @@ public final class Subscription implements Part {
     public void delivered(WorkerReply.Deliveries deliveries, Freshness freshness) {
       long now = scheduler.now();
       for (Delivery job : deliveries.jobs()) {
-        Lease lease = new Lease(job, freshness, now, deliveries.slackMillis());
+        Lease lease = new Lease(job, freshness.of(job), now, deliveries.slackMillis());
         if (stopping) {
           release(lease);
         } else {

@@ -315,6 +315,38 @@ final class SubscriptionTest implements Subscription.Listener {
     assertThat(toldOfOtherSources()).isEqualTo(ended ? List.of() : List.of(first, standby));
   }
 
+  @Test
+  void soAreTheyIfTheJobsAreOfTwoWorkersOfOneClient() {
+    subscribe();
+    deliver(first, 1);
+    subscribe();
+    deliver(standby, 1);
+    cluster.run(1);
+
+    assertThat(toldOfOtherSources()).contains(first, standby);
+  }
+
+  @Test
+  void aJobThatExpiresOnItsWayDoesNotStartUnchecked() {
+    subscribe();
+    Arrival<Subscribe> feed = feeds.get(first);
+    Delivery plain = FakeCluster.delivery(first, 1);
+    var job =
+        new Delivery(
+            plain.lease(), plain.job(), plain.leaseMillis(), plain.maxRunMillis(), null, true, 50L);
+    var sent =
+        new WorkerReply.Deliveries(feed.message().subscription(), List.of(job), 0, cluster.stamp());
+    cluster.run(600);
+
+    feed.answer(sent);
+    cluster.run(1);
+
+    assertThat(started).isEmpty();
+    assertThat(cluster.expect(Report.class, 1).message().outcomes())
+        .extracting(Outcome::precedesStart)
+        .containsExactly(true);
+  }
+
   @ParameterizedTest(name = "with a job that has arrived: {0}")
   @CsvSource({"false", "true"})
   void aReplacedDispatcherIsToldOfOtherSourcesBeforeItsWorkerLeaves(boolean arrived) {
@@ -364,7 +396,8 @@ final class SubscriptionTest implements Subscription.Listener {
   private void deliverSuspect(int dispatcher) {
     Delivery job = FakeCluster.delivery(dispatcher, ++delivered);
     var suspect =
-        new Delivery(job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L, null);
+        new Delivery(
+            job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L, null, null);
     Arrival<Subscribe> feed = feeds.get(dispatcher);
     feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), List.of(suspect)));
     cluster.run(1);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     so long
  * @param expires set if the job would expire unless the cluster knows that it has started, which
  *     its worker then says by renewing the lease at once
+ * @param startWithinMillis how long after it was sent it expires, if it does
  */
 public record Delivery(
     LeaseToken lease,
@@ -17,12 +18,14 @@ public record Delivery(
     long leaseMillis,
     long maxRunMillis,
     @Extension(value = 213, advisory = true) @Nullable Long turnMillis,
-    @Extension(value = 278, advisory = true) @Nullable Boolean expires) {
+    @Extension(value = 278, advisory = true) @Nullable Boolean expires,
+    @Extension(value = 1730, advisory = true) @Nullable Long startWithinMillis) {
   public Delivery(LeaseToken lease, Job job, long leaseMillis, long maxRunMillis) {
-    this(lease, job, leaseMillis, maxRunMillis, null, null);
+    this(lease, job, leaseMillis, maxRunMillis, null, null, null);
   }
 
   public Delivery with(LeaseToken otherLease, Job otherJob) {
-    return new Delivery(otherLease, otherJob, leaseMillis, maxRunMillis, turnMillis, expires);
+    return new Delivery(
+        otherLease, otherJob, leaseMillis, maxRunMillis, turnMillis, expires, startWithinMillis);
   }
 }

@@ -7,7 +7,6 @@ import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -44,9 +43,6 @@ class BrokenWorkerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "broken-worker-passes-for-overload",
-      withExceptions = AssertionError.class)
   void norDoesOneOfTwo() {
     checkHealthyOnes(1, 1, 200, 100, false, true, 1);
   }

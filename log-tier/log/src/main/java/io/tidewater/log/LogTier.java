@@ -250,6 +250,9 @@ public final class LogTier implements Component {
 
   public void topologyChanged(Topology topology) {
     policies = new Policies(topology);
+    replicas
+        .values()
+        .forEach(replica -> replica.openLeader().ifPresent(ShardLeader::topologyChanged));
     salvage.beforeOpening();
   }
 

@@ -83,6 +83,9 @@ final class LogNode implements Program {
 
   private static final class IdleRelay implements ShardLeader.Listener {
     @Override
+    public void foundLeased(JobRef job) {}
+
+    @Override
     public void added(JobRef job) {}
 
     @Override

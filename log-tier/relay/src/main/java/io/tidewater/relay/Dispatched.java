@@ -14,8 +14,10 @@ final class Dispatched {
   private @Nullable JobRef found;
   private TenantWalk.@Nullable Mark mark;
   private boolean loading;
+  private @Nullable Picks loadingFor;
   private boolean completing;
   private boolean recalled;
+  private boolean fromEarlierRound;
 
   Dispatched(Session session, QueueLanes queue, TypeName lane, @Nullable JobRef job) {
     this.session = session;
@@ -67,9 +69,19 @@ final class Dispatched {
 
   void setLoading(boolean isLoading) {
     loading = isLoading;
+    loadingFor = null;
   }
 
-  /** A pull has chosen it, and will send it only if it is unchanged when it has been read. */
+  void loadFor(Picks pull) {
+    loading = true;
+    loadingFor = pull;
+  }
+
+  @Nullable Picks loadingFor() {
+    return loadingFor;
+  }
+
+  /** A pull has chosen it, and will send it only if it then has its newest payload. */
   boolean isLoading() {
     return loading;
   }
@@ -81,6 +93,15 @@ final class Dispatched {
 
   boolean isCompleting() {
     return completing;
+  }
+
+  /** Its dispatcher had it before this round, and so may repeat a report on it. */
+  void markFromEarlierRound() {
+    fromEarlierRound = true;
+  }
+
+  boolean isFromEarlierRound() {
+    return fromEarlierRound;
   }
 
   /** Returns false if it was recalled before. Then it is a lease, which is left to run. */

@@ -61,14 +61,18 @@ final class InFlight {
     long sequence = held.sequence();
 
     if (contains(sequence) || !store.contains(sequence)) {
-      return heldBy(session, sequence) != null;
+      Dispatched known = heldBy(session, sequence);
+      if (known != null) {
+        known.markFromEarlierRound();
+      }
+      return known != null;
     }
     JobRef resident = store.resident(sequence);
     lanes.remove(resident);
     TypeName name = held.name();
     var out = new Dispatched(session, lanes.queue(name.queue()), name, resident);
 
-    add(sequence, out);
+    add(sequence, out).markFromEarlierRound();
     return true;
   }
 

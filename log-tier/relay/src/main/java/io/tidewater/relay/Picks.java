@@ -1,9 +1,13 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.life.JobState;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.protocol.Job;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,8 @@ final class Picks {
   private final QueueLanes queue;
   private final @Nullable Session session;
   private final List<JobRef> jobs = new ArrayList<>();
+  private final Map<Long, Job> edits = new HashMap<>();
+  private long editBytesLeft;
   private long bytesLeft;
   private int nextBytes;
   private boolean outOfRoom;
@@ -32,6 +38,7 @@ final class Picks {
     leader = relay.leader();
     inFlight = relay.inFlight();
     bytesLeft = bytesMax;
+    editBytesLeft = bytesMax;
   }
 
   List<JobRef> jobs() {
@@ -45,6 +52,24 @@ final class Picks {
 
   boolean isOutOfRoom() {
     return outOfRoom;
+  }
+
+  /** Keeps the payload that a chosen job is being given, as edits may come faster than reads. */
+  void edited(JobRef job) {
+    Job older = edits.remove(job.sequence());
+    editBytesLeft += older == null ? 0 : older.weightBytes();
+    Job payload = leader.applying(job.newestSequence());
+    if (payload != null && payload.weightBytes() <= editBytesLeft) {
+      editBytesLeft -= payload.weightBytes();
+      edits.put(job.sequence(), payload);
+    }
+  }
+
+  /** Null unless it was given its newest payload since it was chosen, and may start. */
+  @Nullable Job editOf(JobRef job, long nowMillis) {
+    return job.state() instanceof JobState.Waiting && job.isDue(nowMillis)
+        ? edits.get(job.sequence())
+        : null;
   }
 
   /** Chooses a due job, unless there are {@code jobsMax} already. */
@@ -62,7 +87,7 @@ final class Picks {
     }
     bytesLeft -= bytes;
     jobs.add(job);
-    inFlight.add(Objects.requireNonNull(session), queue, job).setLoading(true);
+    inFlight.add(Objects.requireNonNull(session), queue, job).loadFor(this);
     return Result.CHOSEN;
   }
 
@@ -81,9 +106,7 @@ final class Picks {
     return null;
   }
 
-  /**
-   * Near {@link io.tidewater.protocol.Job#weightBytes}, which is known only once the job is read.
-   */
+  /** Near {@link Job#weightBytes}, which is known only once the job is read. */
   static int estimatedWeight(JobRef job) {
     return job.length()
         + (job.tenantIfAny() == null ? 256 : 448)

@@ -487,12 +487,19 @@ final class Puller {
     List<Relayed> jobs = new ArrayList<>(chosen.size());
     long bytesLeft = pull.bytesMax();
     for (JobRef ref : chosen) {
-      Job job = loaded.get(ref.newestSequence());
-      Dispatched out = ifUnchanged(to, ref);
-      if (job != null && job.weightBytes() <= bytesLeft && out != null) {
+      Dispatched out = inFlight.heldBy(to, ref.sequence());
+      JobRef latest = out == null ? ref : Objects.requireNonNullElse(out.job(), ref);
+      Job job =
+          isSame(latest, ref)
+              ? loaded.get(ref.newestSequence())
+              : picks.editOf(latest, clock.wallMillis());
+      if (job != null
+          && job.weightBytes() <= bytesLeft
+          && out != null
+          && picks.equals(out.loadingFor())) {
         out.setLoading(false);
         bytesLeft -= job.weightBytes();
-        jobs.add(relayed(ref, job));
+        jobs.add(relayed(latest, job));
       } else {
         nextBytes = job != null && jobs.isEmpty() && nextBytes == 0 ? job.weightBytes() : nextBytes;
         inFlight.takeBack(to, ref.sequence());
@@ -502,9 +509,8 @@ final class Puller {
   }
 
   @SuppressWarnings("ReferenceEquality") // A changed job has a new JobRef.
-  private @Nullable Dispatched ifUnchanged(Session to, JobRef job) {
-    Dispatched out = inFlight.heldBy(to, job.sequence());
-    return out != null && out.job() == job ? out : null;
+  private static boolean isSame(JobRef one, JobRef other) {
+    return one == other;
   }
 
   /** The answer also settles whether the dispatcher knows of waiting jobs. */

@@ -139,6 +139,10 @@ final class Relay implements ShardLeader.Listener {
       boolean replaced =
           after.version() != null && (sent == null || !after.version().equals(sent.version()));
       out.changedTo(after);
+      Picks pull = out.loadingFor();
+      if (replaced && pull != null) {
+        pull.edited(after);
+      }
       if (replaced || !after.isInLane()) {
         inFlight.withdraw(out.session(), after);
       }
@@ -196,6 +200,11 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public boolean isDispatched(long sequence) {
     return inFlight.contains(sequence);
+  }
+
+  @Override
+  public void foundLeased(JobRef job) {
+    leftLeases.note(job);
   }
 
   @Override

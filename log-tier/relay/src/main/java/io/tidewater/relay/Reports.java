@@ -55,7 +55,13 @@ final class Reports {
         }
       }
 
-      var source = Reporter.dispatcher(holds, report);
+      // A lease that has ended would pass for one that was never recorded.
+      boolean mayHaveEnded =
+          out != null
+              && out.isFromEarlierRound()
+              && !completes
+              && leader.settlement().mayHaveForgottenEndOf(report.outcome().lease());
+      var source = Reporter.dispatcher(mayHaveEnded ? _ -> false : holds, report);
       Executor wait = doubled ? sessions::afterDrops : Runnable::run;
       leader
           .settlement()

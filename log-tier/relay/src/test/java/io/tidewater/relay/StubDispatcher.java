@@ -1,6 +1,7 @@
 package io.tidewater.relay;
 
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -39,6 +41,7 @@ final class StubDispatcher implements Program {
   final Set<TypeName> waiting = new LinkedHashSet<>();
   final Set<TypeName> listed = new LinkedHashSet<>();
   final List<String> jobIds = new ArrayList<>();
+  final List<JobKey> keys = new ArrayList<>();
   long creditBytes;
   boolean toldToRelist;
 
@@ -59,6 +62,33 @@ final class StubDispatcher implements Program {
   void pull(List<TypeName> names) {
     List<Pull> pulls = names.stream().map(name -> new Pull(name, 100, 1 << 20, false)).toList();
     rounds.values().forEach(round -> demand(round, 0, pulls, List.of()));
+  }
+
+  void report(int shard, List<RelayMessage.Report> reports) {
+    Round round = Objects.requireNonNull(rounds.get(shard));
+    platform
+        .network()
+        .send(
+            RelayRig.LOG_NODE,
+            new Demand(
+                shard,
+                round.number,
+                ++round.demands,
+                0,
+                List.of(),
+                new long[0],
+                reports,
+                List.of(),
+                List.of()));
+  }
+
+  void reopen() {
+    rounds
+        .values()
+        .forEach(round ->
+            platform
+                .network()
+                .send(RelayRig.LOG_NODE, new RelayMessage.Reopen(round.shard, round.number)));
   }
 
   void grant(long bytes) {
@@ -136,6 +166,7 @@ final class StubDispatcher implements Program {
 
   private void hold(Round round, Relayed job) {
     jobIds.add(job.job().id());
+    keys.add(job.key());
     heldOf(round)
         .add(new Held(job.key().sequence(), new TypeName(job.job().queue(), job.job().type())));
   }

@@ -29,6 +29,12 @@ public sealed interface LimitMessage extends Message {
   /** Nor for longer than this after it made its request, as the answer may be a late repeat. */
   long STARTS_LAST_MILLIS_MAX = 1_000;
 
+  /**
+   * Once their requests are {@link #STARTS_LAST_MILLIS} old, dispatchers use only this long's
+   * starts between them, and one each. The next issuer leaves room for those.
+   */
+  long LATE_STARTS_MILLIS = 25;
+
   /** A horizon that is further ahead than this is reviewed, as its lease may have ended. */
   long FAR_MILLIS = 45_000;
 

@@ -117,6 +117,7 @@ public final class Intake {
     if (feed.recall() && !session.recalled()) {
       recall(session);
       leases.recordYoung(session, now);
+      leases.mayBeFedElsewhere(now);
     }
     return true;
   }

@@ -268,6 +268,9 @@ public final class Sessions {
   }
 
   private void checkSilence(Session session, long now) {
+    if (!session.closed() && now - session.heardAt() >= SILENCE) {
+      leases.mayBeFedElsewhere(now);
+    }
     if (session.inRound() && now - session.heardAt() >= SILENCE) {
       endRound(session, now);
     }

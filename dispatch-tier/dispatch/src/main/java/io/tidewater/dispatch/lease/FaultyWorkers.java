@@ -40,13 +40,15 @@ final class FaultyWorkers {
 
   /**
    * An overload's timeouts fall on workers as its jobs do. So a worker that has most of the
-   * failures and under half of the jobs tells nothing of their downstream.
+   * failures and under half of the jobs, or all of them and under two thirds, tells nothing of
+   * their downstream.
    */
   void failed(Lease lease, long now) {
     Taker taker = lease.sentTo();
     taker.countFailure();
+    int othersJobs = lease.claim().pool().controller().runsLike(lease.run()) - taker.busy();
     if (lease.hasTakerFailedMost()
-        && 2 * taker.busy() < lease.claim().pool().controller().runsLike(lease.run())) {
+        && othersJobs > (lease.haveOthersFailed() ? taker.busy() : taker.busy() / 2)) {
       lease.run().ignoreAsLoad();
     }
     ran(lease, false, now);

@@ -74,6 +74,10 @@ public final class Leases {
   private final Histogram waits = new Histogram();
   private final Histogram runs = new Histogram();
   private @Nullable Integer cluster;
+
+  /** Whether every shard leaves it to dispatchers to let a slow rate's job start. */
+  private boolean allowsSlowStartsAlone;
+
   private long lastLeaseId;
   private long lastReportId;
 
@@ -99,6 +103,7 @@ public final class Leases {
 
   public void mapChanged(ClusterMap map) {
     cluster = LeaseToken.clusterOf(map);
+    allowsSlowStartsAlone = map.hasFormat(6);
   }
 
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
@@ -130,6 +135,12 @@ public final class Leases {
             millis,
             now);
     lease.presumeBegun(!job.isRetry() && job.expiresAtMillis() == BufferedJob.NEVER);
+    if (job.expiresAtMillis() != BufferedJob.NEVER) {
+      lease.startBy(
+          now
+              + Math.clamp(job.expiresAtMillis() - clock.wallMillis(), 0, Integer.MAX_VALUE)
+                  * Nanos.MILLI);
+    }
     if (startClaim != null) {
       lease.awaitStart(startClaim);
       startClaim.onDecision((granted, at) -> startDecided(lease, granted, at));
@@ -168,7 +179,7 @@ public final class Leases {
     if (!granted) {
       release(lease, now);
     } else if (extension != null) {
-      lease.session().report(extension);
+      sendRecord(extension);
     }
   }
 
@@ -186,6 +197,11 @@ public final class Leases {
         && (lease.recorded() || lease.extension() != null)) {
       record(lease);
     }
+  }
+
+  /** A shard may have turned to another dispatcher. A worker's notice of that can be lost. */
+  public void mayBeFedElsewhere(long now) {
+    losses.mayBeFedElsewhere(now);
   }
 
   public boolean wasOnlyLate(BufferedJob job, long now) {
@@ -292,6 +308,15 @@ public final class Leases {
       answer.set(index, Status.UNKNOWN);
       return;
     }
+    if (outcome.action() == Action.EXTEND
+        && outcome.precedesStart() != null
+        && lease != null
+        && lease.isTooLateToStart(now)) {
+      release(lease, now);
+      // Only the shard can call it stale, once it has the release.
+      answer.set(index, Status.UNKNOWN);
+      return;
+    }
     PendingReport renewal = lease == null ? null : lease.unsettledRenewal();
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
     if (renewal != null && report != null && outcome.action() == Action.RELEASE) {
@@ -377,6 +402,12 @@ public final class Leases {
     Epoch epoch = lease.token().slotEpoch();
     // An earlier leader may have recorded a report that its successor calls stale.
     Status refused = report.timesSent() > 1 ? Status.UNKNOWN : Status.ELSEWHERE;
+    if (!ends
+        && lease.running()
+        && verdict.status() == Status.OK
+        && (report.isAwaited() || mayShardStart(lease))) {
+      lease.setMayHaveStarted(true);
+    }
     close(report, verdict.status() == Status.OK ? Status.OK : refused);
     if (ends) {
       if (verdict.status() == Status.OK) {
@@ -386,7 +417,7 @@ public final class Leases {
       lease.taker().confirmed();
     } else if (verdict.status() == Status.OK) {
       lease.markRecorded();
-      lease.endStartClaim(true, now);
+      lease.useStartClaim(now);
       if (lease.running() && lease.taker().pool().key().polled()) {
         recordedLike(lease).add(lease);
       }
@@ -397,14 +428,21 @@ public final class Leases {
         lease.uncount();
         lease.type().throttle().lost(epoch);
       }
-      lease.endStartClaim(refused == Status.UNKNOWN, now);
+      if (!report.mayRepeat()) {
+        lease.setMayHaveStarted(false);
+      }
       release(lease, now);
     }
+  }
+
+  private boolean mayShardStart(Lease lease) {
+    return !(allowsSlowStartsAlone && lease.hasSlowStart());
   }
 
   /** The shard has taken the job back, or is no longer listening. */
   public void drop(Lease lease, long now) {
     if (lease.running() && lease.wasSentToShard()) {
+      lease.setMayHaveStarted(true);
       judge(lease, Action.COMPLETE, now);
       vacate(lease, true, now);
     }
@@ -445,6 +483,7 @@ public final class Leases {
       boolean repeat = lease.extension() != null;
       if (outcome.precedesStart() == null) {
         lease.markRenewed();
+        lease.setMayHaveStarted(!lease.awaitsStart());
       }
       PendingReport report = extend(lease, endOf(lease, outcome, now));
       return repeat ? payForRepeat(report) : report;
@@ -461,8 +500,9 @@ public final class Leases {
     }
     if (outcome.action() != Action.RELEASE) {
       runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
-      lease.endStartClaim(true, now);
+      lease.setMayHaveStarted(true);
     } else if (outcome.precedesStart() != null) {
+      lease.setMayHaveStarted(false);
       lease.presumeBegun(false);
     }
     judge(lease, outcome.action(), now);
@@ -537,7 +577,7 @@ public final class Leases {
   private PendingReport record(Lease lease) {
     var report = new PendingReport(++lastReportId, lease, Outcome.of(lease.token(), Action.EXTEND));
     if (!lease.awaitsStart()) {
-      lease.session().report(report);
+      sendRecord(report);
     }
     PendingReport earlier = lease.extension();
     if (earlier != null) {
@@ -546,6 +586,14 @@ public final class Leases {
     }
     lease.awaitExtension(report);
     return report;
+  }
+
+  private void sendRecord(PendingReport extension) {
+    Lease lease = extension.lease();
+    if (lease.running() && mayShardStart(lease)) {
+      lease.setMayHaveStarted(true);
+    }
+    lease.session().report(extension);
   }
 
   private PendingReport report(Lease lease, Outcome outcome) {
@@ -606,7 +654,7 @@ public final class Leases {
       recordedLike(lease).remove(lease);
     }
     lease.stop();
-    lease.endStartClaim(!lease.awaitsStart() && lease.extension() != null, now);
+    lease.settleStartClaim(now);
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);

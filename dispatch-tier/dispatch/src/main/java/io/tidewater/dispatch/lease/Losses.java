@@ -14,6 +14,8 @@ final class Losses {
   private final Map<Lease, Long> lostAt = new LinkedHashMap<>();
   private final Inquests inquests;
 
+  private long fedElsewhereAt = Nanos.NEVER;
+
   Losses(Inquests inquests) {
     this.inquests = inquests;
   }
@@ -28,6 +30,10 @@ final class Losses {
     if (!isOwnForSure(lease, now)) {
       lease.taker().company().noteLoss(lease, now);
     }
+  }
+
+  void mayBeFedElsewhere(long now) {
+    fedElsewhereAt = now;
   }
 
   void forget(Lease lease) {
@@ -54,7 +60,7 @@ final class Losses {
     inquests.tick(report, now);
   }
 
-  private static Loss lossOf(Lease lease, long lostAt, long now) {
+  private Loss lossOf(Lease lease, long lostAt, long now) {
     if (isOwnForSure(lease, lostAt)) {
       return Loss.OWN;
     }
@@ -63,7 +69,10 @@ final class Losses {
     boolean hadUnseenCompany =
         taker.pool().key().polled()
             ? taker.hasOtherSources()
-            : !workerLives(lease, lostAt) && (taker.hasOtherSources() || !lease.isSuspect());
+            : !workerLives(lease, lostAt)
+                && (taker.hasOtherSources()
+                    || !lease.isSuspect()
+                    || fedElsewhereAt >= lease.startedAt());
     return hadUnseenCompany
         ? Loss.SHARED
         : taker.company().judge(new Company.Lost(lease, lostAt), now);

@@ -39,6 +39,7 @@ public final class Outbox {
   }
 
   public void add(Lease lease, BufferedJob job, long now) {
+    boolean expires = lease.startsBy() != Long.MAX_VALUE;
     Taker taker = lease.taker();
     Worker worker = taker.worker();
     if (taker.outbox() == null) {
@@ -51,7 +52,8 @@ public final class Outbox {
             lease.lengthMillis(),
             job.type().policy().maxRunMillis(),
             Suspects.turnMillisOf(lease, job, now),
-            job.expiresAtMillis() == BufferedJob.NEVER ? null : true);
+            expires ? true : null,
+            expires ? (lease.startsBy() - now) / Nanos.MILLI : null);
     int bytes = job.weightBytes() - Lease.BYTES;
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
     boolean limited = job.type().throttle().isLimited() || delivery.job().sequence() != null;

@@ -28,6 +28,7 @@ final class Gate {
   private static final long STARTS_LAST_MAX =
       MILLISECONDS.toNanos(LimitMessage.STARTS_LAST_MILLIS_MAX);
 
+  private static final long LATE_STARTS = MILLISECONDS.toNanos(LimitMessage.LATE_STARTS_MILLIS);
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Limit.Name name;
@@ -57,6 +58,10 @@ final class Gate {
   /** Starts of jobs that are leased, and wait for that to be recorded. */
   private int pendingStarts;
 
+  /** From then on the issuer may have been replaced, and only so many starts may be used. */
+  private long lateFrom = NEVER;
+
+  private int lateStarts;
   private long startsLapseAt = NEVER;
   private long lastStartAt = NEVER;
   private long usedAt = NEVER;
@@ -66,6 +71,11 @@ final class Gate {
 
   private long lastUsedClaim;
   private long nextClaim;
+
+  /** The last that was used, and the number of the one before it. */
+  private @Nullable StartClaim usedClaim;
+
+  private long earlierUsedClaim;
   private @Nullable StartClaim claim;
 
   /** The claim that was open when the last request was made. */
@@ -180,6 +190,7 @@ final class Gate {
       return;
     }
     lastStartAt = Math.max(lastStartAt + interval, now - CATCH_UP);
+    lateStarts -= now < lateFrom ? 0 : 1;
     if (olderStarts > 0) {
       olderStarts--;
     } else if (newerStarts > 0) {
@@ -208,9 +219,15 @@ final class Gate {
   void closeClaim(StartClaim closed, boolean used, long now) {
     if (closed != claim) {
       pendingStarts--;
+      if (!used && !isSlow) {
+        olderStarts++;
+        lastStartAt -= interval;
+      }
       return;
     }
     if (used) {
+      usedClaim = closed;
+      earlierUsedClaim = lastUsedClaim;
       lastUsedClaim = nextClaim;
       lastStartAt = now;
     }
@@ -220,6 +237,18 @@ final class Gate {
     olderStarts = 0;
     newerStarts = 0;
     permits.askSoon();
+  }
+
+  /** Its job has not started after all. The start before it was a whole interval earlier. */
+  void takeBack(StartClaim unused, long now) {
+    if (unused == usedClaim) {
+      usedClaim = null;
+      lastUsedClaim = earlierUsedClaim;
+      lastStartAt = NEVER;
+      usedAt = now;
+      permits.use(this);
+      permits.askSoon();
+    }
   }
 
   void refuseOverdueClaim(long now) {
@@ -257,6 +286,8 @@ final class Gate {
   /** Returns true if that frees slots, which another dispatcher may be waiting for. */
   boolean grant(Permit permit, long askedAt, long now) {
     startsLapseAt = Math.min(now + STARTS_LAST, askedAt + STARTS_LAST_MAX);
+    lateFrom = askedAt + STARTS_LAST;
+    lateStarts = limitsRate() ? 1 + (int) (LATE_STARTS / interval / permits.dispatchers()) : 0;
     int held = Math.max(running, runningMax);
     runningMax = permit.runningMax();
     usualGrant = Math.max(permit.starts(), usualGrant * 3 / 4);
@@ -312,6 +343,7 @@ final class Gate {
     if (interval == 0) {
       return Integer.MAX_VALUE;
     }
-    return now < startsLapseAt ? olderStarts + newerStarts : 0;
+    int starts = now < startsLapseAt ? olderStarts + newerStarts : 0;
+    return now < lateFrom ? starts : Math.min(starts, lateStarts);
   }
 }

@@ -49,6 +49,7 @@ final class QueuePermits {
   private long askedAt;
   private long pause = ASK_EVERY;
   private int issuer;
+  private int dispatchers = 1;
   private boolean hasNews;
   private boolean lostTrack;
 
@@ -80,6 +81,10 @@ final class QueuePermits {
 
   Gate gate(Limit.Name name) {
     return gates.computeIfAbsent(name, _ -> new Gate(this, name));
+  }
+
+  int dispatchers() {
+    return dispatchers;
   }
 
   long nextTurn() {
@@ -148,6 +153,7 @@ final class QueuePermits {
     if (now - askedAt < wait) {
       return;
     }
+    dispatchers = Math.max(1, topology.widthOf(queue));
     boolean repeats = request != null;
     Request open = request != null ? request : nextRequest(now);
     request = open;

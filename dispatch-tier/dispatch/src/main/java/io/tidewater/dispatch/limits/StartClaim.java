@@ -49,6 +49,16 @@ public final class StartClaim {
     }
   }
 
+  public boolean isSlow() {
+    return gates.stream().anyMatch(Gate::isSlow);
+  }
+
+  /** Its job is known not to have started, even if the claim has ended as used. */
+  public void giveBack(long now) {
+    end(false, now);
+    gates.forEach(gate -> gate.takeBack(this, now));
+  }
+
   boolean isOverdue(long now) {
     return now - madeAt > LASTS;
   }

@@ -25,8 +25,13 @@ public final class Lease extends HeldJob {
   private final long lengthMillis;
   private final int sharedLosses;
   private final int failureLeadAtStart;
+  private final int othersFailuresAtStart;
   private Taker taker;
   private long deadline;
+
+  /** When its job expires, unless it has begun. */
+  private long startsBy = Long.MAX_VALUE;
+
   private boolean running = true;
 
   /** Whether it still counts against its type's limits. */
@@ -43,6 +48,9 @@ public final class Lease extends HeldJob {
 
   /** Its job went out with no expiry, so its worker will send no renewal to show that it began. */
   private boolean presumedBegun;
+
+  /** Its worker may have been told that the lease is on record, and has not given the job back. */
+  private boolean mayHaveStarted;
 
   /** Whether its job's last loss turned out to be no crash. */
   private boolean wasOnlyLate;
@@ -74,6 +82,7 @@ public final class Lease extends HeldJob {
     this.taker = taker;
     sentTo = taker;
     failureLeadAtStart = taker.failureLead();
+    othersFailuresAtStart = taker.othersFailures();
     this.lengthMillis = lengthMillis;
     sharedLosses = job.relayed().sharedLosses();
     this.startedAt = now;
@@ -98,6 +107,10 @@ public final class Lease extends HeldJob {
    */
   public boolean hasTakerFailedMost() {
     return sentTo.failureLead() - failureLeadAtStart > 1;
+  }
+
+  public boolean haveOthersFailed() {
+    return sentTo.othersFailures() != othersFailuresAtStart;
   }
 
   public long startedAt() {
@@ -207,9 +220,38 @@ public final class Lease extends HeldJob {
     return startClaim != null && !startClaim.isGranted();
   }
 
-  public void endStartClaim(boolean used, long now) {
+  public void useStartClaim(long now) {
     if (startClaim != null) {
-      startClaim.end(used, now);
+      startClaim.end(true, now);
+    }
+  }
+
+  public void startBy(long time) {
+    startsBy = time;
+  }
+
+  public long startsBy() {
+    return startsBy;
+  }
+
+  public boolean isTooLateToStart(long now) {
+    return running && !renewed && now >= startsBy;
+  }
+
+  public boolean hasSlowStart() {
+    return startClaim != null && startClaim.isSlow();
+  }
+
+  public void setMayHaveStarted(boolean may) {
+    mayHaveStarted = may;
+  }
+
+  /** For a lease that can no longer start. */
+  public void settleStartClaim(long now) {
+    if (startClaim != null && !mayHaveStarted) {
+      startClaim.giveBack(now);
+    } else {
+      useStartClaim(now);
     }
   }
 

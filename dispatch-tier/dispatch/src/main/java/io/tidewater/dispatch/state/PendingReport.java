@@ -26,6 +26,7 @@ public final class PendingReport {
   private @Nullable LastRun run;
   private int timesSent;
   private long firstSentAt;
+  private boolean standsInForSent;
   private @Nullable Waiter waiters;
 
   public PendingReport(long id, Lease lease, Outcome outcome) {
@@ -52,6 +53,11 @@ public final class PendingReport {
 
   public int timesSent() {
     return timesSent;
+  }
+
+  /** Whether a copy other than the one that is answered may have taken effect. */
+  public boolean mayRepeat() {
+    return timesSent > 1 || standsInForSent;
   }
 
   /** Whether its shard may have taken it, and have forgotten that by the time it came again. */
@@ -84,6 +90,10 @@ public final class PendingReport {
     waiters = new Waiter(answer, index, waiters);
   }
 
+  public boolean isAwaited() {
+    return waiters != null;
+  }
+
   public void hold(int moreBytes) {
     extraBytes += moreBytes;
   }
@@ -99,6 +109,7 @@ public final class PendingReport {
   /** Takes over its waiters and its memory. */
   public void standInFor(PendingReport earlier) {
     extraBytes = earlier.extraBytes;
+    standsInForSent = earlier.standsInForSent || earlier.timesSent > 0;
     answerFor(earlier);
   }
 

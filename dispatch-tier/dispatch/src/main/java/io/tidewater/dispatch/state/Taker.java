@@ -281,7 +281,11 @@ public final class Taker {
    * Its failures, less those of the rest of its pool. It may wrap, so only a change in it tells.
    */
   int failureLead() {
-    return failures - (pool.failures() - failures);
+    return failures - othersFailures();
+  }
+
+  int othersFailures() {
+    return pool.failures() - failures;
   }
 
   public void end() {

@@ -133,7 +133,7 @@ public final class Expiry {
     if (!started) {
       started = true;
       walks.add(new Walk(Sequences.Kind.EXPIRING, _ -> true, 0, store.nextSequence()));
-      // The relay tells of only as many spilled leases as it has room for.
+      // The relay reads only the first spilled leases.
       walks.add(new Walk(Sequences.Kind.MAYBE_LEASED, _ -> true, 0, store.durable().coldBelow()));
     }
     Policies inForce = policies.get();
@@ -190,6 +190,9 @@ public final class Expiry {
     // The relay reports a lease that it knows of when that leaves its dispatcher.
     boolean isLeftLease = job.isLeased() && relay.get().dispatched(job.sequence()) == null;
     long deadline = isLeftLease ? job.leaseOverAtMillis() : deadlines.of(job);
+    if (isLeftLease && deadline > clock.wallMillis()) {
+      relay.get().foundLeased(job);
+    }
     if (deadline > clock.wallMillis() || !tryExpire(job)) {
       deadlines.note(job.sequence(), Math.max(deadline, revisitAtMillis));
     }

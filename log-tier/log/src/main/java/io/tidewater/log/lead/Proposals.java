@@ -645,7 +645,7 @@ public final class Proposals {
   /** A job of the entry that is being applied, which spares the relay a read. */
   @Nullable Job applying(long sequence) {
     Proposal proposal = inFlight.element();
-    return proposal.jobs.isEmpty()
+    return proposal.jobs.isEmpty() || sequence < proposal.firstSequence
         ? null
         : proposal.jobs.get((int) (sequence - proposal.firstSequence));
   }

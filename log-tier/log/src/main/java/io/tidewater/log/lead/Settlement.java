@@ -20,6 +20,8 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.SlowStart;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,6 +123,10 @@ public final class Settlement {
     return true;
   }
 
+  public boolean mayHaveForgottenEndOf(LeaseToken lease) {
+    return endings.mayHaveForgotten(lease);
+  }
+
   void flush() {
     takeWaiting();
     loads.flush();
@@ -209,6 +215,10 @@ public final class Settlement {
       return;
     }
     Decision decision = transitions.decide(job, event);
+    if (decision.accepted() && asksForSlowStart(next, job)) {
+      answer(next, Outcome.Status.UNKNOWN);
+      return;
+    }
     if (needsRecord(job, decision)) {
       loads.add(new Completion(next, job));
       return;
@@ -221,6 +231,20 @@ public final class Settlement {
       case REFUSE -> reply(next, false);
       case WAIT -> {}
     }
+  }
+
+  /** A dispatcher takes such a start for unused, unless it has itself let the job start. */
+  private boolean asksForSlowStart(Pending next, JobRef job) {
+    return next.is(Action.EXTEND)
+        && next.outcome().precedesStart() != null
+        && next.lease().epoch() != null
+        && hasSlowRate(job.name().queue(), job.name().type());
+  }
+
+  private boolean hasSlowRate(String queue, String type) {
+    Topology topology = policies.get().topology();
+    return topology.limitsOf(queue, type).stream()
+        .anyMatch(limit -> SlowStart.isNeededFor(topology.limitOf(queue, limit)));
   }
 
   private OfRun eventOf(Pending next, JobRef job) {

@@ -54,6 +54,9 @@ public final class ShardLeader implements Issuer.Host {
 
     boolean isDispatched(long sequence);
 
+    /** A walk has come to a leased job, which may be on disk only. */
+    void foundLeased(JobRef job);
+
     /** Not yet while it is being read for its dispatcher. */
     default boolean hasBeenSent(long sequence) {
       return isDispatched(sequence);
@@ -409,6 +412,10 @@ public final class ShardLeader implements Issuer.Host {
 
   public void receive(int from, QuotaMessage message) {
     queueQuotas.receive(from, message);
+  }
+
+  public void topologyChanged() {
+    issuer.followMap();
   }
 
   public void applied(long index) {

@@ -111,7 +111,8 @@ final class LeaseRules {
   private Leased extended(Unfinished job, Extend extend) {
     Run run = extend.run();
     Past past = pastDuring(job, run);
-    if (extend.inCompany()) {
+    // A worker that renews here has lost its dispatcher, and takes jobs from the next.
+    if (extend.inCompany() || (!run.fromHolder() && run.begun())) {
       // Without its dispatcher, a suspect would be taken to have run alone.
       past = past.withLosses(Math.min(past.losses(), Relayed.LOSSES_OF_A_SUSPECT - 1));
     }
@@ -236,7 +237,7 @@ final class LeaseRules {
       return UNCHANGED;
     }
     // A lease with an epoch needs the extension in order to start, and is refused it.
-    return report instanceof Extend extend && run.lease().epoch() == null
+    return report instanceof Extend extend && run.lease().epoch() == null && !run.hasEnded()
         ? become(new Ending(leaseAfter(null, extend)))
         : GONE;
   }

@@ -43,6 +43,7 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.Outcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,7 @@ public final class Lifecycle {
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
       // A limited job starts only once its lease is on record, so it can still be kept from that.
-      case Extend extend when extend.run().lease().slotEpoch() != null && isOverdue(job) -> REFUSED;
+      case Extend extend when extend.run().lease().epoch() != null && isOverdue(job) -> REFUSED;
       case OfLease report -> leases.judge(job, report);
       case TimeUp _ when isOverdue(job) -> die(job, Cause.EXPIRED, "expired");
       case TimeUp _ -> job.placedAt(nowMillis).equals(job) ? REFUSED : become(job);
@@ -137,6 +138,8 @@ public final class Lifecycle {
     return switch (event) {
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
+      case Extend check when !check.run().fromHolder() && !check.run().begun() ->
+          checkStart(job, check);
       case OfLease report -> leases.judge(job, report);
       case TimeUp _ -> isOver(job.lease()) ? leases.lapse(job) : REFUSED;
       case Replace replace -> PayloadRules.replace(job, replace);
@@ -148,6 +151,14 @@ public final class Lifecycle {
       case Discard _ -> GONE;
       case RetryNow _, Redelay _, Delete _, Redrive _, Follow _, Block _, Unblock _ -> REFUSED;
     };
+  }
+
+  /** A worker asks whether it may still start the job. If that is overdue, the lease ends. */
+  private Decision checkStart(Leased job, Extend check) {
+    Decision release = leases.judge(job, new JobEvent.Release(check.run(), 0));
+    return release.change() instanceof Become(Waiting next) && isOverdue(next)
+        ? release.replying(false)
+        : leases.judge(job, check);
   }
 
   private Decision whenDead(Dead job, JobEvent event) {
@@ -248,14 +259,19 @@ public final class Lifecycle {
         : finish(job, move.run(), move.dispatched(), move.copy());
   }
 
-  /** If the run's lease had ended, another worker may have the job by now. */
+  /** Another worker may have the job by now. Of an unrecorded lease, only its dispatcher knows. */
   private Decision finish(Whole job, Run run, boolean dispatched, @Nullable Job successor) {
-    Ending otherRun =
-        (run.mayBeOpen(job) || run.is(job.lease())) ? null : endingOf(job, dispatched);
+    boolean isLatest = run.is(job.lease()) || (run.fromHolder() && run.mayBeOpen(job));
+    Ending otherRun = isLatest ? null : endingOf(job, dispatched);
     StandIn standIn = remembered(nowMillis + policy.rememberMillis(), After.COMPLETION);
     // A job that is moved carries on, so nothing says that it has finished.
     Epitaph epitaph = successor == null ? epitaphOf(job, run) : null;
-    return Decision.to(new Exit(otherRun, standIn, successor, epitaph)).counting(Count.COMPLETED);
+    Decision decision =
+        Decision.to(new Exit(otherRun, standIn, successor, epitaph)).counting(Count.COMPLETED);
+    // The dispatcher may answer with this very lease.
+    return otherRun == null
+        ? decision
+        : decision.endingLease(run.lease().leaseId(), Outcome.Action.COMPLETE);
   }
 
   /** A cancelled job never ran to its end, so nothing may remember its ID. */

@@ -34,9 +34,6 @@ final class Census {
   /** Several times what the nodes' clocks may differ by. */
   private static final long SKEW_MILLIS = 1_000;
 
-  /** Dispatchers that have limited jobs ask more often than this. */
-  private static final long UNWATCHED_MILLIS = 2 * LimitMessage.RESEND_MILLIS;
-
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** What is known of one shard. */
@@ -72,7 +69,7 @@ final class Census {
   private final Map<String, Boolean> limitedTypes;
 
   private long mapVersion;
-  private long checkedAtMillis;
+  private boolean outdated;
   private Stage stage = Stage.NEW;
   private long startedAtMillis;
   private boolean hasMost;
@@ -91,21 +88,22 @@ final class Census {
     this.host = host;
     this.platform = platform;
     mapVersion = host.topology().map().version();
-    checkedAtMillis = now();
     limitedTypes = limitedTypesNow();
   }
 
   /** Whether it may lack leases, as the types that are under a concurrency have changed. */
   boolean isOutdated() {
+    followMap();
+    return outdated;
+  }
+
+  /** In a map that it has missed, a limit may have been lifted. */
+  void followMap() {
     long version = host.topology().map().version();
-    // While nobody asked, a limit may have been lifted and set again.
-    boolean missedAMap = version > mapVersion + 1 && now() - checkedAtMillis > UNWATCHED_MILLIS;
-    if (missedAMap || (version != mapVersion && !limitedTypesNow().equals(limitedTypes))) {
-      return true;
+    if (version != mapVersion && !outdated) {
+      outdated = version > mapVersion + 1 || !limitedTypesNow().equals(limitedTypes);
+      mapVersion = version;
     }
-    mapVersion = version;
-    checkedAtMillis = now();
-    return false;
   }
 
   /** The queue's own policy stands for all types that have none. */

@@ -155,6 +155,10 @@ public final class Issuer {
     return host.owns(JobKey.hashOf(queue));
   }
 
+  public void followMap() {
+    accounts.values().forEach(QueueAccount::followMap);
+  }
+
   public void tick() {
     if (now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
       tidiedAtMillis = now();

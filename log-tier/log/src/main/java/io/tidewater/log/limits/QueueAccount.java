@@ -209,6 +209,10 @@ final class QueueAccount {
     return holder.answer;
   }
 
+  void followMap() {
+    census.followMap();
+  }
+
   boolean isOvertaken() {
     return !latestEpoch().equals(census.epoch);
   }
@@ -413,7 +417,9 @@ final class QueueAccount {
     if (fullUntilMillis == null) {
       // No issuer hands out starts past the horizons of most shards.
       boolean wasIssuing =
-          census.inherited().stream().anyMatch(any -> any.untilMillis() > wallMillis - 1_000);
+          census.inherited().stream()
+              .anyMatch(any ->
+                  any.untilMillis() + LimitMessage.STARTS_LAST_MILLIS_MAX > wallMillis - 1_000);
       long endMillis = lastIssuerEndMillis == null ? wallMillis : lastIssuerEndMillis;
       fullUntilMillis = wasIssuing ? endMillis + StartBucket.SAVINGS_MILLIS : 0;
       long freeAtMillis =
@@ -438,6 +444,11 @@ final class QueueAccount {
               : new StartBucket(
                   Math.clamp(rate * -waitMillis / 1_000, 0, 1), now + Math.max(0, waitMillis));
       buckets.put(want.limit(), bucket);
+    }
+    if (freeAtMillis != 0) {
+      bucket.succeed(
+          now + freeAtMillis - StartBucket.SAVINGS_MILLIS - wallMillis,
+          host.topology().widthOf(queue));
     }
     Rivals rivals = rivalsOf(holder, want, turns);
     return bucket.take(

@@ -61,6 +61,11 @@ final class StartBucket {
     filledAtMillis = millis;
   }
 
+  /** An earlier issuer stopped at that time, and its last answers may be on their way. */
+  void succeed(long endMillis, int dispatchers) {
+    window.inherit(dispatchers, endMillis + LimitMessage.STARTS_LAST_MILLIS_MAX);
+  }
+
   /** Whether a new bucket would allow no more than this one. */
   boolean mayBeForgotten(long now) {
     return now - filledAtMillis > 10 * DEPTH_MILLIS

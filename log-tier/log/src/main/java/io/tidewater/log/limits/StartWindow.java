@@ -16,6 +16,11 @@ final class StartWindow {
   private int capacity;
   private double lengthMillis;
 
+  /** Until then a second may also hold the starts that an earlier issuer's answers have left. */
+  private long inheritedUntilMillis = Long.MIN_VALUE;
+
+  private int dispatchers;
+
   /** A whole number of starts, so the window of a fractional rate is not quite a second. */
   void setRate(double perSecond) {
     capacity = (int) Math.max(1, perSecond);
@@ -38,6 +43,12 @@ final class StartWindow {
     hand(holder, kept, now);
   }
 
+  /** So many dispatchers may use an earlier issuer's starts, up to that time. */
+  void inherit(int holders, long byMillis) {
+    dispatchers = holders;
+    inheritedUntilMillis = byMillis + 1_000;
+  }
+
   void hand(long holder, int starts, long now) {
     if (starts > 0) {
       batches.add(new Batch(holder, starts, now + LimitMessage.STARTS_LAST_MILLIS_MAX, true));
@@ -46,7 +57,11 @@ final class StartWindow {
 
   long room(long now) {
     batches.removeIf(batch -> now - batch.byMillis >= lengthMillis);
-    return capacity - batches.stream().mapToLong(Batch::starts).sum();
+    long inherited =
+        now < inheritedUntilMillis
+            ? capacity * LimitMessage.LATE_STARTS_MILLIS / 1_000 + dispatchers
+            : 0;
+    return capacity - inherited - batches.stream().mapToLong(Batch::starts).sum();
   }
 
   boolean isEmpty(long now) {

@@ -167,6 +167,7 @@ class LifecycleTest {
     assertThat(
             steps(step ->
                 step.event() instanceof Complete completion
+                    && completion.run().fromHolder()
                     && completion.run().mayBeOpen(step.before())
                     && step.before() instanceof Unfinished job
                     && job.payload().version() == null

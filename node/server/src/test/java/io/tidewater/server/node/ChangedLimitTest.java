@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits that are set, lifted and lowered while jobs run. */
 final class ChangedLimitTest {
@@ -125,7 +124,6 @@ final class ChangedLimitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "new-limit-misses-removed-job", withExceptions = AssertionError.class)
   void soDoesOneThatIsSetAgainAtOnce() {
     assertNextWaitsFor(cancelWhileLiftedUnseen(20));
   }
@@ -136,9 +134,36 @@ final class ChangedLimitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "new-limit-misses-removed-job", withExceptions = AssertionError.class)
   void itDoesSoInThatRunsFirstSecondToo() {
     assertNextWaitsFor(completeByLostLease(0));
+  }
+
+  @Test
+  void aRunThatItsOwnWorkerCompletesAtTheShardLeavesNoSlotFilled() {
+    cluster.enqueue("done");
+    cluster.tellShard(Outcome.of(cluster.lease(60_000).getFirst(), Outcome.Action.COMPLETE));
+    rules.setPolicy("a", ONE_AT_A_TIME);
+    cluster.enqueue("next");
+
+    assertThat(cluster.lease(0)).hasSize(1);
+  }
+
+  @Test
+  void aLeaseThatANewCountVoidsUsesNoStart() {
+    rules.setPolicy("a", ONE_AT_A_TIME.withRate(1.0));
+    cluster.enqueue("job");
+    LeaseToken voided = cluster.lease(60_000).getFirst();
+    var other = new TypeName(SmallCluster.QUEUE, "b");
+    var recounts =
+        new ControlRequest.ChangePolicy(1, other, new PolicyChange(ONE_AT_A_TIME, List.of()));
+    cluster.hosts.forEach(host -> cluster.ask(host.id(), recounts));
+    cluster.world.runFor(300);
+    assertThat(cluster.tellDispatcher(Outcome.of(voided, Outcome.Action.EXTEND)))
+        .isNotEqualTo(Outcome.Status.OK);
+    long before = cluster.world.nowMillis();
+
+    assertThat(cluster.lease(0)).hasSize(1);
+    assertThat(cluster.world.nowMillis() - before).isLessThan(300);
   }
 
   /** No request reaches the issuer while the limit is lifted. */

@@ -198,6 +198,65 @@ class CrashSuspectsTest {
   }
 
   @Test
+  void norIsASuspectWhoseDispatcherMayHaveMissedWordOfAnother() {
+    startSuspect();
+
+    pauseDispatcherFor(650);
+
+    assertSuspectIsSpared();
+  }
+
+  @Test
+  void norOneWhoseWorkerHadOutlivedItsDispatcher() {
+    LeaseToken lease = startSuspect();
+
+    cluster.host(lease.dispatcher()).crash();
+    cluster.world.runFor(3_000);
+    assertThat(cluster.tellShard(Outcome.of(lease, Outcome.Action.EXTEND)))
+        .isEqualTo(Outcome.Status.OK);
+
+    assertSuspectIsSpared();
+  }
+
+  @Test
+  @ExpectedToFail(value = "suspects-charged-across-a-drain", withExceptions = AssertionError.class)
+  void norIfThatWorkerDiesBeforeItsNextRenewal() {
+    startSuspect();
+
+    pauseDispatcherFor(3_000);
+
+    assertSuspectIsSpared();
+  }
+
+  private LeaseToken startSuspect() {
+    cluster.enqueue("good");
+    List<Delivery> arrived = new ArrayList<>();
+    for (int run = 0; run < 3; run++) {
+      arrived.clear();
+      Connection link = connect(arrived);
+      link.send(
+          new WorkerRequest.Subscribe(
+              ++requests, SmallCluster.QUEUE, List.of(), 1, 10_000, List.of()));
+      cluster.world.await("the job is delivered", () -> !arrived.isEmpty(), 20_000);
+      link.close();
+    }
+    cluster.world.runFor(1_500);
+    return arrived.getFirst().lease();
+  }
+
+  private void pauseDispatcherFor(long millis) {
+    var dispatcher = cluster.host(dispatcherOf(SmallCluster.QUEUE));
+    dispatcher.pause();
+    cluster.world.runFor(millis);
+    dispatcher.resume();
+  }
+
+  private void assertSuspectIsSpared() {
+    cluster.world.runFor(15_000);
+    assertThat(stateOf("good")).isIn(JobView.State.WAITING, JobView.State.DISPATCHED);
+  }
+
+  @Test
   void norAreJobsWhoseLongestRunPassesAfterTheirWorkerHasLostPower() {
     new Rules(cluster)
         .setPolicy("a", Policy.EMPTY.withMaxRun(LEASE_MILLIS / 2).withRetries(List.of()));

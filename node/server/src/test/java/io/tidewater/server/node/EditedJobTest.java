@@ -8,8 +8,13 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +60,37 @@ class EditedJobTest {
       }
     }
     assertThat(ranBefore).isLessThan(40);
+  }
+
+  @Test
+  void itStartsThoughEditsComeFasterThanItCanBeRead() {
+    edit("hot", 100);
+    cluster.world.runFor(1_000);
+    cluster.hosts.forEach(host -> host.drive().setReadDelayMillis(30));
+    int shard = shardOf(cluster.lookUp("hot").getFirst());
+    Topology topology = cluster.node(1).topology();
+    var editor =
+        cluster
+            .host(Objects.requireNonNull(topology.shard(shard)).preferredLeader())
+            .connect(_ -> {});
+    List<Message> replies = new ArrayList<>();
+    var poller =
+        cluster
+            .host(topology.dispatchersOf(SmallCluster.QUEUE, 1).getFirst())
+            .connect(replies::add);
+    var job =
+        new NewJob("hot", SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[100])
+            .withOptions(0, true);
+
+    for (long serial = 1; serial <= 120; serial++) {
+      editor.send(new ShardRequest.Enqueue(serial, shard, 9, 1, new long[] {serial}, List.of(job)));
+      if (serial == 20) {
+        poller.send(new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 20_000, 0));
+      }
+      cluster.world.runFor(10);
+    }
+
+    assertThat(replies).hasAtLeastOneElementOfType(WorkerReply.Deliveries.class);
   }
 
   @Test

@@ -85,6 +85,23 @@ class ExpiryTest {
     assertAllExpired(1);
   }
 
+  @ParameterizedTest(name = "its dispatcher is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseDeliveryWasHeldUp(boolean restarts) {
+    enqueue(1);
+    LeaseToken lease = cluster.lease(600_000).getFirst();
+    runUntil(deadline + 600);
+    if (restarts) {
+      cluster.hosts.forEach(Host::crash);
+      cluster.hosts.forEach(Host::start);
+      cluster.world.runFor(5_000);
+    }
+
+    assertThat(cluster.tellShard(new Outcome(lease, Action.EXTEND, "", 600_000, true)))
+        .isNotEqualTo(Outcome.Status.OK);
+    assertAllExpired(1);
+  }
+
   @Test
   void aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed() {
     enqueue(2);

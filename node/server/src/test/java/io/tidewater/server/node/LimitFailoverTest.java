@@ -139,6 +139,22 @@ final class LimitFailoverTest {
     }
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aConcurrencyIsKeptAsItsQueueMovesBackToARestartedNode(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic = start(cluster, concurrency(3), cluster.world.random().nextInt(50, 3_000));
+    int first = topology(cluster).dispatchersOf(QUEUE, 0).getFirst();
+
+    cluster.host(first).crash();
+    cluster.world.runFor(cluster.world.random().nextInt(500, 12_000));
+    cluster.host(first).start();
+    cluster.world.runFor(15_000);
+
+    assertThat(topology(cluster).dispatchersOf(QUEUE, 0).getFirst()).isEqualTo(first);
+    assertThat(traffic.runningPeak).isEqualTo(3);
+  }
+
   @ParameterizedTest(name = "{0} nodes")
   @ValueSource(ints = {3, 5})
   void aWideQueueHasItsRateWithinASecondOfItsIssuersPauseAndOfItsReturn(int nodes) {

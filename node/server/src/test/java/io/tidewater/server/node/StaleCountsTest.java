@@ -9,6 +9,7 @@ import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.WorkerReply;
@@ -26,6 +27,31 @@ class StaleCountsTest {
 
   @Test
   void aNewLeaderEndsMoreSpilledLeasesThanItsRelayHasRoomFor() {
+    leaveSpilledLeases(true);
+
+    cluster.world.runFor(65_000);
+
+    assertThat(leases()).isZero();
+  }
+
+  @Test
+  void theListOfWorkersHasThemAllUntilThen() {
+    leaveSpilledLeases(false);
+    assertThat(listedLeases()).isEqualTo(LEASES);
+
+    cluster.world.runFor(65_000);
+
+    assertThat(listedLeases()).isZero();
+  }
+
+  private int listedLeases() {
+    var list =
+        (WorkerReply.Listed)
+            cluster.ask(1, new WorkerRequest.ListWorkers(1, QUEUE, Long.MIN_VALUE, 10));
+    return list.workers().stream().mapToInt(WorkerView::slots).sum();
+  }
+
+  private void leaveSpilledLeases(boolean bySqs) {
     for (int batch = 0; batch < LEASES / 500; batch++) {
       String prefix = batch + "-";
       cluster.enqueueAtOnce(
@@ -33,7 +59,7 @@ class StaleCountsTest {
               .mapToObj(i -> new NewJob(prefix + i, QUEUE, "a", 0, 0, Map.of(), new byte[1]))
               .toList());
     }
-    var poll = new WorkerRequest.Poll(1, QUEUE, List.of(), 1_000, 3_000, 60_000, true, 0, null);
+    var poll = new WorkerRequest.Poll(1, QUEUE, List.of(), 1_000, 3_000, 60_000, bySqs, 0, null);
     for (int held = 0; held < LEASES; ) {
       held += ((WorkerReply.Deliveries) cluster.ask(1, poll)).jobs().size();
     }
@@ -45,10 +71,6 @@ class StaleCountsTest {
     cluster.host(1).start();
     cluster.world.runFor(3_000);
     assertThat(leases()).isEqualTo(LEASES);
-
-    cluster.world.runFor(65_000);
-
-    assertThat(leases()).isZero();
   }
 
   @Test

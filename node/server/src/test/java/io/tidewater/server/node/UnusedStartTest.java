@@ -10,6 +10,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Host;
@@ -19,7 +20,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow rate charges only the starts that its jobs have made. */
 final class UnusedStartTest {
@@ -77,7 +77,6 @@ final class UnusedStartTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unstarted-job-uses-slow-start", withExceptions = AssertionError.class)
   void norDoesOneThatWasOnRecordTooLateForItsPoll() {
     rules.setPolicy("report", HOURLY);
     cluster.enqueue("first", "report", 1);
@@ -88,10 +87,40 @@ final class UnusedStartTest {
   }
 
   @Test
-  @ExpectedToFail(value = "cut-link-uses-up-slow-start", withExceptions = AssertionError.class)
   void norDoesOneWhoseRecordACutLinkHeldUp() {
     aCutLinkKeepsAnHourlyJobsLeaseOffTheRecord();
     assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  @Test
+  void aJobThatIsReleasedAfterItsStartHasUsedIt() {
+    rules.setPolicy("report", HOURLY);
+    cluster.enqueue("first", "report", 1);
+
+    cluster.tellDispatcher(Outcome.of(startWithin(10_000).getFirst(), Outcome.Action.RELEASE));
+
+    assertThat(startWithin(10_000)).isEmpty();
+  }
+
+  @Test
+  void aShardAllowsNoStartThatTheDispatcherWouldTakeForUnused() {
+    rules.setPolicy("report", HOURLY);
+    cluster.enqueue("first0", "report", 1);
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    int leader =
+        Objects.requireNonNull(cluster.node(1).topology().shardOf(lease.key().hash()))
+            .preferredLeader();
+    var network = cluster.world.network();
+    network.tap((_, _, message) -> {
+      if (message instanceof RelayMessage.Feed feed && !feed.verdicts().isEmpty()) {
+        network.cut(leader, lease.dispatcher());
+        return false;
+      }
+      return true;
+    });
+
+    assertThat(cluster.tellDispatcher(recording(lease))).isEqualTo(Outcome.Status.UNKNOWN);
+    assertThat(cluster.tellShard(recording(lease))).isEqualTo(Outcome.Status.UNKNOWN);
   }
 
   @Test

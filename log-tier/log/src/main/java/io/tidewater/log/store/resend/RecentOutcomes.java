@@ -81,7 +81,11 @@ public final class RecentOutcomes {
 
   /** Whether a recent ending of this lease may have been dropped for lack of memory. */
   public boolean mayHaveForgotten(LeaseToken lease) {
-    Block block = blocks.get(blockOf(lease.leaseId()));
+    return hasGaps(lease.leaseId()) || hasGaps(~lease.leaseId());
+  }
+
+  private boolean hasGaps(long id) {
+    Block block = blocks.get(blockOf(id));
     return block != null && block.hasGaps;
   }
 
