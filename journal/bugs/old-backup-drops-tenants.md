@@ -12,4 +12,6 @@
 
 **Test.** `ExportTest.aClientThatMayDropATenantIsRefused`.
 
-**Still open.** At format 5, or with no such job, a 0.2.0 backup succeeds, without the settings and finished records that it does not know. Refusing it would refuse every backup by 0.3.0.
+**What that left (K6).** At format 5, or with no such job, a 0.2.0 backup still succeeded, without the settings, sequences and finished records that it does not know.
+
+The two releases ask alike, but they read differently. Wherever something would be lost, a shard now sends a `Bound` that answers nothing before its page. Release 0.3.0 ignores it. Release 0.2.0 ends the connection, and after 30 s fails with "needs a newer version of Tidewater". Both were tried with the built releases. Other calls of that 0.2.0 client to that node break meanwhile. `ExportTest.aClientThatWouldDropSomethingGetsNoBackup` shows it.

@@ -50,6 +50,11 @@ final class Calls {
       }
     }
 
+    /** For a message that answers nothing. */
+    void sendAhead(Reply message) {
+      client.send(message);
+    }
+
     void redirect() {
       reply(redirects.apply(requestId));
     }
