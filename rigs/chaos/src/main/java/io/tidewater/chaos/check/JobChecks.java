@@ -6,6 +6,7 @@ import static io.tidewater.chaos.history.Promise.ONE_JOB_A_SEND;
 import static io.tidewater.chaos.history.Promise.STAYS_FINISHED;
 import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
 
+import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Drained;
@@ -62,14 +63,10 @@ record JobChecks(History history, Verdict verdict) {
   }
 
   private void checkJob(History.Id id, Job job) {
-    boolean redriven =
-        id.redrives.stream().anyMatch(redrive -> redrive.job().key().equals(job.key))
-            && id.jobsOf(job.send).size() > 1;
+    boolean redriven = isRedriven(id, job);
     long removedBy = job.removedBy();
     expectKept(
-        id,
-        removedBy != Job.NEVER || job.isDeadAtEnd() || redriven || !job.deletions.isEmpty(),
-        "a job was neither completed, cancelled nor left as a dead letter");
+        id, hasEnd(id, job), "a job was neither completed, cancelled nor left as a dead letter");
     if (redriven) {
       verdict.expect(
           STAYS_FINISHED, !job.isDeadAtEnd(), "a redriven job is still a dead letter too", id);
@@ -102,9 +99,29 @@ record JobChecks(History history, Verdict verdict) {
                 id));
   }
 
-  /** A cancellation that got no answer may have taken the job. */
+  private static boolean isRedriven(History.Id id, Job job) {
+    return id.redrives.stream().anyMatch(redrive -> redrive.job().key().equals(job.key))
+        && id.jobsOf(job.send).size() > 1;
+  }
+
+  private static boolean hasEnd(History.Id id, Job job) {
+    return job.removedBy() != Job.NEVER
+        || job.isDeadAtEnd()
+        || isRedriven(id, job)
+        || !job.deletions.isEmpty();
+  }
+
+  private static long vanished(History.Id id) {
+    return id.jobs.stream().filter(job -> !hasEnd(id, job)).count()
+        + id.sends.stream()
+            .filter(send -> send.answer() == Answer.SAVED && id.jobsOf(send).isEmpty())
+            .count();
+  }
+
+  /** Each cancellation that got no answer may have taken one job. */
   private void expectKept(History.Id id, boolean kept, String breach) {
-    boolean accounted = kept || id.cancels.stream().anyMatch(cancel -> !cancel.answered());
+    long unanswered = id.cancels.stream().filter(cancel -> !cancel.answered()).count();
+    boolean accounted = kept || (unanswered > 0 && vanished(id) <= unanswered);
     if (!accounted && id.cancels.stream().anyMatch(cancel -> cancel.job() == null)) {
       verdict.expect(
           TRUE_ANSWERS,

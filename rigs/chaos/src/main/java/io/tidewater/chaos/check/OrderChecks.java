@@ -37,6 +37,13 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
           .mapToLong(KeyedRun::reportedAt)
           .reduce(cancelledAt, Math::min);
     }
+
+    /** Each lease shows that it had its place then, whatever had been reported before. */
+    long inLineUntil(Faults faults) {
+      return runs.stream()
+          .mapToLong(run -> faults.leasedAfter(run.via(), run.start(), run.end()))
+          .reduce(finishedAfter(), Math::max);
+    }
   }
 
   OrderChecks(History history, Verdict verdict) {
@@ -110,12 +117,13 @@ record OrderChecks(History history, Verdict verdict, Faults faults) {
   }
 
   private void checkTurns(List<Keyed> ran, int concurrency) {
-    PriorityQueue<Keyed> lastToFinish = new PriorityQueue<>(comparingLong(Keyed::finishedAfter));
+    PriorityQueue<Keyed> lastToFinish =
+        new PriorityQueue<>(comparingLong(job -> job.inLineUntil(faults)));
     for (Keyed job : ran) {
       if (lastToFinish.size() == concurrency) {
         verdict.expect(
             ORDER,
-            lastToFinish.element().finishedAfter() <= job.startedAt(),
+            lastToFinish.element().inLineUntil(faults) <= job.startedAt(),
             "a job started out of turn",
             () -> List.of(lastToFinish, job));
       }

@@ -30,6 +30,16 @@ final class OrderCases {
             }),
         new Case(
             ORDER,
+            "a completed job runs again after its successor",
+            s -> {
+              sendInTurn(s, 2, 1);
+              run(s, 1, 100, 110, true);
+              s.fault(105, 150);
+              run(s, 1, s.pick(200, 400), s.pick(210, 410), true);
+              run(s, 2, 300, 310, true);
+            }),
+        new Case(
+            ORDER,
             "one job more than the concurrency starts",
             s -> {
               sendInTurn(s, 3, 2);

@@ -160,6 +160,17 @@ final class VerdictTest {
             "a refused job runs",
             s -> s.finish(s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.QUOTA)), 1, 10)),
         new Case(
+            NOTHING_LOST,
+            "two jobs vanish beside one cancellation with no answer",
+            s -> {
+              s.saved("a", 0);
+              s.add(new Cancel("a", null, false, Story.at(10), Story.at(11)));
+              Copy next = s.saved("a", 20);
+              if (!s.broken) {
+                s.finish(next, 1, 30);
+              }
+            }),
+        new Case(
             TRUE_ANSWERS,
             "a cancellation denies its effect",
             s -> {

@@ -53,7 +53,7 @@ public final class History {
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<JobKey, JobStory> stories = new HashMap<>();
   private final Map<String, List<Sighting>> sightings = new HashMap<>();
-  private final Map<List<String>, TreeSet<Long>> cancels = new HashMap<>();
+  private final Map<List<String>, List<Cancel>> cancels = new HashMap<>();
   private final TreeSet<Long> purges = new TreeSet<>();
   private @Nullable TickAudit ticks;
   final Set<JobKey> scriptedKeys = new HashSet<>();
@@ -270,8 +270,10 @@ public final class History {
     Check.DEDUP_LINEARIZABLE.require(queues > 1, () -> "only one queue ever had the ID " + id);
   }
 
-  void cancelHeard(String queue, String id) {
-    cancels.computeIfAbsent(List.of(queue, id), _ -> new TreeSet<>()).add(now());
+  Cancel cancelHeard(String queue, String id, @Nullable JobKey only) {
+    Cancel cancel = new Cancel(now(), only);
+    cancels.computeIfAbsent(List.of(queue, id), _ -> new ArrayList<>()).add(cancel);
+    return cancel;
   }
 
   void purgeHeard() {
@@ -297,10 +299,16 @@ public final class History {
   /** When a cancel or purge that could have removed this job was first heard. */
   long removableAt(Submission submission) {
     long from = submission.calledAt - REMOVAL_REACH_NANOS;
-    TreeSet<Long> ofId = cancels.get(List.of(submission.job.queue(), submission.job.id()));
-    Long cancel = ofId == null ? null : ofId.ceiling(from);
+    long cancel =
+        cancels
+            .getOrDefault(List.of(submission.job.queue(), submission.job.id()), List.of())
+            .stream()
+            .filter(each -> each.heardAt >= from && each.mayRemove(submission))
+            .mapToLong(each -> each.heardAt)
+            .min()
+            .orElse(NEVER);
     Long purge = submission.kind == Kind.SCRAP ? purges.ceiling(from) : null;
-    return Math.min(cancel == null ? NEVER : cancel, purge == null ? NEVER : purge);
+    return Math.min(cancel, purge == null ? NEVER : purge);
   }
 
   List<Submission> submissions() {

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /**
  * Counts the handlers that run at once, as the workers see them. One stops counting only when it
- * ends, its lease may have run out, or its job may have been finished by someone else.
+ * ends, its lease may have run out, or its job may have been completed by someone else.
  */
 public final class LimitAudit {
   private final History history;
@@ -59,7 +59,6 @@ public final class LimitAudit {
   private boolean isOpen(LeaseToken lease, JobStory story) {
     Run run = Objects.requireNonNull(story.runOf(lease));
     return history.now() < run.endsAt - history.clockToleranceNanos()
-        && story.completableAt == History.NEVER
-        && history.removableAt(story.submission) == History.NEVER;
+        && story.completableAt == History.NEVER;
   }
 }

@@ -25,12 +25,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Watches what one life of one node hears from clients and tells them. */
 public final class Witness {
   private record Call(Link client, long requestId) {}
 
-  private record Heard(Request request, long at) {}
+  private record Heard(Request request, long at, @Nullable Cancel cancel) {}
 
   private final int node;
   private final History history;
@@ -57,7 +58,15 @@ public final class Witness {
         || message instanceof WorkerRequest.Report
         || message instanceof WorkerRequest.Poll) {
       Request request = (Request) message;
-      open.putIfAbsent(new Call(client, request.requestId()), new Heard(request, history.now()));
+      Cancel cancel =
+          message instanceof ShardRequest.Cancel asked
+              ? history.cancelHeard(asked.queue(), asked.id(), asked.only())
+              : null;
+      // Nobody can tell which of two open copies an answer is for.
+      open.merge(
+          new Call(client, request.requestId()),
+          new Heard(request, history.now(), cancel),
+          (first, _) -> new Heard(first.request, first.at, null));
     }
     if (message instanceof WorkerRequest request) {
       relays.losses.heard(node, client, request);
@@ -72,7 +81,6 @@ public final class Witness {
         settle.outcomes().forEach(relays.losses::settling);
       }
       case ShardRequest.Enqueue enqueue -> enqueue.jobs().forEach(history::named);
-      case ShardRequest.Cancel cancel -> history.cancelHeard(cancel.queue(), cancel.id());
       case ShardRequest.Sweep sweep when !sweep.dryRun() -> sweepHeard(sweep);
       default -> {}
     }
@@ -229,6 +237,9 @@ public final class Witness {
         story.cancelledBy = Math.min(story.cancelledBy, history.now());
         story.finishedBy = Math.min(story.finishedBy, history.now());
       }
+    }
+    if (heard.cancel != null) {
+      heard.cancel.answered(holder == null ? null : holder.key());
     }
     if (heard.request instanceof ShardRequest.Lookup lookup) {
       TypeName name =
