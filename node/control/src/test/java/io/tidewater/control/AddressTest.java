@@ -62,8 +62,9 @@ class AddressTest {
     assertThat(cluster.node(cutOff + 10).stoppedBecause).contains("is in use by the node at");
   }
 
-  @Test
-  void aNodeThatWasCutOffFromAllStopsForACopyAndTakesItsAddressBackAtARestart() {
+  @ParameterizedTest(name = "the copy outlasts the partition: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeThatWasCutOffFromAllStopsForACopyAndTakesItsAddressBackAtARestart(boolean outlasts) {
     TestCluster cluster = TestCluster.founded(1, 3);
     int cutOff = cluster.node(3).leadsControl() ? 2 : 3;
     int misled = cluster.node(1).leadsControl() ? 5 - cutOff : 1;
@@ -72,6 +73,11 @@ class AddressTest {
     startCopy(cluster, cutOff, 1, 2, 3);
     cluster.world.runFor(3_000);
     assertThat(cluster.node(misled).addressOf(cutOff)).isEqualTo("machine:" + (cutOff + 10));
+    if (outlasts) {
+      cluster.world.network().heal();
+      cluster.world.runFor(12_000);
+      assertThat(cluster.running()).hasSize(3).allMatch(TestNode::ready);
+    }
     cluster.machine(cutOff + 10).crash();
     cluster.world.network().heal();
     cluster.world.runFor(3_000);
