@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
@@ -107,22 +108,23 @@ final class SqsCalls implements RealDoor.Calls {
   }
 
   private Answer find(String queue) {
-    try {
-      sqs.getQueueUrl(of -> of.queueName(queue));
-      return new Answer.Count(1);
-    } catch (QueueDoesNotExistException e) {
-      return new Answer.Count(0);
-    } catch (SqsException e) {
-      // A busy node may not gather its statistics in time.
-      if (e.statusCode() != 503) {
-        throw e;
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (true) {
+      try {
+        sqs.getQueueUrl(of -> of.queueName(queue));
+        return new Answer.Count(1);
+      } catch (QueueDoesNotExistException e) {
+        return new Answer.Count(0);
+      } catch (SqsException e) {
+        // A busy node may not gather its statistics in time, but must do so in the end.
+        if (e.statusCode() != 503 || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
       }
-      return new Answer.Unknown();
     }
   }
 
   private Answer send(Call.Enqueue call) {
-    int cuts = link.cuts();
     Name name = call.name();
     Map<String, MessageAttributeValue> attributes = new HashMap<>();
     HttpCalls.headersOf(call)
@@ -136,7 +138,7 @@ final class SqsCalls implements RealDoor.Calls {
             .messageBody(call.payload())
             .messageAttributes(attributes)
             .delaySeconds(secondsOf(call.delayMillis())));
-    return new Answer.Accepted(cuts != link.cuts());
+    return new Answer.Accepted();
   }
 
   private Answer receive(Call.Poll call) {

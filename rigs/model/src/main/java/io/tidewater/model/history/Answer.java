@@ -17,10 +17,8 @@ public sealed interface Answer {
 
   record NoRoom() implements Answer {}
 
-  /**
-   * Saved or a duplicate. If it was resent, a try that was held up may yet be the one that counts.
-   */
-  record Accepted(boolean resent) implements Answer {}
+  /** Saved or a duplicate. */
+  record Accepted() implements Answer {}
 
   /** Ok or stale, from a worker that does not say which. */
   record Settled() implements Answer {}

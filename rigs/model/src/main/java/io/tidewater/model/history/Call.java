@@ -148,6 +148,14 @@ public sealed interface Call {
     MOVE,
     /** A backup is restored into a new cluster, which takes the place of the old. */
     RESTORE,
+    /** A backup is taken, and kept for a merge. */
+    BACKUP,
+    /** As a restore, which then merges the kept backup's copies of the jobs that it knows. */
+    MERGE,
+    /** In a cluster of one copy, every node gives up its index and salvages its files. */
+    SALVAGE,
+    /** Most copies are lost once the last has caught up, and that is accepted. One may turn up. */
+    ACCEPT_LOSS,
     /** Any of the simulator's faults, such as partitions, pauses and lost disks. */
     STORM,
     /** No fault, but the machine may be too busy to keep any deadline. */
@@ -158,7 +166,16 @@ public sealed interface Call {
     DROPPING;
 
     public boolean losesDispatcher() {
-      return this == FAILOVER || this == POWER_CUT || this == RESTORE || this == STORM;
+      return this == FAILOVER
+          || this == POWER_CUT
+          || this == ACCEPT_LOSS
+          || this == STORM
+          || savesJobsAnew();
+    }
+
+    /** Jobs get new keys, so their leases are void. */
+    public boolean savesJobsAnew() {
+      return this == RESTORE || this == MERGE || this == SALVAGE;
     }
   }
 }

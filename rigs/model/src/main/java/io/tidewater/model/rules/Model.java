@@ -162,7 +162,7 @@ public final class Model {
               && beside(exchange).findAny().isEmpty()
               && !timeline.has(_ -> true, new Span(now.from() - 1_000, now.to())) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
-      case Call.Disturb(var upset) when upset == Call.Upset.RESTORE ->
+      case Call.Disturb(var upset) when upset.savesJobsAnew() ->
           plain(exchange, state -> life.restore(state, now));
       default -> null;
     };
@@ -195,7 +195,7 @@ public final class Model {
     }
     if (!own.isEmpty()) {
       Offer offer = own.getFirst();
-      boolean mayHaveLostIt = slots.mayHaveLostJobs(exchange);
+      boolean mayHaveLostIt = slots.mayHaveLostJobs(exchange, name::equals);
       return plain(
           exchange,
           state ->
@@ -203,7 +203,7 @@ public final class Model {
                   life.offer(state, call, offer, now),
                   mayHaveLostIt ? life.offerAfterLosses(state, call, offer, now) : Stream.of()));
     }
-    if (slots.mayHaveLostJobs(exchange)) {
+    if (slots.mayHaveLostJobs(exchange, name::equals)) {
       return orNothing(
           plain(
               exchange,

@@ -22,9 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of order keys, which ask what may have become of the other IDs with a key. */
 final class Order {
-  /** An offer, with each way in which its job may have been saved. */
   private final List<Exchange> history;
-
   private final Timeline timeline;
   private final Policies policies;
   private final Slots slots;

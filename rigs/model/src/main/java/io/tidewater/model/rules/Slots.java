@@ -34,7 +34,10 @@ final class Slots {
     }
   }
 
+  private record Arrival(Name name, String type) {}
+
   private final List<Exchange> history;
+  private final Set<Arrival> arrivals = new HashSet<>();
   private final Set<String> forwarded = new HashSet<>();
   private final Timeline timeline;
   private final Policies policies;
@@ -46,6 +49,9 @@ final class Slots {
     for (Exchange each : exchanges) {
       if (each.call() instanceof Call.Forward forward) {
         forwarded.add(forward.offer().token());
+        arrivals.add(new Arrival(forward.copy(), forward.offer().type()));
+      } else if (each.call() instanceof Call.Enqueue job) {
+        arrivals.add(new Arrival(job.name(), job.type()));
       }
     }
     history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
@@ -93,11 +99,11 @@ final class Slots {
     return reports.getOrDefault(token, List.of());
   }
 
-  /** Whether jobs may have been leased to this poll that its caller never got. */
-  boolean mayHaveLostJobs(Exchange poll) {
+  /** Whether a job of such an ID may have been leased to this poll, and not reached its caller. */
+  boolean mayHaveLostJobs(Exchange poll, Predicate<Name> ids) {
     // SQS counts every receive, also one whose lease ran out while a recovering shard recorded it.
     return poll.isUnknown()
-        || outlastedALease(poll)
+        || (outlastedALease(poll) && mayAwaitRecord(poll, ids))
         || (poll.call() instanceof Call.Poll call
             && call.taker() != Call.Taker.POLLER
             && timeline.isUpset(timeline.of(poll)))
@@ -111,6 +117,17 @@ final class Slots {
         && offers.stream().anyMatch(offer -> offer.leaseMillis() <= call.to() - call.from())
         && history.stream()
             .anyMatch(each -> each.call() instanceof Call.SlowReads && !poll.precedes(each));
+  }
+
+  private boolean mayAwaitRecord(Exchange poll, Predicate<Name> ids) {
+    String queue = ((Call.Poll) poll.call()).queue();
+    return arrivals.stream()
+        .filter(job -> job.name.queue().equals(queue) && ids.test(job.name))
+        .anyMatch(job ->
+            job.name.orderKey() != null
+                || Stream.of(Field.CONCURRENCY, Field.LIMIT)
+                    .flatMap(field -> policies.numbers(queue, job.type, field, timeline.of(poll)))
+                    .anyMatch(number -> number > 0));
   }
 
   /** Whether a poll may hold jobs that it will give back unseen. */
@@ -166,10 +183,7 @@ final class Slots {
             && mayAwaitTurn(queue, type, when));
   }
 
-  /**
-   * A rate spaces starts by up to a second, and after a failover the next can come late. A change
-   * of limits starts that second again.
-   */
+  /** A rate spaces starts by up to a second. A change of limits starts that second again. */
   private boolean mayAwaitTurn(String queue, String type, Span when) {
     long last =
         slots.stream()
@@ -181,7 +195,6 @@ final class Slots {
             .max()
             .orElse(0);
     return last >= when.from() - 1_000
-        || timeline.isUpset(new Span(last, when.to()))
         || history.stream()
             .anyMatch(each ->
                 Policies.changesLimit(each.call())
@@ -236,7 +249,7 @@ final class Slots {
             shares.and(open));
       }
       Span second = new Span(slot.granted.to() - 999, slot.granted.to());
-      if (!timeline.has(Upset.RESTORE::equals, second)) {
+      if (!timeline.has(Upset::savesJobsAnew, second)) {
         require(
             slot,
             "rate",
@@ -289,7 +302,7 @@ final class Slots {
         .anyMatch(each ->
             each.call() instanceof Call.Poll
                 && timeline.of(each).mayBeBy(when)
-                && mayHaveLostJobs(each));
+                && mayHaveLostJobs(each, _ -> true));
   }
 
   private boolean mayShare(String queue, String type, Span when) {
@@ -344,7 +357,9 @@ final class Slots {
       }
     }
     for (Exchange each : history) {
-      if (each.call().equals(new Call.Disturb(Upset.RESTORE)) && poll.precedes(each)) {
+      if (each.call() instanceof Call.Disturb(var upset)
+          && upset.savesJobsAnew()
+          && poll.precedes(each)) {
         mayEnd = Math.min(mayEnd, timeline.of(each).from());
       }
     }

@@ -34,6 +34,7 @@ final class Timeline {
             .filter(each ->
                 each.call() instanceof Call.Disturb(var upset)
                     && upset != Upset.SPILL
+                    && upset != Upset.BACKUP
                     && upset != Upset.CROWDING
                     && upset != Upset.DROPPING)
             .toList();

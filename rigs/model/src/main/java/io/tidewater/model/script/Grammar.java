@@ -23,6 +23,9 @@ public final class Grammar {
   /** A step that only SQS has, and so is never drawn. */
   public static final String FIND_QUEUE = "find-queue";
 
+  /** Steps that are put into drawn scripts afterwards, so that each seed keeps its script. */
+  private static final Set<String> DISASTERS = Set.of("backup", "merge", "salvage", "accept-loss");
+
   private static final String TIMES = "200 700 2000 5000 60000";
 
   /** An option is drawn so many times in a hundred, with one of its values or as a flag. */
@@ -223,7 +226,9 @@ public final class Grammar {
 
   static void check(Step step) {
     List<String> unknown = step.features().filter(each -> !FEATURES.contains(each)).toList();
-    if (!unknown.isEmpty() && !step.toString().equals(FIND_QUEUE)) {
+    if (!unknown.isEmpty()
+        && !step.toString().equals(FIND_QUEUE)
+        && !DISASTERS.contains(step.toString())) {
       throw new IllegalArgumentException("scripts have no '" + unknown.getFirst() + "': " + step);
     }
   }

@@ -40,7 +40,7 @@ public final class Player {
   private final Map<String, Name> keysSeen = new LinkedHashMap<>();
   private volatile int skipBelow;
 
-  /** With a prefix for its queues and its limit, a script can share a cluster with others. */
+  /** With a prefix for its queues and its workers, a script can share a cluster with others. */
   public Player(Script script, Door door, String prefix) {
     this.prefix = prefix;
     this.script = script;
@@ -111,7 +111,8 @@ public final class Player {
     return switch (step.verb()) {
       case "wait" -> door.sleep(step.number("for", 1_100));
       case "count-unfinished", "count-dead" -> door.sleep(1_001);
-      case "restore" -> allAnswered().thenRun(this::forgetCluster);
+      case "accept-loss" -> allAnswered();
+      case "restore", "merge", "salvage" -> allAnswered().thenRun(this::forgetCluster);
       // So that the bound surely covers all earlier steps' jobs, without lying in the future.
       case String _ when needsBound(step) && allAnswered().isDone() ->
           CompletableFuture.anyOf(door.sleep(2 * door.skewMillis() + 1), timeIsUp);
@@ -155,7 +156,8 @@ public final class Player {
               (int) step.number("max", 1),
               step.number("wait", 0),
               step.number("lease"),
-              step.text("worker"),
+              // A worker's name holds across queues, so scripts must not share one.
+              step.has("worker") ? prefix + step.text("worker") : null,
               verb.equals("work")
                   ? Taker.WORKER
                   : step.has("receive") ? Taker.RECEIVER : Taker.POLLER);
@@ -289,10 +291,7 @@ public final class Player {
   }
 
   private synchronized void record(int number, long startNanos, Call call, Answer answer) {
-    long lateNanos =
-        answer instanceof Answer.Unknown || answer.equals(new Answer.Accepted(true))
-            ? door.lateMillis() * 1_000_000
-            : 0;
+    long lateNanos = answer instanceof Answer.Unknown ? door.lateMillis() * 1_000_000 : 0;
     long endNanos = Math.max(startNanos + 1, door.nowNanos() + lateNanos);
     history.add(new Exchange(number, startNanos, endNanos, call, answer));
     if (answer instanceof Answer.Jobs(var jobs)) {

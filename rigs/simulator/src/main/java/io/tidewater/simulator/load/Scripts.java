@@ -193,12 +193,12 @@ final class Scripts implements Door {
         (_, _) -> world.afterMillis(world.random().nextLong(1_000), () -> ended(played)));
   }
 
-  /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
   @Override
   public boolean marksLetters() {
     return scenario.upgrade() == Scenario.Upgrade.DONE;
   }
 
+  /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
   private boolean allows(String feature) {
     return !Grammar.UPSETS.contains(feature)
         && (scenario.hasNewestFeatures() || !Grammar.isRecent(feature))

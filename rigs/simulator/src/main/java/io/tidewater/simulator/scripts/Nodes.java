@@ -2,6 +2,9 @@ package io.tidewater.simulator.scripts;
 
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.control.Pacing;
+import io.tidewater.log.salvage.DivergedException;
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.message.ControlRequest;
@@ -11,9 +14,11 @@ import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.WatchedNode;
 import io.tidewater.simulator.load.Client;
+import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,6 +29,7 @@ import java.util.stream.IntStream;
 final class Nodes {
 
   private static final long LOOK_MILLIS = 20;
+  private static final long QUOTA_BYTES = 3 << 20;
 
   private final World world;
   private final int firstId;
@@ -106,6 +112,61 @@ final class Nodes {
     return startAfter(world.random().nextLong(500));
   }
 
+  /** They can still be read, as when one block has failed its checksum. */
+  CompletableFuture<?> loseIndexes() {
+    for (Host<HostedNode> host : hosts) {
+      host.crash();
+      host.drive().setAside(new DamagedIndexException("a block failed its checksum"), QUOTA_BYTES);
+    }
+    return startAfter(0).thenCompose(_ -> until(this::hasSalvaged));
+  }
+
+  CompletableFuture<?> loseMostCopies() {
+    List<Host<HostedNode>> lost = new ArrayList<>(hosts);
+    Collections.shuffle(lost, world.random());
+    Host<HostedNode> survivor = lost.getLast();
+    lost.subList(copies - 1, lost.size()).clear();
+    List<Integer> ids = lost.stream().map(Host::id).toList();
+    List<ClusterMap.Shard> stopped =
+        map().groups().stream().filter(group -> group.replicas().containsAll(ids)).toList();
+    lost.forEach(Host::crash);
+    Drive.Snapshot found = lost.getFirst().drive().snapshot();
+    lost.forEach(host -> host.drive().wipe());
+    world.afterMillis(
+        1_000,
+        () ->
+            stopped.forEach(group ->
+                survivor.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group.id()))));
+    CompletableFuture<?> done = startAfter(0).thenCompose(_ -> until(this::hasSalvaged));
+    return world.chance(0.5) ? done : done.thenCompose(_ -> putBack(lost.getFirst(), found));
+  }
+
+  private CompletableFuture<?> putBack(Host<HostedNode> host, Drive.Snapshot disk) {
+    host.crash();
+    host.drive().rollBackTo(disk);
+    host.onStop(reason -> startAgain(host, reason));
+    return startAfter(0).thenCompose(_ -> until(this::hasSalvaged));
+  }
+
+  private boolean hasSalvaged() {
+    return isSettled()
+        && hosts.stream().allMatch(host -> host.drive().list(SetAside.ALL).isEmpty());
+  }
+
+  /** As a server does, when its files are of no use. */
+  private void startAgain(Host<HostedNode> host, Throwable reason) {
+    DamagedIndexException damage = DamagedIndexException.behind(reason);
+    if (damage != null) {
+      host.drive().setAside(damage, QUOTA_BYTES);
+      world.afterMillis(
+          10,
+          () -> {
+            host.start();
+            host.execute(next -> next.node().resume(DivergedException.standingsIn(reason)));
+          });
+    }
+  }
+
   /** One more node makes every shard split. After that this does nothing. */
   CompletableFuture<?> split() {
     if (hosts.size() == copies) {
@@ -182,7 +243,7 @@ final class Nodes {
             true,
             true,
             seeds,
-            3 << 20,
+            QUOTA_BYTES,
             64 << 10,
             4 << 20,
             hasty,

@@ -48,6 +48,9 @@ public final class ScriptsMain implements Callable<Integer> {
       description = "Pass even if some pairs never met, as in a short run.")
   private boolean anyPairs;
 
+  @Option(names = "--disasters", description = "Add salvages, accepted losses and merges.")
+  private boolean disasters;
+
   @Option(names = "--whole", description = "Do not shrink the scripts that fail.")
   private boolean whole;
 
@@ -94,7 +97,7 @@ public final class ScriptsMain implements Callable<Integer> {
             if (quick && n >= QUICK_SCRIPTS_MIN && !pairs.mayGainFrom(script)) {
               continue;
             }
-            Trial trial = play(script);
+            Trial trial = play(disasters ? Disasters.addTo(script) : script);
             played.incrementAndGet();
             pairs.add(trial);
             cutShort.addAndGet(trial.judgedToEnd() || trial.failure() != null ? 0 : 1);

@@ -1,8 +1,5 @@
 package io.tidewater.simulator.scripts;
 
-import io.tidewater.client.Selections;
-import io.tidewater.client.core.ClientCore;
-import io.tidewater.client.core.Sweep;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
@@ -10,49 +7,51 @@ import io.tidewater.model.history.Standing;
 import io.tidewater.model.script.Door;
 import io.tidewater.model.script.Player;
 import io.tidewater.model.script.Script;
+import io.tidewater.model.script.Step;
 import io.tidewater.model.script.Trial;
-import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.Operation;
-import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.LogTap;
 import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.load.NativeCalls;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes and the Java client's core, in simulated time. It has every feature of a script. */
 public final class WorldDoor implements Door {
   private static final long PATIENCE_MILLIS = 200_000;
+  private static final long CATCH_UP_MILLIS = 500;
+  private static final long MERGE_MILLIS_MAX = 1_500;
 
   private final World world;
   private final boolean holdsFormat;
+  private final boolean salvages;
   private Nodes nodes;
   private CompletableFuture<?> lastUpset;
   private boolean leadersChanged;
   private int fillers;
+  private @Nullable Backup kept;
 
-  private WorldDoor(World world, boolean holdsFormat, long shape) {
+  private WorldDoor(World world, Script script) {
     this.world = world;
-    this.holdsFormat = holdsFormat;
-    if (shape == 0 || holdsFormat) {
+    holdsFormat = script.seed() >= Scenario.FIRST_HELD_SEED;
+    if (script.seed() % Script.SHAPES == 0 || holdsFormat) {
       world.network().useCodec(Node.codec());
     }
-    // One node is quicker, and has all IDs in one shard.
-    nodes = new Nodes(world, 1, shape % 3 == 0 ? 3 : 1, holdsFormat);
-    lastUpset = nodes.found();
+    nodes = new Nodes(world, 1, copiesOf(script), holdsFormat);
+    salvages = script.steps().contains(Step.parse("salvage"));
+    lastUpset = nodes.found().thenCompose(_ -> ageLog());
+  }
+
+  /** One node is quicker, and has all IDs in one shard. */
+  static int copiesOf(Script script) {
+    return script.seed() % Script.SHAPES % 3 == 0 ? 3 : 1;
   }
 
   /** The result depends on the script alone, whether it is traced or not. */
@@ -62,10 +61,7 @@ public final class WorldDoor implements Door {
       world.traceTo(tracer);
     }
     return ScopedValue.where(LogTap.WORLD, world)
-        .call(() ->
-            new WorldDoor(
-                    world, script.seed() >= Scenario.FIRST_HELD_SEED, script.seed() % Script.SHAPES)
-                .play(script));
+        .call(() -> new WorldDoor(world, script).play(script));
   }
 
   @Override
@@ -93,7 +89,7 @@ public final class WorldDoor implements Door {
         yield CompletableFuture.completedFuture(new Answer.Ok());
       }
       case Call.Disturb(var upset) -> {
-        leadersChanged |= upset != Call.Upset.SPILL;
+        leadersChanged |= upset != Call.Upset.SPILL && upset != Call.Upset.BACKUP;
         lastUpset = lastUpset.thenCompose(_ -> sleep(0)).thenCompose(_ -> begin(upset));
         yield lastUpset.thenApply(_ -> new Answer.Ok());
       }
@@ -132,9 +128,26 @@ public final class WorldDoor implements Door {
       case SPLIT -> nodes.split();
       case MOVE -> nodes.move();
       case RESTORE -> restore();
+      case BACKUP -> Backup.of(nodes).thenAccept(backup -> kept = backup);
+      case MERGE -> restore().thenCompose(this::merge);
+      case SALVAGE -> nodes.loseIndexes().thenCompose(_ -> ageLog());
+      case ACCEPT_LOSS -> sleep(CATCH_UP_MILLIS).thenCompose(_ -> nodes.loseMostCopies());
       case STORM, BUSY, CROWDING, DROPPING ->
           throw new IllegalArgumentException("no step: " + upset);
     };
+  }
+
+  /** A shard whose log still has its first entry needs no salvage. */
+  private CompletableFuture<?> ageLog() {
+    CompletableFuture<?> done = CompletableFuture.allOf();
+    for (int i = 0; salvages && i < 24; i++) {
+      Name name = new Name(NativeCalls.FILLER, "f" + fillers++);
+      Call enqueue =
+          new Call.Enqueue(name, "f", "f".repeat(30_000), 600_000, null, false, Standing.NONE);
+      done =
+          done.thenCompose(_ -> send(enqueue)).thenCompose(_ -> send(new Call.Cancel(name, null)));
+    }
+    return done;
   }
 
   private CompletableFuture<?> fillUntil(BooleanSupplier spilled) {
@@ -161,39 +174,23 @@ public final class WorldDoor implements Door {
         .thenCompose(_ -> fillUntil(spilled));
   }
 
-  /** As {@code Backups} does it, but with no file, as that class needs threads. */
-  private CompletableFuture<?> restore() {
-
-    return nodes
-        .call(ClientCore::presentTopology)
-        .thenCompose(topology ->
-            export(Operation.EXPORT, List.of())
-                .thenCompose(jobs -> export(Operation.EXPORT_FINISHED, jobs))
-                .thenCompose(jobs -> sleep(0).thenCompose(_ -> restore(topology.map(), jobs))));
+  private CompletableFuture<Backup> restore() {
+    return Backup.of(nodes)
+        .thenCompose(backup -> sleep(0).thenCompose(_ -> moveTo(backup)).thenApply(_ -> backup));
   }
 
-  private CompletableFuture<List<JobView>> export(Operation operation, List<JobView> before) {
-    return nodes
-        .call(core -> NativeCalls.sweep(core, new Sweep(operation, Selections.all(), false), null))
-        .thenApply(page -> Stream.concat(before.stream(), page.jobs().stream()).toList());
-  }
-
-  private CompletableFuture<?> restore(ClusterMap map, List<JobView> jobs) {
+  private CompletableFuture<?> moveTo(Backup backup) {
     nodes.stop();
     nodes = nodes.successor();
-    List<LongFunction<ControlRequest>> settings = new ArrayList<>();
-    map.defined()
-        .limits()
-        .forEach((name, limit) -> settings.add(id -> new ControlRequest.PutLimit(id, name, limit)));
-    new TreeMap<>(map.policies())
-        .forEach((name, policy) ->
-            settings.add(
-                id -> new ControlRequest.ChangePolicy(id, name, PolicyChange.restoring(policy))));
-    CompletableFuture<?> done = nodes.found();
-    for (LongFunction<ControlRequest> setting : settings) {
-      done = done.thenCompose(_ -> nodes.call(core -> core.control(setting)));
-    }
-    return done.thenCompose(
-        _ -> nodes.call(core -> core.restore(world.random().nextLong()).save(jobs, null, null)));
+    return nodes
+        .found()
+        .thenCompose(_ -> ageLog())
+        .thenCompose(_ -> backup.restoreInto(nodes, world.random()));
+  }
+
+  private CompletableFuture<?> merge(Backup restored) {
+    return Objects.requireNonNullElse(kept, restored)
+        .knownTo(restored, nowNanos() / 1_000_000 + MERGE_MILLIS_MAX)
+        .mergeInto(nodes, world.random());
   }
 }
