@@ -57,6 +57,18 @@ class SalvagedStateTest {
   }
 
   @Test
+  void theDelayOfALaterPayloadEndsWithThatPayload() {
+    user.edit("doc", "first", 0);
+    user.edit("doc", "second", HOUR);
+
+    spillAndLoseIndex(true);
+
+    assertThat(user.show("doc").state()).isEqualTo(JobView.State.DELAYED);
+    user.edit("doc", "third", 0);
+    assertThat(user.show("doc").state()).isEqualTo(JobView.State.WAITING);
+  }
+
+  @Test
   void aCompletedJobStaysRemembered() {
     cluster.rememberRareIdsFor(HOUR);
     user.enqueue("invoice", "once");

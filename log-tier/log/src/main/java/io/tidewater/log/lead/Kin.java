@@ -106,8 +106,8 @@ final class Kin {
   }
 
   /** Whether the record of a finished job shows that this one has completed. */
-  boolean completes(@Nullable JobView end, Job job) {
-    return end != null && completes(end, knownOf(job), job.type(), job.enqueuedAtMillis());
+  boolean completes(JobView end, Job job) {
+    return completes(end, knownOf(job), job.type(), job.enqueuedAtMillis());
   }
 
   /**

@@ -3,25 +3,25 @@ package io.tidewater.log.lead;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
-import org.jspecify.annotations.Nullable;
 
-/** The latest record of a finished job that a shard keeps, for each ID of one restore request. */
+/** What a shard keeps of the finished jobs with the IDs of one restore request. */
 final class KnownEnds {
   private static final Comparator<JobView> BY_END =
       Comparator.comparingLong(JobView::atMillis)
           .thenComparingLong(view -> view.job().enqueuedAtMillis());
 
   private final Map<ScopedId, JobView> latest = new HashMap<>();
-  private final Map<ScopedId, JobView> completed = new HashMap<>();
+  private final Map<ScopedId, List<JobView>> completed = new HashMap<>();
 
   /** False if this very end is known, or a later one, so that no look-up could show this. */
   boolean add(JobView finished) {
     if (finished.state() == JobView.State.COMPLETED) {
-      completed.merge(idOf(finished.job()), finished, BinaryOperator.maxBy(BY_END));
+      completed.computeIfAbsent(idOf(finished.job()), _ -> new ArrayList<>()).add(finished);
     }
     JobView known = latest.get(idOf(finished.job()));
     boolean isNews = known == null || BY_END.compare(finished, known) > 0;
@@ -31,9 +31,8 @@ final class KnownEnds {
     return isNews;
   }
 
-  /** The latest completion of a job with this one's ID. */
-  @Nullable JobView completionWithIdOf(Job job) {
-    return completed.get(idOf(job));
+  List<JobView> completionsWithIdOf(Job job) {
+    return completed.getOrDefault(idOf(job), List.of());
   }
 
   private static ScopedId idOf(Job job) {

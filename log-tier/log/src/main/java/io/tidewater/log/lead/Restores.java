@@ -111,11 +111,12 @@ final class Restores {
             .map(view -> ScopedId.of(view.job().queue(), view.job().id()))
             .toList();
     readEnds(
+        request,
         ids,
         () -> readKin(request, ids, (first, matches) -> decide(call, request, first, matches)));
   }
 
-  private void readEnds(List<ScopedId> ids, Runnable done) {
+  private void readEnds(Restore request, List<ScopedId> ids, Runnable done) {
     if (proposals.nextFinished() == 0) {
       done.run();
       return;
@@ -125,12 +126,7 @@ final class Restores {
         proposals.latestLetters(),
         matches -> {
           ids.stream().filter(id -> hasJob(matches.of(id))).forEach(hadJob::add);
-          List<Search> searches =
-              ids.stream()
-                  .map(id ->
-                      new Search(
-                          id.id(), List.of(id.queue()), null, Long.MAX_VALUE, clock.wallMillis()))
-                  .toList();
+          List<Search> searches = request.jobs().stream().map(this::searchFor).toList();
           store
               .finished()
               .findEnds(
@@ -140,6 +136,17 @@ final class Restores {
                     done.run();
                   });
         });
+  }
+
+  /** Later jobs with its ID may have finished after an unfinished one has. */
+  private Search searchFor(JobView view) {
+    Job job = view.job();
+    Search search =
+        new Search(job.id(), List.of(job.queue()), null, Long.MAX_VALUE, clock.wallMillis());
+    return switch (view.state()) {
+      case WAITING, DELAYED, DISPATCHED, LEASED -> search.reachingBackTo(job.enqueuedAtMillis());
+      case DEAD, REMEMBERED, COMPLETED, CANCELLED -> search;
+    };
   }
 
   private static boolean hasJob(List<JobRef> sameId) {
@@ -355,7 +362,8 @@ final class Restores {
     if (!salvaged
         && !runsAgain
         && view.state() != JobView.State.REMEMBERED
-        && kin.completes(ends.completionWithIdOf(view.job()), view.job())) {
+        && ends.completionsWithIdOf(view.job()).stream()
+            .anyMatch(end -> kin.completes(end, view.job()))) {
       return true;
     }
     if (!hasRoom) {

@@ -238,6 +238,7 @@ public final class Lifecycle {
     return lead > 0
         || (lead == 0
             && elsewhere instanceof Waiting other
+            && !PayloadRules.waitsOutALease(other)
             && other.dueAtMillis() > Math.max(nowMillis, own.dueAtMillis())
             && !(other.backsOffAt(nowMillis) && other.past().error().equals(own.past().error())));
   }

@@ -92,6 +92,11 @@ public final class PayloadRules {
     return new Waiting(rerun.dueAtMillis(), hold, rerun.past(), rerun.payload());
   }
 
+  /** Whether it came from {@link #rerunElsewhere}. Any other hold starts its expiry afresh. */
+  static boolean waitsOutALease(Waiting job) {
+    return job.hold() != null && !job.hold().isSnooze() && job.payload().fellDueAtMillis() != null;
+  }
+
   static Waiting rerunHeldUntil(Unfinished job, long untilMillis) {
     return new Waiting(
         Math.max(untilMillis, newestDueAtMillis(job)),

@@ -5,6 +5,7 @@ import static io.tidewater.platform.SetAside.CONTROL_GROUP;
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
@@ -388,13 +389,27 @@ public final class Remains {
     if (status == null) {
       return Optional.empty();
     }
-    JobView view = JobViews.exported(key, record.job(), status);
+    JobView view = JobViews.exported(key, record.job(), withHoldStated(record, status));
     if (onlyCopy && isInNoOtherShard.test(key.hash())) {
       return Optional.of(view);
     }
     return givesNewerPayload(record, status)
         ? Optional.empty()
         : Optional.of(JobViews.inDoubt(view, nowMillis));
+  }
+
+  /** Beside a job's first payload, the delay of a later one would be taken for a hold. */
+  private static Status withHoldStated(RecordScan.Found record, Status status) {
+    Waiting job = status.state().asWaiting();
+    Long newer = status.versionSequence();
+    return job == null
+            || job.hold() != null
+            || job.past().attempts() > 0
+            || newer == null
+            || newer == record.sequence()
+        ? status
+        : Status.of(
+            new Waiting(job.dueAtMillis(), new Waiting.Hold(0, false), job.past(), job.payload()));
   }
 
   /** Otherwise a replaced job would make a dead letter of each payload. */

@@ -23,6 +23,8 @@ public final class Search {
   private final Map<String, JobView> best = new TreeMap<>();
   private final Map<String, JobView> bestKept = new TreeMap<>();
   private final Set<String> settled = new HashSet<>();
+  private long sinceMillis = Long.MAX_VALUE;
+  private @Nullable JobView firstSince;
 
   /**
    * Starts a search as of a moment, which is given by its time and by the next record's number.
@@ -38,12 +40,19 @@ public final class Search {
     this.nowMillis = nowMillis;
   }
 
+  /** Has it also find the first job that was enqueued at that time or later. */
+  public Search reachingBackTo(long enqueuedAtMillis) {
+    sinceMillis = enqueuedAtMillis;
+    return this;
+  }
+
   /** Both lists have the oldest first. Blocks. */
   List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, long cacheBytes)
       throws IOException {
     best.clear();
     bestKept.clear();
     settled.clear();
+    firstSince = null;
     for (List<Finished> batch : unwritten.reversed()) {
       for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
         if (batch.get(i).id().equals(id)) {
@@ -61,7 +70,9 @@ public final class Search {
       }
     }
     // The latest hides the others even once it has expired.
-    return best.values().stream().filter(this::isKept).toList();
+    return Stream.concat(best.values().stream(), Stream.ofNullable(firstSince))
+        .filter(this::isKept)
+        .toList();
   }
 
   /** After a run: each queue's latest, expired or not, and the kept one that it hides, if any. */
@@ -95,9 +106,14 @@ public final class Search {
       return true;
     }
     best.merge(queue, view, Search::later);
+    long enqueuedAt = view.job().enqueuedAtMillis();
+    if (enqueuedAt >= sinceMillis
+        && (firstSince == null || enqueuedAt < firstSince.job().enqueuedAtMillis())) {
+      firstSince = view;
+    }
     if (isKept(view)) {
       bestKept.merge(queue, view, Search::later);
-      if (view.key().sequence() != 0) {
+      if (view.key().sequence() != 0 && enqueuedAt <= sinceMillis) {
         settled.add(queue);
       }
     }
