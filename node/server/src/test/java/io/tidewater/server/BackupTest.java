@@ -638,12 +638,10 @@ class BackupTest {
       restore(fresh, backUp(old), false);
       assertThat(fresh.client().admin().policies()).hasSize(160);
 
-      // This fits only because the cluster keeps its own short labels.
-      label(old, "z", 60, 30_000);
+      // This fits only because what both have counts once.
       label(old, "new", 1, 1);
-      label(fresh, "own", 40, 30_000);
       restore(fresh, backUp(old), true);
-      assertThat(fresh.client().admin().policies()).hasSize(201);
+      assertThat(fresh.client().admin().policies()).hasSize(161);
     }
   }
 

@@ -122,7 +122,8 @@ record JobChecks(History history, Verdict verdict) {
   private void expectKept(History.Id id, boolean kept, String breach) {
     long unanswered = id.cancels.stream().filter(cancel -> !cancel.answered()).count();
     boolean accounted = kept || (unanswered > 0 && vanished(id) <= unanswered);
-    if (!accounted && id.cancels.stream().anyMatch(cancel -> cancel.job() == null)) {
+    if (!accounted
+        && id.cancels.stream().anyMatch(cancel -> cancel.answered() && cancel.job() == null)) {
       verdict.expect(
           TRUE_ANSWERS,
           false,

@@ -175,7 +175,12 @@ public sealed interface Call {
 
     /** Jobs get new keys, so their leases are void. */
     public boolean savesJobsAnew() {
-      return this == RESTORE || this == MERGE || this == SALVAGE;
+      return replacesCluster() || this == SALVAGE;
+    }
+
+    /** Its clients go with it. */
+    public boolean replacesCluster() {
+      return this == RESTORE || this == MERGE;
     }
   }
 }

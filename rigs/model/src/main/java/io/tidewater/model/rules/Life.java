@@ -496,6 +496,11 @@ final class Life {
                 : waiting.with(job.tries().charged(job.tries().error()))));
   }
 
+  /** A shard so young that its log has all its entries is rebuilt from those. */
+  Stream<State> salvage(State state, Span now) {
+    return Stream.concat(Stream.of(state), restore(state, now));
+  }
+
   // Terms.
 
   /** Dead letters hold their ID by the policy of the moment, until a later job takes it. */

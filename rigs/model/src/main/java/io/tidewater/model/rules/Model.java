@@ -162,6 +162,8 @@ public final class Model {
               && beside(exchange).findAny().isEmpty()
               && !timeline.has(_ -> true, new Span(now.from() - 1_000, now.to())) ->
           counting(exchange, state -> Stream.of(new Counted(state, Views.count(state, call))));
+      case Call.Disturb(var upset) when upset == Call.Upset.SALVAGE ->
+          plain(exchange, state -> life.salvage(state, now));
       case Call.Disturb(var upset) when upset.savesJobsAnew() ->
           plain(exchange, state -> life.restore(state, now));
       default -> null;

@@ -17,7 +17,7 @@ record Renewals(List<Exchange> history, Timeline timeline) {
             poll,
             call ->
                 (call instanceof Call.Report report && report.offer().equals(offer))
-                    || (call instanceof Call.Disturb(var upset) && upset.savesJobsAnew()));
+                    || (call instanceof Call.Disturb(var upset) && upset.replacesCluster()));
     long earliest =
         Math.min(handled.from() + offer.leaseMillis() / 2, timeline.nextUpset(granted.from()));
     return new Span(earliest, handled.to() + offer.leaseMillis())

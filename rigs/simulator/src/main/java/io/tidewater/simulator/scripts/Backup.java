@@ -75,9 +75,9 @@ record Backup(ClusterMap map, List<JobView> jobs) {
 
   private static boolean lasts(JobView view, long untilMillis) {
     return switch (view.state()) {
-      case CANCELLED -> false;
+      // A remembered ID may be that of a deleted dead letter.
+      case CANCELLED, REMEMBERED -> false;
       case COMPLETED -> Objects.requireNonNull(view.end()).keptUntilMillis() > untilMillis;
-      case REMEMBERED -> view.atMillis() > untilMillis;
       default -> true;
     };
   }

@@ -38,6 +38,12 @@ class ScriptsTest {
     assertThat(new CommandLine(new ScriptsMain()).execute("--seed", "0", "--quick")).isZero();
   }
 
+  @Test
+  void soDoScriptsWithSalvagesLossesAndMerges() {
+    String[] arguments = "--seed 0 --count 120 --disasters --any-pairs --whole".split(" ", -1);
+    assertThat(new CommandLine(new ScriptsMain()).execute(arguments)).isZero();
+  }
+
   /** The simulator's seeds that once failed play these. The sum is that of 0a8de011. */
   @Test
   void withoutTheNewestFeaturesASeedKeepsItsScript() {

@@ -1,0 +1,11 @@
+# A node and its copy both stop when a partition heals
+
+**Found by** a model's review of `AddressTest`, whose case had come to crash the copy before the partition healed.
+
+**How it shows.** A node is cut off from all others. A process on a copy of its disk reaches one peer, which admits it. When the network heals, both stop. The cluster goes on with one node fewer until one is started again. In 0.3.0 the original went on.
+
+**Cause.** Two rules choose differently. [The fence](../fencing-by-run.md) keeps the later run, and stops the original as replaced. `AddressClaims` keeps whoever answers at the listed address, and turns the copy away.
+
+**Open.** No fix was tried. `StillHere` would have to name its run, and the claim its own, so that a peer which has met neither chooses as the fence does.
+
+**Test.** `AddressTest.ofANodeAndACopyThatOutlastsThePartitionOneGoesOn`, expected to fail.
