@@ -7,7 +7,6 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.RestoreLimits;
-import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,7 +23,6 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -165,7 +163,7 @@ public final class Backups {
             () -> engine.call(core -> CompletableFuture.completedFuture(core.restore(sender))));
     RestoreProgress done = new RestoreProgress(admin, start.clusterId(), merge);
     long[] restored = {0};
-    try (var linesJoined = new FiledSet(temporaryFolder())) {
+    try (var lines = new RestoredLines(engine, restores, temporaryFolder())) {
       forEachPart(
           in,
           jobs -> {
@@ -177,12 +175,7 @@ public final class Backups {
             if (since == null && done.isAtStart()) {
               settings.setLimitsAndPolicies();
             }
-            var part = new ShardRequest.Restore.Part(done.nameOfPart(digest), merge);
-            Set<Long> joined = linesJoined.among(ShardRequest.Restore.linesOf(jobs));
-            engine.await(() -> engine.call(core -> restores.save(jobs, since, part, joined)));
-            for (long line : joined) {
-              linesJoined.add(line);
-            }
+            lines.save(jobs, since, done.nameOfPart(digest), merge);
             done.reached(digest);
             restored[0] += jobs.size();
             progress.accept(restored[0]);

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -733,6 +734,34 @@ class BackupTest {
       assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(redriven ? 5_002 : 5_001);
       assertThat(nextOf(fresh, "o").type()).isEqualTo("t3");
     }
+  }
+
+  @Test
+  void aMergeBesideWorkersLeavesNoHoleForJobsThatFinishedAfterTheyWereCopied() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      set(old, "o", "*", Policy.EMPTY.withKeepFinished(3_600_000L));
+      IntStream.rangeClosed(1, 3)
+          .forEach(i -> client.enqueue(JobRequest.of("t" + i, "").queue("o").orderKey("row")));
+      var out = new ByteArrayOutputStream();
+      client.admin().backups().write(out, completingAfterThree(old, 2));
+
+      var backup = new ByteArrayInputStream(out.toByteArray());
+      fresh.client().admin().backups().restore(backup, true, completingAfterThree(fresh, 1));
+
+      assertThat(nextOf(fresh, "o").type()).isEqualTo("t2");
+    }
+  }
+
+  private static LongConsumer completingAfterThree(DatedNode node, int jobs) {
+    var ran = new AtomicBoolean();
+    return count -> {
+      if (count == 3 && !ran.getAndSet(true)) {
+        IntStream.range(0, jobs)
+            .forEach(_ -> report(node.client(), "o", Outcome.Action.COMPLETE, 0));
+      }
+    };
   }
 
   private static Job nextOf(DatedNode node, String queue) {
