@@ -33,7 +33,7 @@ final class BackedUpLines implements Closeable {
     /** Those of the jobs that are still there, as they stand. */
     List<JobView> readAgain(List<JobKey> keys);
 
-    /** Traces what carries on for jobs that have gone, and returns those for which it cannot. */
+    /** Traces what carries on for jobs that have gone, and returns those whose copies must stay. */
     List<JobView> trace(List<JobView> gone);
   }
 

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
@@ -40,7 +41,7 @@ final class Export implements BackedUpLines.Source, Closeable {
 
   private final MoveTargets targets = new MoveTargets();
   private final Set<String> queuesLeft = new HashSet<>();
-  private final List<Found> redriven = new ArrayList<>();
+  private final List<Found> successors = new ArrayList<>();
   private long written;
   private long damaged;
 
@@ -96,8 +97,8 @@ final class Export implements BackedUpLines.Source, Closeable {
 
   /** What carries on for an ordered job stands at the end of a line. */
   private void copySuccessors() throws IOException {
-    redriven.sort(Comparator.comparingLong(job -> job.key().sequence()));
-    copy(redriven);
+    successors.sort(Comparator.comparingLong(job -> job.key().sequence()));
+    copy(successors);
     for (String queue : targets.inOrderFrom(queuesLeft)) {
       forEachPage(
           Operation.EXPORT,
@@ -109,7 +110,7 @@ final class Export implements BackedUpLines.Source, Closeable {
   }
 
   private void copyTicks(List<Job> made, List<Job> owed) throws IOException {
-    copy(finder.find(made.stream().map(JobName::of).toList(), job -> true));
+    copy(finder.find(made.stream().map(JobName::of).toList()));
     write(owed.stream().map(Export::asWaiting).toList());
   }
 
@@ -130,7 +131,9 @@ final class Export implements BackedUpLines.Source, Closeable {
       List<JobView> present = readAgain(List.copyOf(wanted.keySet()));
       writeUncopied(present);
       present.forEach(view -> wanted.remove(view.key()));
-      left.addAll(finder.find(List.copyOf(wanted.values()), Export::isRedriven));
+      finder.find(List.copyOf(wanted.values())).stream()
+          .filter(job -> !wanted.containsKey(job.key()))
+          .forEach(left::add);
     }
   }
 
@@ -180,26 +183,32 @@ final class Export implements BackedUpLines.Source, Closeable {
     return jobs;
   }
 
-  /** A redriven job is found by its ID. A message that SQS has moved has another. */
+  /** A redriven or salvaged job is found by its ID. A message that SQS has moved has another. */
   @Override
   public List<JobView> trace(List<JobView> gone) {
     if (gone.isEmpty()) {
       return List.of();
     }
-    redriven.addAll(
-        finder.find(
-            gone.stream().map(view -> JobName.of(view.job())).toList(), Export::isRedriven));
+    Map<JobName, Long> times = new LinkedHashMap<>();
+    gone.forEach(view -> times.put(JobName.of(view.job()), view.job().enqueuedAtMillis()));
+    Set<JobName> inPlace = new HashSet<>();
+    for (Found job : finder.find(List.copyOf(times.keySet()))) {
+      if (Objects.equals(times.get(job.name()), job.enqueuedAtMillis())) {
+        inPlace.add(job.name());
+      } else {
+        successors.add(job);
+      }
+    }
     targets.note(admin.policies());
     Set<String> looping = new HashSet<>();
     gone.stream()
         .map(view -> view.job().queue())
         .distinct()
         .forEach(queue -> (targets.leadsIntoLoop(queue) ? looping : queuesLeft).add(queue));
-    return gone.stream().filter(view -> looping.contains(view.job().queue())).toList();
-  }
-
-  private static boolean isRedriven(Job job) {
-    return job.redrivenFromMillis() != null;
+    return gone.stream()
+        .filter(view ->
+            inPlace.contains(JobName.of(view.job())) || looping.contains(view.job().queue()))
+        .toList();
   }
 
   @Override

@@ -1,13 +1,11 @@
 package io.tidewater.client;
 
-import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -19,18 +17,20 @@ record JobFinder(Function<JobName, Supplier<Optional<JobView>>> lookUp) {
   /** Their timeouts run together, and each reply has a payload. */
   static final int AT_ONCE = 32;
 
-  record Found(JobName name, JobKey key) {}
+  record Found(JobName name, JobKey key, long enqueuedAtMillis) {}
 
   /** The unfinished or dead jobs with these names. */
-  List<Found> find(List<JobName> names, Predicate<Job> wanted) {
+  List<Found> find(List<JobName> names) {
     List<Found> found = new ArrayList<>();
     for (int from = 0; from < names.size(); from += AT_ONCE) {
       List<JobName> some = names.subList(from, Math.min(names.size(), from + AT_ONCE));
       for (Supplier<Optional<JobView>> answer : some.stream().map(lookUp).toList()) {
         answer
             .get()
-            .filter(now -> now.end() == null && wanted.test(now.job()))
-            .ifPresent(now -> found.add(new Found(JobName.of(now.job()), now.key())));
+            .filter(now -> now.end() == null)
+            .ifPresent(now ->
+                found.add(
+                    new Found(JobName.of(now.job()), now.key(), now.job().enqueuedAtMillis())));
       }
     }
     return found;

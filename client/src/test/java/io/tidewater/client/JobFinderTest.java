@@ -21,7 +21,7 @@ class JobFinderTest {
           };
         });
 
-    finder.find(Collections.nCopies(4_000, new JobName("q", "id")), job -> true);
+    finder.find(Collections.nCopies(4_000, new JobName("q", "id")));
 
     assertThat(answered).isEqualTo(4_000);
   }

@@ -7,6 +7,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Priority;
@@ -16,10 +17,13 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup gets all that it must, or is refused. */
@@ -99,5 +103,36 @@ class ExportTest {
 
     assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
     assertThat(user.contents()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EXPORT", "EXPORT_FINISHED"})
+  void itMissesNothingThoughItsShardIsSalvagedMeanwhile(Operation operation) {
+    ShardUser only = new ShardUser(Disasters.cluster(1, 1));
+    only.cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(ShardUser.HOUR));
+    for (int i = 0; i < 20; i++) {
+      only.enqueue("waits" + i, "x");
+      only.enqueue("done" + i, "x");
+      only.report(Outcome.of(only.lease("done" + i), Action.COMPLETE).withResult(new byte[60_000]));
+    }
+
+    // The new numbers may be higher or lower than the old.
+    for (int salvages = 0; salvages < 6; salvages++) {
+      Set<String> ids = new HashSet<>();
+      byte[] cursor = {};
+      do {
+        var step = new Sweep(2, 1, operation, ALL, false, 5, cursor, Long.MAX_VALUE);
+        var page = (ShardReply.Page) only.cluster.ask("", _ -> step);
+        page.jobs().forEach(view -> ids.add(view.job().id()));
+        if (cursor.length == 0) {
+          assertThat(page.cursor()).isNotEmpty();
+          Disasters.loseIndex(only.cluster.host(1));
+          only.cluster.host(1).start();
+          only.cluster.world.runFor(20_000);
+        }
+        cursor = page.cursor();
+      } while (cursor.length > 0);
+      assertThat(ids).hasSize(20);
+    }
   }
 }

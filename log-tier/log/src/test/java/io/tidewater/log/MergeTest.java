@@ -581,4 +581,16 @@ class MergeTest {
 
     assertThat(target.contents()).isEmpty();
   }
+
+  @Test
+  void aHeldClusterStoresNoMarkThatTheLastReleaseCannotRead() {
+    target.cluster.setFormat(5);
+    source.enqueue("doc", "older");
+    source.run("doc", Action.FAIL_PERMANENTLY);
+    source.edit("doc", "newer", 0);
+
+    target.restore(allOf(source));
+
+    assertThat(allOf(target)).hasSize(2).allMatch(view -> view.sequel() == null);
+  }
 }

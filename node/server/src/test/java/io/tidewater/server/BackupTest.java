@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Admin;
@@ -751,6 +752,34 @@ class BackupTest {
       fresh.client().admin().backups().restore(backup, true, completingAfterThree(fresh, 1));
 
       assertThat(nextOf(fresh, "o").type()).isEqualTo("t2");
+    }
+  }
+
+  @Test
+  void orderedJobsThatGetNewKeysDuringTheBackupStayInIt() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode first = start("first")) {
+      enqueue(first.client(), 3, _ -> JobRequest.of("t", "").orderKey("row"));
+      Path file = Files.write(folder.resolve("first.backup"), backUp(first));
+      Admin admin = old.client().admin();
+      admin.backups().restore(file, false, _ -> {});
+      var ran = new AtomicBoolean();
+
+      Backups.Summary summary =
+          admin
+              .backups()
+              .write(
+                  OutputStream.nullOutputStream(),
+                  _ -> {
+                    if (!ran.getAndSet(true)) {
+                      // As a salvage does.
+                      assertThat(admin.purge(Selections.all()).run()).isEqualTo(3);
+                      assertThatNoException()
+                          .isThrownBy(() -> admin.backups().restore(file, true, _ -> {}));
+                    }
+                  });
+
+      assertThat(summary.jobs()).isEqualTo(3);
     }
   }
 

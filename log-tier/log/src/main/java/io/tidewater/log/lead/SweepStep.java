@@ -242,7 +242,10 @@ final class SweepStep {
 
   byte[] nextCursor() {
     return new Sweeps.Cursor(
-            next.from(), next.to(), proposals.hasFormat(6) ? countedIds.from(next.from()) : null)
+            next.from(),
+            next.to(),
+            proposals.hasFormat(6) ? countedIds.from(next.from()) : null,
+            next.life())
         .toBytes();
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,10 +40,22 @@ final class Sweeps {
    */
   private static final ShardReply ONLY_IN_FORMAT_FIVE = new ShardReply.Bound(Long.MAX_VALUE, 0);
 
-  /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
-  record Cursor(long from, long to, @Extension(1304) @Nullable List<CountedIds.Entry> counted) {
+  /**
+   * The end is fixed at the first step, so that a sweep never meets the jobs that it made.
+   *
+   * @param life the shard's first number, if it has ever started again empty
+   */
+  record Cursor(
+      long from,
+      long to,
+      @Extension(1304) @Nullable List<CountedIds.Entry> counted,
+      @Extension(value = 2115, advisory = true) @Nullable Long life) {
     Cursor(long from, long to) {
-      this(from, to, null);
+      this(from, to, null, null);
+    }
+
+    Cursor between(long nextFrom, long nextTo) {
+      return new Cursor(nextFrom, nextTo, null, life);
     }
 
     byte[] toBytes() {
@@ -81,10 +94,7 @@ final class Sweeps {
     boolean ofFinished = request.operation() == Operation.EXPORT_FINISHED;
     Cursor cursor;
     try {
-      cursor =
-          request.cursor().length == 0
-              ? new Cursor(0, ofFinished ? store.finished().nextNumber() : store.nextSequence())
-              : CURSOR.decode(request.cursor());
+      cursor = cursorOf(request, ofFinished);
     } catch (MalformedException e) {
       call.reply(
           new Refusal.Rejected(call.id(), "invalid", "cursor is not one that this cluster issued"));
@@ -102,6 +112,16 @@ final class Sweeps {
             reads.findWithVersions(listed.sequences(), found -> take(step, cursor, listed, found)));
   }
 
+  /** A salvage numbers everything anew, so a backup then reads the shard from its start. */
+  private Cursor cursorOf(Sweep request, boolean ofFinished) {
+    long first = new Sequences(store).firstOfLife();
+    long end = ofFinished ? store.finished().nextNumber() : store.nextSequence();
+    var start = new Cursor(0, end, null, first == 0 ? null : first);
+    Cursor given = request.cursor().length == 0 ? start : CURSOR.decode(request.cursor());
+    boolean exports = ofFinished || request.operation() == Operation.EXPORT;
+    return exports && !Objects.equals(given.life(), start.life()) ? start : given;
+  }
+
   /** Here the cursor has the numbers of records, and not of jobs. */
   private void exportFinished(SweepStep step, Cursor cursor) {
     store
@@ -115,7 +135,7 @@ final class Sweeps {
                 step.call().redirect();
                 return;
               }
-              Cursor next = new Cursor(read.below(), cursor.to());
+              Cursor next = cursor.between(read.below(), cursor.to());
               boolean goesOn = next.from() > cursor.from() && next.from() < next.to();
               lookups.reply(
                   step.call(),
@@ -130,7 +150,8 @@ final class Sweeps {
       return;
     }
     List<CurrentJob> chosen = new ArrayList<>();
-    Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
+    Cursor next =
+        cursor.between(choose(step, listed, found, chosen), endOf(step.request(), cursor));
     if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
       if (proposals.hasFormat(6) && chosen.stream().anyMatch(job -> hasStanding(job.job()))) {
         String reason = "this program's backup may lack tenants and priorities; upgrade it";

@@ -84,7 +84,7 @@ public final class Sequences {
     return sequence >= firstOfLife() && sequence < store.nextSequence();
   }
 
-  private long firstOfLife() {
+  public long firstOfLife() {
     return store.nextSequence() / LIFE_SPAN * LIFE_SPAN;
   }
 
