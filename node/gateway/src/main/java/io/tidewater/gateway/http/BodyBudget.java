@@ -1,17 +1,20 @@
 package io.tidewater.gateway.http;
 
+import io.tidewater.transport.SpareTurn;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Memory for requests, shared by connections. One that finds no room stops reading, so senders wait
  * in their sockets and none is refused. A request may be larger than all of it, and half-read
  * bodies could fill it with none able to finish, so one at a time may overdraw. What that one holds
- * does not count against the others. Thread-safe.
+ * does not count against the others. There is also a {@link SpareTurn}, for claims that name their
+ * caller. Thread-safe.
  */
 final class BodyBudget {
   private record Wish(long bytes, Runnable granted) {}
@@ -26,6 +29,8 @@ final class BodyBudget {
   private long leastWantedBytes = Long.MAX_VALUE;
 
   private @Nullable Claim overdrawing;
+  private final SpareTurn spare = new SpareTurn();
+  private @Nullable Claim inSpareTurn;
 
   BodyBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -36,14 +41,16 @@ final class BodyBudget {
   }
 
   synchronized long usedBytes() {
-    return countedBytes + (overdrawing == null ? 0 : overdrawing.bytes);
+    return countedBytes
+        + (overdrawing == null ? 0 : overdrawing.bytes)
+        + (inSpareTurn == null ? 0 : inSpareTurn.bytes);
   }
 
   synchronized boolean hasWaiters() {
     return !waiting.isEmpty();
   }
 
-  private List<Runnable> admitWaiters() {
+  private List<Runnable> admitWaiters(boolean mayGiveSpareTurn) {
     if (waiting.isEmpty()) {
       leastWantedBytes = Long.MAX_VALUE;
       return List.of();
@@ -51,7 +58,9 @@ final class BodyBudget {
     List<Runnable> granted = new ArrayList<>();
     Iterator<Map.Entry<Claim, Wish>> line = waiting.entrySet().iterator();
     while (line.hasNext()
-        && (overdrawing == null || limitBytes - countedBytes >= leastWantedBytes)) {
+        && (overdrawing == null
+            || (mayGiveSpareTurn && inSpareTurn == null)
+            || limitBytes - countedBytes >= leastWantedBytes)) {
       Map.Entry<Claim, Wish> next = line.next();
       if (next.getKey().take(next.getValue().bytes)) {
         granted.add(next.getValue().granted);
@@ -68,6 +77,16 @@ final class BodyBudget {
 
     /** Most claims never ask, and all event loops share the lock. Only its owner touches this. */
     private boolean holdsOrWaits;
+
+    private final @Nullable Supplier<String> caller;
+
+    Claim() {
+      this(null);
+    }
+
+    Claim(@Nullable Supplier<String> caller) {
+      this.caller = caller;
+    }
 
     /** Whether it now holds so much in all. If not, {@code granted} runs once it does. */
     boolean growTo(long total, Runnable granted) {
@@ -92,7 +111,12 @@ final class BodyBudget {
       List<Runnable> granted;
       synchronized (BodyBudget.this) {
         long kept = Math.min(bytes, most);
-        if (!equals(overdrawing)) {
+        if (caller != null && bytes > 0 && kept == 0) {
+          spare.release(caller.get(), equals(inSpareTurn));
+        }
+        if (equals(inSpareTurn)) {
+          inSpareTurn = kept == 0 ? null : this;
+        } else if (!equals(overdrawing)) {
           countedBytes -= bytes - kept;
         } else if (countedBytes + kept <= limitBytes) {
           countedBytes += kept;
@@ -100,20 +124,26 @@ final class BodyBudget {
         }
         bytes = kept;
         waiting.remove(this);
-        granted = admitWaiters();
+        granted = admitWaiters(caller != null);
       }
       granted.forEach(Runnable::run);
     }
 
     private boolean take(long total) {
-      if (total > bytes && !equals(overdrawing)) {
+      if (total > bytes && !equals(overdrawing) && !equals(inSpareTurn)) {
         if (countedBytes + total - bytes <= limitBytes) {
           countedBytes += total - bytes;
         } else if (overdrawing == null) {
           countedBytes -= bytes;
           overdrawing = this;
+        } else if (caller != null && spare.take(caller.get(), bytes > 0)) {
+          countedBytes -= bytes;
+          inSpareTurn = this;
         } else {
           return false;
+        }
+        if (caller != null && bytes == 0 && !equals(inSpareTurn)) {
+          spare.noteHold(caller.get());
         }
       }
       bytes = Math.max(bytes, total);

@@ -97,7 +97,7 @@ final class Exchange {
         fromStranger && !authenticated
             ? server.traffic.strangersBodies
             : server.traffic.bodiesOf(kind());
-    bodyClaim = bodies.new Claim();
+    bodyClaim = bodies.new Claim(isStrangers() ? null : request::callerKey);
     workClaim = server.traffic.workOf(kind()).new Claim();
     hugeClaim = server.traffic.hugeWork.new Claim();
     spoolClaim =

@@ -2,6 +2,7 @@ package io.tidewater.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.transport.SpareTurn;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ public final class HttpTraffic {
 
   final AtomicLong unsentBytes = new AtomicLong();
   final AtomicLong spooledReplyBytes = new AtomicLong();
+  final SpareTurn spareReply = new SpareTurn();
   final AtomicInteger connections = new AtomicInteger();
 
   final Strangers strangers = new Strangers();

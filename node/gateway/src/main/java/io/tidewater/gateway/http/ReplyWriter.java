@@ -84,14 +84,22 @@ final class ReplyWriter {
     int bytes = body.readableBytes();
     HttpRequest head = exchange.request.head();
     boolean repeatable = response.ifUndelivered() != null || head.method().equals(HttpMethod.GET);
+    boolean isLarge = bytes > SMALL_BYTES_MAX;
+    boolean hasSpareTurn = false;
     if (head.method().equals(HttpMethod.HEAD)) {
       body.clear();
     } else if (repeatable
-        && bytes > SMALL_BYTES_MAX
+        && isLarge
         && exchange.route != null
         && server.traffic.isFullOfReplies()) {
-      sendFromFile(exchange, exchange.route, response, body);
-      return;
+      SpooledReply spooled = SpooledReply.of(server, body.duplicate());
+      hasSpareTurn =
+          spooled == null && server.traffic.spareReply.take(exchange.request.callerKey());
+      if (!hasSpareTurn) {
+        body.release();
+        sendFromFile(exchange, exchange.route, response, spooled, bytes);
+        return;
+      }
     }
     FullHttpResponse message =
         new DefaultFullHttpResponse(
@@ -103,13 +111,25 @@ final class ReplyWriter {
     server.traffic.unsentBytes.addAndGet(bytes);
     ChannelFuture write = channel.write(message);
     write.addListener(_ -> server.traffic.unsentBytes.addAndGet(-bytes));
+    if (isLarge) {
+      holdUntil(write, exchange.request.callerKey(), hasSpareTurn);
+    }
     concludeAfter(write, exchange, response.ifUndelivered(), bytes);
   }
 
-  private void sendFromFile(Exchange exchange, Route route, Response response, ByteBuf body) {
-    int bytes = body.readableBytes();
-    SpooledReply spooled = SpooledReply.of(server, body);
-    body.release();
+  private void holdUntil(ChannelFuture write, String caller, boolean hasSpareTurn) {
+    if (!hasSpareTurn) {
+      server.traffic.spareReply.noteHold(caller);
+    }
+    write.addListener(_ -> server.traffic.spareReply.release(caller, hasSpareTurn));
+  }
+
+  private void sendFromFile(
+      Exchange exchange,
+      Route route,
+      Response response,
+      @Nullable SpooledReply spooled,
+      int bytes) {
     if (spooled == null) {
       undo(response);
       String why = "too many replies are waiting for slow readers; ask again";

@@ -83,6 +83,17 @@ public final class Request {
     return from instanceof InetSocketAddress at ? at.getHostString() : "";
   }
 
+  /** Tells callers apart: by their token, or with none by their host. It may be a secret. */
+  String callerKey() {
+    String credentials = header("authorization");
+    if (credentials == null) {
+      return callerHost();
+    }
+    return credentials.startsWith("AWS4")
+        ? credentials.split("/", 2)[0]
+        : credentials.substring(credentials.lastIndexOf(' ') + 1);
+  }
+
   /** The address by which the caller reached this server, such as {@code http://host:port}. */
   public String baseUrl() {
     return (secure || Proxied.claimsTls(head) ? "https://" : "http://")

@@ -400,6 +400,22 @@ class HttpServerTest {
   }
 
   @Test
+  void withNoTemporaryFileTheyHoldUpNoOtherTokensRequest() throws Exception {
+    temporaryBytes = 0;
+    start();
+    stall("/echo", "", 8);
+    String large = asAnotherToken(post("/echo", "x".repeat(2 * BUFFER_BYTES)));
+    for (int i = 0; i < 2; i++) {
+      assertThat(threads.submit(() -> connect().send(large).reply()))
+          .succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  private static String asAnotherToken(String request) {
+    return request.replaceFirst("\r\n", "\r\nAuthorization: Bearer another\r\n");
+  }
+
+  @Test
   void slowBodiesThatTogetherExceedTheBudgetArriveWholeInAnyOrder() throws Exception {
     start();
     Random random = new Random(1);
@@ -717,6 +733,20 @@ class HttpServerTest {
       assertThat(client.reply()).isEqualTo(new RawHttp.Reply(200, ""));
     }
     assertThat(server.traffic.spooledReplyBytes).hasValue(0);
+  }
+
+  @Test
+  void withNoTemporaryFileItGetsNoOtherTokenRefused() throws Exception {
+    temporaryBytes = 0;
+    start();
+    holdUpReply(16 << 20);
+    RawHttp client = connect();
+    String jobs = digits(100_000);
+    for (int i = 0; i < 2; i++) {
+      client.send(asAnotherToken(post("/held", "")));
+      calls.take().reply().complete(text(jobs).ifUndelivered(() -> {}));
+      assertThat(client.reply().body().equals(jobs)).isTrue();
+    }
   }
 
   @Test

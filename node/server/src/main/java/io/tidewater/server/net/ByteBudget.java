@@ -49,7 +49,14 @@ final class ByteBudget {
 
   /** Call it with no lock held: those who waited retry within the call, oldest first. */
   void release(long bytes) {
-    if (usedBytes.addAndGet(-bytes) >= limitBytes || !awaited) {
+    if (usedBytes.addAndGet(-bytes) < limitBytes) {
+      wake();
+    }
+  }
+
+  /** Likewise, whether or not there is room. */
+  void wake() {
+    if (!awaited) {
       return;
     }
     List<Runnable> woken;

@@ -11,7 +11,9 @@ import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Line;
+import io.tidewater.transport.SpareTurn;
 import io.tidewater.transport.TransportException;
+import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class Clients {
   private final DrainGovernor governor = new DrainGovernor();
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
+  private final SpareTurn spareFrame = new SpareTurn();
   private final Set<ClientLink> open = ConcurrentHashMap.newKeySet();
 
   private long ticks;
@@ -53,7 +56,16 @@ public final class Clients {
       socket.limitFrames(Message.REQUEST_BYTES_MAX);
       socket.limitReads(readBytes);
     }
-    ReadGate gate = new ReadGate(connection::setReading, readBytes, enqueues, partialFrames);
+    String host =
+        connection.remoteAddress() instanceof InetSocketAddress at ? at.getHostString() : "";
+    ReadGate gate =
+        new ReadGate(
+            connection::setReading,
+            readBytes,
+            enqueues,
+            partialFrames,
+            spareFrame,
+            pass == null ? host : pass.toString());
     return new ClientSession(
         this,
         connection,

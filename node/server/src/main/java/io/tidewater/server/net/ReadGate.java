@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.tidewater.transport.SpareTurn;
 import java.util.function.Consumer;
 
 /**
@@ -16,10 +17,13 @@ final class ReadGate {
   private final int readBytes;
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
+  private final SpareTurn spare;
+  private final String caller;
   private final Runnable retry = this::decide;
   private boolean carriesEnqueues;
   private int sidesBackedUp;
   private boolean closed;
+  private boolean hasSpareTurn;
   private long unhandledBytes;
   private int frameBytes;
   private int reservedBytes;
@@ -28,7 +32,14 @@ final class ReadGate {
 
   /** {@code readBytes} is the most that one read takes, and so how far it can overrun a budget. */
   ReadGate(
-      Consumer<Boolean> reading, int readBytes, ByteBudget enqueues, ByteBudget partialFrames) {
+      Consumer<Boolean> reading,
+      int readBytes,
+      ByteBudget enqueues,
+      ByteBudget partialFrames,
+      SpareTurn spare,
+      String caller) {
+    this.spare = spare;
+    this.caller = caller;
     this.readBytes = readBytes;
     this.reading = reading;
     this.enqueues = enqueues;
@@ -92,8 +103,11 @@ final class ReadGate {
 
   private void endFrame() {
     int freed;
+    boolean wasSpare;
     synchronized (this) {
       freed = reservedBytes;
+      wasSpare = hasSpareTurn;
+      hasSpareTurn = false;
       frameBytes = 0;
       reservedBytes = 0;
       progressBytes = 0;
@@ -101,7 +115,9 @@ final class ReadGate {
       decide();
     }
     if (freed > 0) {
-      partialFrames.release(freed);
+      spare.release(caller, wasSpare);
+      partialFrames.release(wasSpare ? 0 : freed);
+      partialFrames.wake();
     }
   }
 
@@ -119,10 +135,19 @@ final class ReadGate {
     if (sidesBackedUp > 0
         || unhandledBytes > UNHANDLED_BYTES_MAX
         || (carriesEnqueues && !enqueues.takeOrWait(0, retry))
-        || (frameBytes > 0 && !partialFrames.takeOrWait(frameBytes, retry))) {
+        || (frameBytes > 0 && !takeTurn())) {
       return false;
     }
     reservedBytes = frameBytes;
     return true;
+  }
+
+  private boolean takeTurn() {
+    if (partialFrames.takeOrWait(frameBytes, retry)) {
+      spare.noteHold(caller);
+      return true;
+    }
+    hasSpareTurn = spare.take(caller);
+    return hasSpareTurn;
   }
 }

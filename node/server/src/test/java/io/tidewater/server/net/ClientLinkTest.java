@@ -11,6 +11,7 @@ import io.tidewater.server.node.Side;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.transport.Line;
+import io.tidewater.transport.SpareTurn;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -36,7 +37,10 @@ class ClientLinkTest {
       var budget = new ByteBudget(1);
       var link =
           new ClientLink(
-              desk, budget, recording(Line.class), new ReadGate(_ -> {}, 1, budget, budget), null);
+              desk,
+              budget,
+              recording(Line.class),
+              new ReadGate(_ -> {}, 1, budget, budget, new SpareTurn(), ""), null);
       link.receive(
           new WorkerRequest.Subscribe(1, "q", List.of(), 1, 0, List.of(), null, null, null, null));
       link.receive(

@@ -2,6 +2,7 @@ package io.tidewater.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.transport.SpareTurn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,9 +12,27 @@ class ReadGateTest {
   private final ByteBudget enqueues = new ByteBudget(MIB);
   private final ByteBudget partialFrames = new ByteBudget(MIB);
 
+  private final SpareTurn spare = new SpareTurn();
+  private String token = "one";
+
   private final class Client {
     boolean reading = true;
-    final ReadGate gate = new ReadGate(on -> reading = on, 64 << 10, enqueues, partialFrames);
+    final ReadGate gate =
+        new ReadGate(on -> reading = on, 64 << 10, enqueues, partialFrames, spare, token);
+  }
+
+  @Test
+  void oneTokensSlowFramesLeaveAnotherItsTurns() {
+    for (int i = 0; i < 3; i++) {
+      new Client().gate.incomplete(MIB, 100, false);
+    }
+    token = "another";
+    List<Client> others = List.of(new Client(), new Client());
+
+    others.forEach(client -> client.gate.incomplete(MIB, 100, false));
+    assertThat(others).extracting(client -> client.reading).containsExactly(true, false);
+    others.getFirst().gate.arrived(MIB, 0);
+    assertThat(others.getLast().reading).isTrue();
   }
 
   @Test

@@ -1,0 +1,15 @@
+# One token's slow senders or readers held up the others
+
+**Found by** a model-run reading of three earlier fixes (K38): of [large frames](trickler-holds-large-frames.md), [HTTP bodies](slow-producer-stops-http.md) and [replies](slow-readers-refuse-other-pollers.md). It was shown in unit tests, and not on real processes.
+
+**Cause.** Each kind of memory went to whoever came first, so one caller's slow connections could hold it all. Over HTTP that took a temporary file that was full or unwritable.
+
+**Fix.** Each has one `SpareTurn`, which only a caller that holds none of that memory gets. A caller is a token, or with no tokens a host. A queue could not be used, as it is not known until the request is whole.
+
+**Rejected.** A share for each token: one frame can be most of a small node's budget. Closing slow senders: they would evict each other, and none would finish.
+
+**Cost.** One more frame, one more reply, and one more body of each kind in memory.
+
+**What is left.** A second slow token can hold the spare turn. Bounded memory allows only so many turns. With no file, a body of over 3 MiB that exceeds its budget still waits for another such body.
+
+**Tests.** `ReadGateTest.oneTokensSlowFramesLeaveAnotherItsTurns`; `HttpServerTest.withNoTemporaryFileTheyHoldUpNoOtherTokensRequest` and `withNoTemporaryFileItGetsNoOtherTokenRefused`.
