@@ -9,8 +9,8 @@ A new leader makes such a pass too. A sweep by `SetQueueAttributes` was rejected
 
 **Cost.** The pass reads up to 256 jobs a tick, and the count is as old as the last pass.
 
-**Still open.** In other queues, a delayed job behind another of its order key counts as blocked, and not as delayed. A message that is sent while a delay is changed and changed back, between two passes, keeps the delay of its send.
+**Still open.** In other queues, a delayed job behind another of its order key counts as blocked, and not as delayed.
 
-**Tests.** `SqsLivesTest.loweringAFifoQueuesDelayFreesTheMessagesThatWait` and `delayedMessagesOfOneGroupAllCountAsDelayed`.
+**A race.** The first test failed in one run of four. A delay that changed and changed back between two passes was missed. Noting changes at each tick still missed those between two ticks, so a map that no tick has seen now counts as a change too.
 
-**A race.** The test then failed in one run of four. By reading, a delay that changed and changed back between two passes was missed. Each tick now notes a change.
+**Tests.** `SqsLivesTest.loweringAFifoQueuesDelayFreesTheMessagesThatWait` and `delayedMessagesOfOneGroupAllCountAsDelayed`; `SqsCallsTest.aFifoDelayThatIsSetOnlyBrieflyHoldsNoMessage`.

@@ -6,6 +6,9 @@
 
 **Fix.** A send says what it leaves to its queue (`SqsMessage`), and the shard applies the delay and checks that the queue exists and deduplicates by content. IDs depend on no setting.
 
-**Cost.** It needs cluster format 6. A receive still takes its wait and its `RedrivePolicy` from the gateway's map.
+**Cost.** It needs cluster format 6.
+
+**Moves.** A receive could likewise move a message by an old `RedrivePolicy`. A move now names that policy, and the shard refuses it if the queue has another. The message is then given back (`SqsCallsTest.aMoveByARedrivePolicyThatHasChangedIsRefused`).
+Until its map is new, such a gateway still uses the old wait, and may deliver a message that the new policy would have moved.
 
 **Test.** `SqsCallsTest.theShardAppliesTheQueuesPresentAttributes`.

@@ -8,6 +8,11 @@
 
 **The first fix was wrong.** It put the deletion's time into a FIFO queue's IDs, at the gateway. A second test got round it three ways: a standard queue with a `remember_ms`, [a send during the deletion](deleted-queue-comes-back-and-drops-messages.md), and [a gateway with an old map](paused-node-sends-by-old-settings.md), which now also doubled messages. It is taken out.
 
-**Cost.** A deleted queue's policy stays for its `remember_ms` and ten minutes, and after that while it is among the latest 256. IDs from under a longer `remember_ms` that had been lowered can outlast that. A shard that is led by 0.3.0 ignores the label.
+**What that left.** The IDs were held again if the label went: when the labels were overwritten, or when the policy was dropped before IDs from under a longer `remember_ms` had expired.
+So `DeleteQueue` now ends with a sweep, `FORGET_IDS`, which discards those stand-ins and marks those dead letters. Having the control group keep the label was rejected, as the policy could then never be deleted.
 
-**Test.** `SqsLivesTest.aQueueThatIsCreatedAgainRemembersNoId`.
+**Cost.** That sweep, which needs cluster format 6. A deleted queue's policy also stays for its `remember_ms` and ten minutes, and after that while it is among the latest 256.
+
+**During an upgrade** a shard that 0.3.0 leads has the old bug. It has no request that frees a finished job's ID. A gateway could only refuse to create the queue for five minutes, which would stop programs that work on 0.3.0.
+
+**Tests.** `SqsLivesTest.aQueueThatIsCreatedAgainRemembersNoId` and `norDoesOneWhoseLabelsAreGone`.

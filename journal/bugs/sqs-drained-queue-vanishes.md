@@ -18,7 +18,13 @@ At first only a gathering for that one queue told of the use, and such a questio
 
 **A use that died with its leader.** It was only in memory until the map had it. From cluster format 6 it is logged with the queue's first job, and withdrawn from the log once it is on record. That costs each enqueue one look-up in a map, which we have not timed.
 
-**Still open.** From reading the code: queues that were drained before the upgrade are not on record, a backup does not hold the record, and a leader whose clock is ahead by more than a purge takes can bring back a queue that had a job just before its deletion.
+**What that left (K12).** It was found by reading, and then shown in tests.
+
+- A backup did not hold the record. It now does, and a restore into a cluster of format 6 adds it to the map (`BackupTest.aDrainedQueueStillExists`).
+- A use that was dated by a clock that was ahead outlasted a later deletion. A leader now dates the queue's use no later than the bound that it gives (`SqsCallsTest.aUseThatWasDatedByAClockAheadComesBeforeALaterBound`).
+
+**The limits that stay.** Queues that were drained before cluster format 5 are not on record. Past 5,000 queues, `GetQueueUrl` finds every standard name. Every node and client holds the map, so the record must be bounded, and no bounded record is exact for any number of names.
+Of the two errors this is the safe one, as a standard queue works without being created.
 
 **Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`.
 

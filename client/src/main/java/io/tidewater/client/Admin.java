@@ -194,6 +194,11 @@ public final class Admin {
     return engine.await(async::topology);
   }
 
+  /** Likewise, but with every change that has been confirmed. It needs the control group. */
+  public Topology presentTopology() {
+    return engine.await(async::presentTopology);
+  }
+
   /** The cluster's figures. The sums lack the shards in {@code shardsMissing}. */
   public ClusterStats stats(boolean withTypes) {
     return engine.await(() -> async.stats(withTypes));

@@ -157,7 +157,7 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Map<TypeName, Policy>> policies() {
-    return topology().thenApply(topology -> new TreeMap<>(topology.map().policies()));
+    return presentTopology().thenApply(topology -> new TreeMap<>(topology.map().policies()));
   }
 
   /** Null deletes it. */
@@ -200,6 +200,14 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Topology> topology() {
     return engine.call(ClientCore::refreshTopology);
+  }
+
+  public CompletableFuture<Topology> presentTopology() {
+    return engine.call(ClientCore::presentTopology);
+  }
+
+  CompletableFuture<Long> recordUses(Map<String, Long> usedAtMillis) {
+    return change(id -> new ControlRequest.RecordUses(id, usedAtMillis));
   }
 
   /**

@@ -48,7 +48,8 @@ final class BackupFile {
       long clusterId,
       Map<TypeName, Policy> policies,
       Map<String, Limit> limits,
-      Map<String, Schedule> schedules)
+      Map<String, Schedule> schedules,
+      @Extension(value = 1626, advisory = true) @Nullable Map<String, Long> usedQueues)
       implements Part {}
 
   @Tag(2)

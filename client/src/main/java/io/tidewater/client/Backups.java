@@ -22,6 +22,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -101,7 +102,11 @@ public final class Backups {
     BackupFile.writeStart(
         out,
         new BackupFile.Start(
-            map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()));
+            map.clusterId(),
+            map.policies(),
+            map.defined().limits(),
+            admin.schedules(),
+            map.usedQueues()));
 
     try (var export = new Export(engine, admin, out, scratch, progress)) {
       Summary all = export.run(map);
@@ -185,6 +190,10 @@ public final class Backups {
         settings.setLimitsAndPolicies();
       }
       settings.setSchedules();
+      Map<String, Long> used = start.usedQueues();
+      if (used != null && admin.topology().map().hasFormat(6)) {
+        engine.await(() -> admin.async().recordUses(used));
+      }
     } catch (IOException | RuntimeException e) {
       try {
         done.save();

@@ -157,10 +157,16 @@ public final class Leases {
    */
   public CompletableFuture<Boolean> move(
       LeaseToken lease, String queue, Map<String, String> headers) {
+    return move(lease, queue, headers, null);
+  }
+
+  /** Also false unless this is still the {@code RedrivePolicy} of the job's queue. */
+  public CompletableFuture<Boolean> move(
+      LeaseToken lease, String queue, Map<String, String> headers, @Nullable String redrivePolicy) {
     Objects.requireNonNull(lease.key(), "lease");
     Objects.requireNonNull(queue, "queue");
     Map<String, String> own = new LinkedHashMap<>(headers);
-    return engine.call(core -> core.move(lease, queue, own));
+    return engine.call(core -> core.move(lease, queue, own, redrivePolicy));
   }
 
   /**

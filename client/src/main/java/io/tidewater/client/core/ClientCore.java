@@ -186,8 +186,8 @@ public final class ClientCore {
    * As in {@link io.tidewater.protocol.message.ShardRequest.Move}. False if this try moved none.
    */
   public CompletableFuture<Boolean> move(
-      LeaseToken lease, String queue, Map<String, String> headers) {
-    return shardCalls.move(lease, queue, headers);
+      LeaseToken lease, String queue, Map<String, String> headers, @Nullable String redrivePolicy) {
+    return shardCalls.move(lease, queue, headers, redrivePolicy);
   }
 
   /** With no queue, it fails as {@code ambiguous} if several have the ID. */

@@ -57,10 +57,12 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
     return start(new Pending(hash, question, true), caller).thenApply(replyType::cast);
   }
 
-  CompletableFuture<Boolean> move(LeaseToken lease, String queue, Map<String, String> headers) {
+  CompletableFuture<Boolean> move(
+      LeaseToken lease, String queue, Map<String, String> headers, @Nullable String redrivePolicy) {
     return ask(
             lease.key().hash(),
-            (request, shard) -> new ShardRequest.Move(request, shard, lease, queue, headers))
+            (request, shard) ->
+                new ShardRequest.Move(request, shard, lease, queue, headers, redrivePolicy))
         .thenApply(page -> page.count() > 0);
   }
 

@@ -35,6 +35,9 @@ public record Sweep(
 
   /** Whether a late copy of a step could touch jobs that came after the sweep had ended. */
   boolean needsBound() {
-    return changesJobs() && !isBounded && selection.keys().isEmpty();
+    return changesJobs()
+        && !isBounded
+        && selection.keys().isEmpty()
+        && operation != Operation.FORGET_IDS;
   }
 }

@@ -28,18 +28,13 @@ public record EnqueueResult(
     this(status, queue, type, message, null, null);
   }
 
-  public EnqueueResult repeating(Job first) {
-    return new EnqueueResult(
-        status,
-        queue,
-        type,
-        message,
-        first.sequence() != null ? first.sequence() : sequence,
-        first.headers().getOrDefault(SqsMessage.ID_HEADER, ""));
+  public EnqueueResult named(SqsMessage.Name name) {
+    return new EnqueueResult(status, queue, type, message, name.sequence(), name.id());
   }
 
+  /** Unless it has one. */
   public EnqueueResult withSequence(long number) {
-    return status == Status.SAVED || status == Status.DUPLICATE
+    return sequence == null && (status == Status.SAVED || status == Status.DUPLICATE)
         ? new EnqueueResult(status, queue, type, message, number, messageId)
         : this;
   }

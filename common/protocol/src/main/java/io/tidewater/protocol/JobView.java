@@ -180,7 +180,9 @@ public record JobView(
     /** The letter no longer holds the ID. */
     ANOTHER_JOB,
     /** By {@code run_again}, so the letter's payload never starts again either. */
-    REPLACEMENT
+    REPLACEMENT,
+    /** SQS has deleted its queue. The letter holds no ID, but is still that ID's latest job. */
+    QUEUE_DELETED
   }
 
   /** Why a job became a dead letter. */

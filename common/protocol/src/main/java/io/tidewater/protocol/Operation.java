@@ -1,6 +1,6 @@
 package io.tidewater.protocol;
 
-/** The first three apply to dead jobs, and the others but the exports to unfinished ones. */
+/** The first three apply to dead jobs, and the others to unfinished ones unless they say more. */
 public enum Operation {
   LIST_DEAD,
   REDRIVE,
@@ -11,7 +11,12 @@ public enum Operation {
   EXPORT,
   LIST_WAITING,
   /** Lists what is kept of finished jobs, whatever the selection. From cluster format 5. */
-  EXPORT_FINISHED;
+  EXPORT_FINISHED,
+  /**
+   * For the SQS endpoint: frees for good the IDs that {@link SqsLabels#LAST_DELETED} frees while it
+   * is there. From cluster format 6.
+   */
+  FORGET_IDS;
 
   /** Whether it returns the jobs, and changes nothing. */
   public boolean lists() {

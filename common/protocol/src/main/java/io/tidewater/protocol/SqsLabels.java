@@ -32,6 +32,10 @@ public final class SqsLabels {
     return text(policy, "sqs:ContentBasedDeduplication") != null;
   }
 
+  public static @Nullable String redrivePolicy(Policy policy) {
+    return text(policy, "sqs:RedrivePolicy");
+  }
+
   public static long delayMillis(Policy policy) {
     return 1_000 * Math.min(number(policy, "sqs:DelaySeconds"), DELAY_SECONDS_MAX);
   }

@@ -17,6 +17,21 @@ public record SqsMessage(boolean takesQueuesDelay, boolean isNamedByBody) {
   public static final String NO_NAME =
       "the queue must have ContentBasedDeduplication, or the message a MessageDeduplicationId";
 
+  /**
+   * What a send is answered with.
+   *
+   * @param id null for the one that the send itself has, and empty if it follows from the job's ID
+   * @param sequence see {@link Job#sequence}
+   */
+  public record Name(@Nullable String id, @Nullable Long sequence) {
+    public static final Name AS_SENT = new Name(null, null);
+    public static final Name BY_JOB_ID = new Name("", null);
+
+    public static Name of(Job message) {
+      return new Name(message.headers().getOrDefault(ID_HEADER, ""), message.sequence());
+    }
+  }
+
   /** Gives the record that holds a finished message's ID what a duplicate is answered with. */
   public static Job namedLike(Job finished, Job standIn) {
     String id = finished.headers().get(ID_HEADER);

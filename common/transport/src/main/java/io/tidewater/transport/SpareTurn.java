@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One more turn at memory that callers hold at their own pace. Only a caller that holds none of that
- * memory gets it, so one caller's slow connections cannot shut out the others. Thread-safe.
+ * One more turn at memory that callers hold at their own pace. Only a caller that holds none of
+ * that memory gets it, so one caller's slow connections cannot shut out the others. Thread-safe.
  */
 public final class SpareTurn {
   private final Map<String, Integer> holdsByCaller = new HashMap<>();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
@@ -136,6 +137,17 @@ class LatestJobTest {
 
     assertThat(lookUp(user, null)).isEmpty();
     assertThat(lookUp(user, first)).containsExactly(first);
+  }
+
+  @Test
+  void norDoesOneThatHadDiedAsATypeThatKeepsNoRecords() {
+    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(1_000L));
+    cluster.enqueue(new NewJob("doc", "q", "legacy", 0, 0, Map.of(), new byte[1]));
+    user.run("doc", Action.FAIL_PERMANENTLY);
+    run(Action.COMPLETE);
+    cluster.world.runFor(2_000);
+
+    assertThat(lookUp(user, null)).isEmpty();
   }
 
   private LeaseToken run(Action outcome) {

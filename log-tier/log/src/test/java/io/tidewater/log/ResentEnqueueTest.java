@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -127,6 +130,68 @@ class ResentEnqueueTest {
         .isEqualTo(EnqueueResult.Status.UNKNOWN);
     var passedOn = new Enqueue(1, 1, 21, 1, new long[] {1}, jobs, List.of(Origin.NONE));
     assertThat(ask(1, passedOn)).containsExactly(EnqueueResult.SAVED);
+  }
+
+  @Test
+  void serialsTakeBoundedMemoryAndAForgottenOneIsNeitherRefusedNorSavedAgain() {
+    passOn(20, new Origin(9, 1, 1, NOTHING), 1);
+    cluster.cancel("doc");
+    passOn(22, new Origin(10, 1, 1, NOTHING), 2);
+    cluster.cancel("doc");
+    var jobs = Collections.nCopies(1_000, job("t", 0, false).withId("other"));
+    for (long first = 2; first < 30_000; first += jobs.size()) {
+      long[] serials = LongStream.range(first, first + jobs.size()).toArray();
+      var origins = LongStream.of(serials).mapToObj(i -> new Origin(9, 1, i, NOTHING)).toList();
+      ask(1, new Enqueue(first, 1, 20, first, serials, jobs, origins));
+    }
+    cluster.lead(2);
+    cluster.host(1).crash();
+    cluster.host(1).start();
+    cluster.lead(1);
+
+    assertThat(requireNonNull(cluster.host(1).program().leader).store().notes().marks().all())
+        .allMatch(mark -> mark.serials().length < 20_000);
+    assertThat(passOn(21, new Origin(9, 1, 1, THIS_JOB), 1))
+        .isEqualTo(EnqueueResult.Status.UNKNOWN);
+    assertThat(passOn(23, new Origin(10, 1, 1, THIS_JOB), 2)).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
+
+  @Test
+  void aTokensResendIsKnownAcrossARaiseOfTheFormat() {
+    var request = new Enqueue(1, 1, 8, 1, new long[] {1}, List.of(job("t", 1, false))).ownedBy(1);
+    cluster.setFormat(5);
+    ask(1, request);
+    cluster.cancel("doc");
+    cluster.setFormat(6);
+
+    assertThat(ask(1, request)).containsExactly(EnqueueResult.SAVED);
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
+
+  @Test
+  void noTokenCanRaiseAnothersFloorOrOvertakeItsPurge() {
+    List<NewJob> jobs = List.of(job("t", 1, false));
+    ask(1, new Enqueue(9, 1, 8, 9, new long[] {9}, jobs).ownedBy(2));
+    cluster.ask("", _ -> purge(9).ownedBy(2));
+
+    assertThat(ask(1, new Enqueue(1, 1, 8, 1, new long[] {1}, jobs).ownedBy(1)))
+        .containsExactly(EnqueueResult.SAVED);
+    cluster.ask("", _ -> purge(1).ownedBy(1));
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
+
+  private static ShardRequest.Sweep purge(int tryNumber) {
+    return new ShardRequest.Sweep(
+        1,
+        1,
+        Operation.PURGE,
+        ShardUser.ALL,
+        false,
+        9,
+        new byte[0],
+        Long.MAX_VALUE,
+        new ShardRequest.Attempt(77, tryNumber));
   }
 
   private int marks() {

@@ -2,21 +2,26 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard knows the retries of producers that have no serials, as SQS SDKs are. */
 class SqsCallsTest {
@@ -87,6 +92,85 @@ class SqsCallsTest {
   }
 
   @Test
+  void everyTryGetsTheFirstAnswerThoughOnlyTheIndexHasIt() {
+    LogCluster cluster = new LogCluster(1, 16_000_000);
+    String id = new OrderedId("g", "d").toString();
+    EnqueueResult saved = sendAsCall(cluster, message("q", id, "first"), 1);
+    sendAsCall(cluster, message("q", id, "duplicate"), 2);
+    cluster.complete(id);
+    sendAsCall(cluster, message("q", id, "later"), 3);
+    cluster.enqueueBacklog("other", 4_000);
+    cluster.hosts.forEach(host -> host.powerLoss());
+    cluster.hosts.forEach(host -> host.start());
+    cluster.lead(2);
+
+    assertThat(sendAsCall(cluster, message("q", id, "first"), 1)).isEqualTo(saved);
+    assertThat(sendAsCall(cluster, message("q", id, "duplicate"), 2))
+        .isEqualTo(saved.named(new SqsMessage.Name("first", saved.sequence())));
+  }
+
+  @ParameterizedTest(name = "for {0} ms more")
+  @ValueSource(ints = {0, 150})
+  void aFifoDelayThatIsSetOnlyBrieflyHoldsNoMessage(int millis) {
+    LogCluster cluster = new LogCluster(1, 64_000_000, List.of(1));
+    setLabel(cluster, "q.fifo", "sqs:DelaySeconds", "0");
+    cluster.world.runFor(1_000);
+    for (int call = 0; call < 20; call++) {
+      setLabel(cluster, "q.fifo", "sqs:DelaySeconds", "900");
+      sendAsCall(cluster, message("q.fifo", "m" + call, "own"), call);
+      cluster.world.runFor(millis);
+      setLabel(cluster, "q.fifo", "sqs:DelaySeconds", "0");
+      cluster.world.runFor(2_013);
+
+      assertThat(cluster.lookUp("m" + call))
+          .map(JobView::state)
+          .containsExactly(JobView.State.WAITING);
+    }
+  }
+
+  @Test
+  void aMoveByARedrivePolicyThatHasChangedIsRefused() {
+    ShardUser user = new ShardUser();
+    user.enqueue("doc", "x");
+    setLabel(user.cluster, "q", "sqs:RedrivePolicy", "new");
+
+    for (String policy : List.of("old", "new")) {
+      var move = new ShardRequest.Move(1, 1, user.lease("doc"), policy, Map.of(), policy);
+      user.cluster.ask("doc", _ -> move);
+
+      assertThat(user.sweep(Operation.LIST_WAITING, ShardUser.ALL))
+          .map(view -> view.job().queue())
+          .containsExactly(policy.equals("old") ? "q" : "new");
+    }
+  }
+
+  @Test
+  void aUseThatWasDatedByAClockAheadComesBeforeALaterBound() {
+    ShardUser user = new ShardUser();
+    var host = user.cluster.host(1);
+    host.jumpWallClock(60_000);
+    user.enqueue("doc", "x");
+    host.jumpWallClock(-60_000);
+
+    var bound =
+        (ShardReply.Bound)
+            user.cluster.ask("", shard -> new ShardRequest.GetBound(1, shard, "q", Long.MAX_VALUE));
+
+    assertThat(Objects.requireNonNull(host.program().leader).store().notes().uses().get("q"))
+        .isLessThan(bound.millis());
+  }
+
+  private static NewJob message(String queue, String id, String messageId) {
+    return new NewJob(id, queue, "t", 0, 0, Map.of(), new byte[1])
+        .sentAs(new SqsMessage(true, false), Map.of(SqsMessage.ID_HEADER, messageId));
+  }
+
+  private static void setLabel(LogCluster cluster, String queue, String label, String value) {
+    cluster.setPolicies(
+        Map.of(new TypeName(queue, TypeName.ANY), Policy.EMPTY.withLabels(Map.of(label, value))));
+  }
+
+  @Test
   void theShardAppliesTheQueuesPresentAttributes() {
     LogCluster cluster = new LogCluster(1, 64_000_000);
     NewJob message =
@@ -126,19 +210,16 @@ class SqsCallsTest {
     send(cluster, call, 1);
   }
 
-  private void sendAsCall(LogCluster cluster, NewJob job, int call) {
+  private EnqueueResult sendAsCall(LogCluster cluster, NewJob job, int call) {
     long gateway = ++gateways;
-    cluster.ask(
-        job.id(),
-        shard ->
-            new ShardRequest.Enqueue(
-                1,
-                shard,
-                gateway,
-                1,
-                new long[] {1},
-                List.of(job),
-                List.of(Origin.ofCall(2L * call))));
+    var origins = List.of(Origin.ofCall(2L * call));
+    var reply =
+        cluster.ask(
+            job.id(),
+            shard ->
+                new ShardRequest.Enqueue(
+                    1, shard, gateway, 1, new long[] {1}, List.of(job), origins));
+    return ((ShardReply.Enqueued) reply).results().getFirst();
   }
 
   /** All go to the shard of the first. */

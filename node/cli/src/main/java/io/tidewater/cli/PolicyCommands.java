@@ -115,7 +115,7 @@ final class PolicyCommands {
   static final class ListPolicies extends ClientCommand {
     @Override
     boolean run(Tidewater client) {
-      Topology topology = client.admin().topology();
+      Topology topology = client.admin().presentTopology();
       Table table = new Table("QUEUE", "TYPE", "SET");
       new TreeMap<>(topology.map().policies())
           .forEach((name, policy) ->

@@ -106,6 +106,10 @@ final class Operations {
           case ControlRequest.ChangePolicy change -> changePolicy(change, draft);
           case ControlRequest.SetDuty duty -> setDuty(duty, draft);
           case ControlRequest.RaiseFormat raise -> raiseFormat(raise, draft);
+          case ControlRequest.RecordUses uses -> {
+            recordUses(uses.usedAtMillis(), draft);
+            yield null;
+          }
           case ControlRequest.PutLimit put -> DefinitionOperations.put(put, draft);
           case ControlRequest.PutSchedule put ->
               DefinitionOperations.put(put, draft, clock.wallMillis());
@@ -125,7 +129,9 @@ final class Operations {
           case ControlRequest.PutSchedule put -> defined(id, topology, put.name());
           case ControlRequest.GetDefinitions read -> defined(id, topology, read.name());
           case ControlRequest.ListNodes _ -> listNodes(id, topology.map());
-          case ControlRequest.SetDuty _, ControlRequest.RaiseFormat _ ->
+          case ControlRequest.SetDuty _,
+              ControlRequest.RaiseFormat _,
+              ControlRequest.RecordUses _ ->
               new ControlReply.Done(id, topology.map().clusterId(), topology.map().version());
         };
   }
@@ -155,6 +161,10 @@ final class Operations {
   void recordUses(Map<String, Long> uses, Draft draft) {
     uses.entrySet().stream()
         .filter(use -> UsedQueues.isNews(draft.base(), use.getKey(), use.getValue()))
+        .filter(use ->
+            use.getValue()
+                > UsedQueues.deletedAtMillis(
+                    draft.policy(new TypeName(use.getKey(), TypeName.ANY))))
         .limit(UsedQueues.COUNT_MAX - draft.base().used().size())
         .forEach(use -> {
           TypeName name = new TypeName(use.getKey(), TypeName.ANY);

@@ -111,6 +111,25 @@ class BackupTest {
   }
 
   @Test
+  void aDrainedQueueStillExists() throws Exception {
+    Path file = folder.resolve("backup");
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin before = old.client().admin();
+      old.client().enqueue(JobRequest.of("t", "").queue("drained").id("job"));
+      before.cancel("job");
+      while (before.topology().map().used().isEmpty()) {
+        Thread.sleep(50);
+      }
+      before.backups().write(file, _ -> {});
+
+      fresh.client().admin().backups().restore(file, false, _ -> {});
+
+      assertThat(fresh.client().admin().topology().map().used()).containsKey("drained");
+    }
+  }
+
+  @Test
   void aDeadLetterThatIsRedrivenDuringTheBackupIsNotMissed() throws Exception {
     Path file = folder.resolve("backup");
     try (DatedNode old = start("old");

@@ -28,6 +28,7 @@ class CutOffGatewayTest {
               () -> api.post("/v1/leases", "{'queue':'idle','wait_ms':20000}"));
       cluster.kill(2);
       cluster.kill(3);
+      assertThat(api.get("/v1/policies").error(503)).isNotEmpty();
 
       assertThat(open.join().error(503)).contains("cut off");
       assertThat(api.post("/v1/leases", "{'queue':'q','wait_ms':0}").error(503))

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What carries over, and what does not, when a queue's name or a message's is used again. */
 @ExtendWith(SharedCluster.class)
@@ -34,6 +35,49 @@ class SqsLivesTest {
     deleteQueue("first");
     create("");
     send("new", "d");
+    assertThat(receive().path("Body").asString()).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseLabelsAreGone(boolean dies) {
+    create(".fifo");
+    send("old", "d");
+    if (dies) {
+      failForGood(receive());
+    } else {
+      delete(receive());
+    }
+    deleteQueue("first");
+    api().call("DELETE", "/v1/policies/" + queue + "/*", "").ok();
+    create("");
+
+    send("new", "d");
+
+    assertThat(receive().path("Body").asString()).isEqualTo("new");
+  }
+
+  /** The labels are those of a deletion whose bound came before a send, and its mark after. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseMessageCameAndWentDuringItsDeletion(boolean deletionGoesOn) {
+    create(".fifo");
+    deleteQueue("first");
+    String policy = "/v1/policies/" + queue + "/*";
+    ObjectNode labels = (ObjectNode) api().get(policy).ok().at("/own/labels");
+    labels.set("sqs:LastDeletedAt", labels.get("sqs:DeletedAt"));
+    create("");
+    send("old", "d");
+    delete(receive());
+    api().call("DELETE", policy, "").ok();
+    api().call("PUT", policy, "{'labels':%s}", labels).ok();
+    if (deletionGoesOn) {
+      deleteQueue("first");
+    }
+    create("");
+
+    send("new", "d");
+
     assertThat(receive().path("Body").asString()).isEqualTo("new");
   }
 
@@ -77,6 +121,22 @@ class SqsLivesTest {
   }
 
   @Test
+  void underAConcurrencyAPurgedMessageKeepsItsSlotButNotItsGroup() {
+    create(".fifo");
+    api().call("PUT", "/v1/policies/" + queue + "/*", "{'concurrency':2}").ok();
+    send("old", "1");
+    receive();
+    sqs("PurgeQueue").post("/", "{'QueueUrl':%s}", queue).ok();
+
+    send("new", "2");
+
+    assertThat(receive().path("Body").asString()).isEqualTo("new");
+    api().post("/v1/jobs", "{'jobs':[{'queue':%s,'type':'default'}]}", queue).ok();
+    assertThat(sqs("ReceiveMessage").post("/", "{'QueueUrl':%s,'WaitTimeSeconds':1}", queue).ok())
+        .isEmpty();
+  }
+
+  @Test
   void aPurgedMessageInFlightDoesNotBlockItsGroup() {
     create(".fifo");
     send("old", "1");
@@ -105,6 +165,31 @@ class SqsLivesTest {
     assertThat(send("m", "1")).isEqualTo(first);
     delete(receive());
     assertThat(send("m", "1")).isEqualTo(first);
+  }
+
+  @Test
+  void soItIsOnceItsDeadLetterHasBeenDeleted() {
+    create(".fifo");
+    JsonNode first = send("m", "1");
+    failForGood(receive());
+    List<String> keys = api().get("/v1/dead?queue=" + queue).ok().findValuesAsString("key");
+    api().post("/v1/dead/delete", "{'queue':%s,'keys':%s}", queue, keys).ok();
+
+    assertThat(send("m", "1")).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-standard", ".fifo"})
+  void aRetryGetsItsFirstAnswerWhoeverHoldsTheIdByThen(String suffix) {
+    create(suffix);
+    remember(0);
+    JsonNode first = send(sdk("SendMessage", "saved"), "m", "d");
+    assertThat(send(sdk("SendMessage", "duplicate"), "m", "d")).isEqualTo(first);
+    delete(receive());
+    send("another", "d");
+
+    assertThat(send(sdk("SendMessage", "saved"), "m", "d")).isEqualTo(first);
+    assertThat(send(sdk("SendMessage", "duplicate"), "m", "d")).isEqualTo(first);
   }
 
   @ParameterizedTest
@@ -182,19 +267,34 @@ class SqsLivesTest {
   }
 
   private void deleteQueue(String call) {
-    api(
-            "X-Amz-Target",
-            "AmazonSQS.DeleteQueue",
-            "amz-sdk-invocation-id",
-            queue + call,
-            "amz-sdk-request",
-            "attempt=1")
-        .post("/", "{'QueueUrl':%s}", queue)
+    sdk("DeleteQueue", call).post("/", "{'QueueUrl':%s}", queue).ok();
+  }
+
+  private Api sdk(String action, String call) {
+    return api(
+        "X-Amz-Target",
+        "AmazonSQS." + action,
+        "amz-sdk-invocation-id",
+        queue + call,
+        "amz-sdk-request",
+        "attempt=1");
+  }
+
+  private void failForGood(JsonNode message) {
+    api()
+        .post(
+            "/v1/outcomes",
+            "{'outcomes':[{'lease':%s,'action':'fail','permanent':true}]}",
+            message.get("ReceiptHandle").asString())
         .ok();
   }
 
   private JsonNode send(String body, String name) {
-    return sqs("SendMessage")
+    return send(sqs("SendMessage"), body, name);
+  }
+
+  private JsonNode send(Api caller, String body, String name) {
+    return caller
         .post(
             "/",
             "{'QueueUrl':%s,'MessageBody':%s,'MessageGroupId':'g','MessageDeduplicationId':%s}",

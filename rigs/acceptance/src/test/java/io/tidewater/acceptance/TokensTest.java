@@ -36,7 +36,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.SqsException;
@@ -234,7 +233,6 @@ class TokensTest {
   }
 
   @Test
-  @ExpectedToFail(value = "token-affects-anothers-resends", withExceptions = AssertionError.class)
   void aTokenThatHasLearntAnothersSenderCannotHaveItsJobDropped() {
     Api admin = as(cluster.access().token());
     Function<String, Api> numbered =
@@ -252,6 +250,11 @@ class TokensTest {
         .post("/v1/jobs", "{'jobs':[{'id':'resent','queue':'led','type':'t'}]}")
         .ok();
     admin.get("/v1/jobs/resent?queue=led").ok();
+  }
+
+  @Test
+  void aTokenOfOneQueueCanListThePolicies() {
+    as(SUPPORT).get("/v1/policies").ok();
   }
 
   @Test

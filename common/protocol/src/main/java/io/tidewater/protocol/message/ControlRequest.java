@@ -8,6 +8,7 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +144,13 @@ public sealed interface ControlRequest extends Request {
   /** Answered by {@link ControlReply.Done}. Refused unless every member can read that format. */
   @Tag(59)
   record RaiseFormat(long requestId, int formatVersion) implements ForLeader {}
+
+  /**
+   * Adds a backup's used queues to the map's. Answered by {@link ControlReply.Done}. From cluster
+   * format 6.
+   */
+  @Tag(1625)
+  record RecordUses(long requestId, Map<String, Long> usedAtMillis) implements ForLeader {}
 
   /** Answered by {@link ControlReply.DefinitionsFound} with that limit alone. Null deletes it. */
   @Tag(62)

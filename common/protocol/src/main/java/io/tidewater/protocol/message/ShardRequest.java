@@ -26,6 +26,7 @@ public sealed interface ShardRequest extends Request {
    *
    * @param floor the sender's lowest serial that still awaits an answer
    * @param origins one for each job, if the sender is a gateway, whose producers may resend them
+   * @param owner stands for the sender's token. The node that checks the token sets it
    */
   @Tag(12)
   record Enqueue(
@@ -35,7 +36,8 @@ public sealed interface ShardRequest extends Request {
       long floor,
       long[] serials,
       List<NewJob> jobs,
-      @Extension(value = 110, advisory = true) @Nullable List<Origin> origins)
+      @Extension(value = 110, advisory = true) @Nullable List<Origin> origins,
+      @Extension(value = 1621, advisory = true) @Nullable Long owner)
       implements ShardRequest {
     public Enqueue {
       if (serials.length != jobs.size() || (origins != null && origins.size() != jobs.size())) {
@@ -46,6 +48,21 @@ public sealed interface ShardRequest extends Request {
     public Enqueue(
         long requestId, int shard, long sender, long floor, long[] serials, List<NewJob> jobs) {
       this(requestId, shard, sender, floor, serials, jobs, null);
+    }
+
+    public Enqueue(
+        long requestId,
+        int shard,
+        long sender,
+        long floor,
+        long[] serials,
+        List<NewJob> jobs,
+        @Nullable List<Origin> origins) {
+      this(requestId, shard, sender, floor, serials, jobs, origins, null);
+    }
+
+    public Enqueue ownedBy(long token) {
+      return new Enqueue(requestId, shard, sender, floor, serials, jobs, origins, token);
     }
 
     public Origin originOf(int job) {
@@ -191,6 +208,22 @@ public sealed interface ShardRequest extends Request {
       this(requestId, shard, operation, selection, dryRun, limit, cursor, lastHash, null);
     }
 
+    public Sweep ownedBy(long token) {
+      return attempt == null
+          ? this
+          : new Sweep(
+              requestId,
+              shard,
+              operation,
+              selection,
+              dryRun,
+              limit,
+              cursor,
+              lastHash,
+              new Attempt(attempt.call, attempt.number, attempt.first, attempt.isOneSweep, token),
+              clientFormat);
+    }
+
     public Sweep before(long millis) {
       return new Sweep(
           requestId,
@@ -247,11 +280,24 @@ public sealed interface ShardRequest extends Request {
    * Completes a leased job, and in the same log entry adds one with its type and payload to a
    * queue. Answered by {@link ShardReply.Page}, whose count is 0 if the job is gone or has a newer
    * payload. From cluster format 4.
+   *
+   * @param redrivePolicy the one that calls for the move. The count is also 0 if the job's queue
+   *     has another
    */
   @Tag(260)
   record Move(
-      long requestId, int shard, LeaseToken lease, String queue, Map<String, String> headers)
-      implements ShardRequest {}
+      long requestId,
+      int shard,
+      LeaseToken lease,
+      String queue,
+      Map<String, String> headers,
+      @Extension(value = 1624, advisory = true) @Nullable String redrivePolicy)
+      implements ShardRequest {
+    public Move(
+        long requestId, int shard, LeaseToken lease, String queue, Map<String, String> headers) {
+      this(requestId, shard, lease, queue, headers, null);
+    }
+  }
 
   /**
    * One of the tries, numbered from 1, at a call that has a random name. A later call may take the
@@ -260,12 +306,18 @@ public sealed interface ShardRequest extends Request {
    * @param first the number of this call's first try, if that is not 1
    * @param isOneSweep set if all tries under this name belong to one sweep, whichever gateway makes
    *     them, so that the earliest end that any of them names holds for all
+   * @param owner as in an {@link Enqueue}
    */
   record Attempt(
       long call,
       long number,
       @Extension(value = 264, advisory = true) @Nullable Long first,
-      @Extension(value = 470, advisory = true) @Nullable Boolean isOneSweep) {
+      @Extension(value = 470, advisory = true) @Nullable Boolean isOneSweep,
+      @Extension(value = 1622, advisory = true) @Nullable Long owner) {
+    public Attempt(long call, long number, @Nullable Long first, @Nullable Boolean isOneSweep) {
+      this(call, number, first, isOneSweep, null);
+    }
+
     public Attempt(long call, long number, @Nullable Long first) {
       this(call, number, first, null);
     }

@@ -15,6 +15,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
@@ -60,9 +61,17 @@ final class Admission {
   static final EnqueueResult AWAITS_QUOTA =
       EnqueueResult.failed(Status.UNKNOWN, "it awaits its queue's quota");
 
+  /** Likewise, until {@link RepeatedMessages#read}. */
+  static final EnqueueResult AWAITS_NAME =
+      EnqueueResult.failed(Status.UNKNOWN, "it awaits the message that it repeats");
+
   /** A request, with the hashes of its IDs and what the index knows of its SQS calls. */
   record Arrival(
-      Call call, Enqueue request, List<ScopedId> ids, SqsCalls.@Nullable Lookup sqsCalls) {}
+      Call call,
+      Enqueue request,
+      List<ScopedId> ids,
+      SqsCalls.@Nullable Lookup sqsCalls,
+      RepeatedMessages repeated) {}
 
   private final Group group;
   private final Proposals proposals;
@@ -159,8 +168,9 @@ final class Admission {
       return EnqueueResult.failed(Status.INVALID, problem);
     }
 
-    if (next.sqsCalls() != null && sqsRetries.isSaved(request.originOf(i), next.sqsCalls())) {
-      return EnqueueResult.SAVED;
+    EnqueueResult ofOtherTry = sqsRetries.recognise(request, i, next.sqsCalls());
+    if (ofOtherTry != null) {
+      return ofOtherTry;
     }
     EnqueueResult earlier = resends.recognise(request, i);
     if (earlier != null) {
@@ -196,9 +206,7 @@ final class Admission {
       return resends.turnedDown(request, i, HELD_BY_DAMAGED);
     }
     if (existing != null) {
-      sqsRetries.saved(request.originOf(i));
-      return resends.turnedDown(
-          request, i, EnqueueResult.duplicateOf(job.queue(), existing.name().type()));
+      return duplicate(next, i, CurrentJob.among(proposals, existing, sameId));
     }
     if (inDoubt || !hasRoom) {
       return resends.turnedDown(request, i, inDoubt ? IN_DOUBT : refuse());
@@ -225,7 +233,7 @@ final class Admission {
       idHolders.followLetters(sameId, Sequel.REPLACEMENT);
       answerAfterDrops(next);
     }
-    sqsRetries.saved(request.originOf(i));
+    sqsRetries.saved(request, i);
     return resends.stored(
         request,
         i,
@@ -234,8 +242,18 @@ final class Admission {
             : EnqueueResult.duplicateOf(job.queue(), job.type()));
   }
 
-  @Nullable JobRef holderOf(ScopedId id, IdMatches jobsWithId) {
-    return idHolders.among(proposals.withId(id, jobsWithId.of(id)));
+  private EnqueueResult duplicate(Arrival next, int i, CurrentJob holder) {
+    NewJob job = next.request().jobs().get(i);
+    SqsMessage.Name name = job.sqs() == null ? null : next.repeated().nameOf(holder);
+    if (job.sqs() != null && name == null) {
+      return AWAITS_NAME;
+    }
+    // An entry may end before the answer, but not between that and the note of its call.
+    EnqueueResult result =
+        resends.turnedDown(
+            next.request(), i, EnqueueResult.duplicateOf(job.queue(), holder.job().name().type()));
+    sqsRetries.answered(next.request(), i, name);
+    return name == null ? result : result.named(name);
   }
 
   /** A job keeps its place in line. */

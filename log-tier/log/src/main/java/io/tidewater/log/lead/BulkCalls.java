@@ -6,8 +6,12 @@ import io.tidewater.protocol.message.ShardRequest.Sweep;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the tries at a step of a bulk operation act, and count, as one. */
-record BulkCalls(Proposals proposals) {
+record BulkCalls(Proposals proposals, OwnedNumbers numbers) {
   private static final long NO_END = Long.MAX_VALUE;
+
+  BulkCalls(Proposals proposals) {
+    this(proposals, new OwnedNumbers(proposals));
+  }
 
   /** An SQS purge names no end, so each gateway takes its own, and the earliest holds. */
   Sweep withEarliestEnd(Sweep sweep) {
@@ -15,18 +19,19 @@ record BulkCalls(Proposals proposals) {
     if (attempt == null || attempt.isOneSweep() == null) {
       return sweep;
     }
-    long earlier = proposals.notes().bulkCall(attempt.call()).toMillis();
+    long earlier = recordOf(attempt).toMillis();
     if (sweep.selection().toMillis() < earlier) {
-      proposals.note(new BulkCall(attempt.call(), 0, 0, 0, sweep.selection().toMillis()));
+      proposals.note(
+          new BulkCall(keysOf(attempt).written(), 0, 0, 0, sweep.selection().toMillis()));
     }
     return sweep.before(earlier);
   }
 
   /** Whether no later try at the same call has been heard. From now on no earlier one will be. */
   boolean isLatest(Attempt attempt) {
-    BulkCall call = proposals.notes().bulkCall(attempt.call());
+    BulkCall call = recordOf(attempt);
     if (attempt.number() > Math.max(stepOf(attempt), call.latestTry())) {
-      proposals.note(new BulkCall(attempt.call(), attempt.number(), 0, 0, NO_END));
+      proposals.note(new BulkCall(keysOf(attempt).written(), attempt.number(), 0, 0, NO_END));
     }
     return attempt.number() >= Math.max(call.latestTry(), call.step());
   }
@@ -36,7 +41,8 @@ record BulkCalls(Proposals proposals) {
     // An SQS reply has no count, and its gateways number their steps alike.
     if (attempt != null && attempt.isOneSweep() == null && jobs > 0) {
       proposals.note(
-          new BulkCall(attempt.call(), 0, stepOf(attempt), countOf(attempt) + jobs, NO_END));
+          new BulkCall(
+              keysOf(attempt).written(), 0, stepOf(attempt), countOf(attempt) + jobs, NO_END));
     }
   }
 
@@ -45,8 +51,20 @@ record BulkCalls(Proposals proposals) {
     if (attempt == null) {
       return 0;
     }
-    BulkCall call = proposals.notes().bulkCall(attempt.call());
+    BulkCall call = recordOf(attempt);
     return call.step() == stepOf(attempt) ? call.jobs() : 0;
+  }
+
+  private BulkCall recordOf(Attempt attempt) {
+    return keysOf(attempt)
+        .all()
+        .mapToObj(proposals.notes()::bulkCall)
+        .reduce(BulkCall::and)
+        .orElseThrow();
+  }
+
+  private OwnedNumbers.Keys keysOf(Attempt attempt) {
+    return numbers.keysOf(attempt.owner(), attempt.call());
   }
 
   private static long stepOf(Attempt attempt) {

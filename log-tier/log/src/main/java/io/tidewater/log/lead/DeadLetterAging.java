@@ -7,10 +7,12 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Job;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Deletes the dead letters that are past {@code keep_dead_ms}, as an operator would. */
@@ -99,11 +101,11 @@ final class DeadLetterAging {
           Map<Long, ScopedId> ids = new TreeMap<>();
           loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
           toLoad.forEach(letter -> revisit(letter, 0));
-          deleteHolding(ids);
+          deleteHolding(ids, loaded);
         });
   }
 
-  private void deleteHolding(Map<Long, ScopedId> ids) {
+  private void deleteHolding(Map<Long, ScopedId> ids, Map<Long, Job> loaded) {
     reads.findIds(
         ids.values().stream().distinct().toList(),
         proposals.latestLetters().and(ids::containsKey),
@@ -112,7 +114,7 @@ final class DeadLetterAging {
             List<JobRef> sameId = proposals.withId(id, found.of(id));
             for (JobRef letter : sameId) {
               if (letter.sequence() == sequence && isOverdue(letter)) {
-                idHolders.delete(letter, id.id(), sameId);
+                idHolders.delete(letter, Objects.requireNonNull(loaded.get(sequence)), sameId);
                 count(letter);
               }
             }

@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The bulk operations on dead letters: deleting and redriving them. */
+/** The bulk operations on dead letters: deleting and redriving them, and freeing their IDs. */
 final class DeadLetterSweeps {
   private final Group group;
   private final ShardStore store;
@@ -60,11 +60,16 @@ final class DeadLetterSweeps {
         reads,
         chosen.stream().filter(dead -> deleteLoads(dead.job())).toList(),
         isOnlyCopy,
-        loaded -> step.findIdsOf(loaded, (ids, found) -> delete(step, letters, ids, found)));
+        loaded ->
+            step.findIdsOf(loaded, (ids, found) -> delete(step, letters, loaded, ids, found)));
   }
 
   private void delete(
-      SweepStep step, List<JobRef> letters, Map<Long, ScopedId> ids, IdMatches found) {
+      SweepStep step,
+      List<JobRef> letters,
+      Map<Long, Job> loaded,
+      Map<Long, ScopedId> ids,
+      IdMatches found) {
     boolean meetsDamage =
         isAnyInDoubt(ids, found)
             || letters.stream()
@@ -80,11 +85,18 @@ final class DeadLetterSweeps {
         if (id == null) {
           idHolders.delete(dead);
         } else {
-          idHolders.delete(dead, id.id(), proposals.withId(id, found.of(id)));
+          Job record = Objects.requireNonNull(loaded.get(dead.sequence()));
+          idHolders.delete(dead, record, proposals.withId(id, found.of(id)));
         }
         step.countOne();
       }
     }
+    step.reply();
+  }
+
+  /** Stand-ins are among these. */
+  void forgetIds(SweepStep step, List<CurrentJob> chosen) {
+    chosen.forEach(record -> idHolders.forgetIfOfDeletedQueue(record.job()));
     step.reply();
   }
 

@@ -33,7 +33,7 @@ final class EnqueueLine {
   private static final long WARN_EVERY_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(EnqueueLine.class);
 
-  /** It has {@code results} only if it comes again, after some of its jobs awaited their quota. */
+  /** It has {@code results} only if it comes again, after some of its jobs had to wait. */
   private record Waiting(Arrival arrival, List<EnqueueResult> results, long sinceMillis) {
     boolean isReady() {
       return arrival.sqsCalls() == null || arrival.sqsCalls().isReady();
@@ -47,7 +47,6 @@ final class EnqueueLine {
   private final HashRange hashRange;
   private final Removals removals;
   private final SqsRetries sqsRetries;
-  private final RepeatedMessages repeatedMessages;
   private final Clock clock;
   private final Histogram times;
   private final int batchBytes;
@@ -76,17 +75,18 @@ final class EnqueueLine {
     this.clock = clock;
     this.times = times;
     this.batchBytes = batchBytes;
-    repeatedMessages = new RepeatedMessages(reads, proposals, admission);
   }
 
   void receive(Call call, Enqueue request) {
-    waiting.add(new Waiting(arrivalOf(call, request), List.of(), clock.monotonicMillis()));
+    waiting.add(
+        new Waiting(
+            arrivalOf(call, request, new RepeatedMessages()), List.of(), clock.monotonicMillis()));
   }
 
-  private Arrival arrivalOf(Call call, Enqueue request) {
+  private Arrival arrivalOf(Call call, Enqueue request, RepeatedMessages repeated) {
     List<ScopedId> ids = new ArrayList<>(request.jobs().size());
     request.jobs().forEach(job -> ids.add(ScopedId.of(job.queue(), job.id())));
-    return new Arrival(call, request, ids, sqsRetries.lookUp(request));
+    return new Arrival(call, request, ids, sqsRetries.lookUp(request), repeated);
   }
 
   /** Requests that must wait stay here, and the server then stops reading their sockets. */
@@ -156,28 +156,32 @@ final class EnqueueLine {
       }
       removals.guard(call, id.hash());
     }
-    List<Integer> repeats = new ArrayList<>(0);
-    List<EnqueueResult> results = decideJobs(next, jobsWithId, hasRoom, repeats);
+    List<EnqueueResult> results = decideJobs(next, jobsWithId, hasRoom);
+    RepeatedMessages repeated = next.arrival.repeated();
+    Runnable again =
+        () ->
+            waiting.addFirst(
+                new Waiting(arrivalOf(call, request, repeated), results, next.sinceMillis));
+    if (results.contains(Admission.AWAITS_NAME)) {
+      repeated.read(proposals, reads, again);
+      return;
+    }
     int undecided = results.indexOf(Admission.AWAITS_QUOTA);
     if (undecided >= 0) {
-      admission.awaitQuota(
-          request.jobs().get(undecided).queue(),
-          () -> waiting.addFirst(new Waiting(arrivalOf(call, request), results, next.sinceMillis)));
+      admission.awaitQuota(request.jobs().get(undecided).queue(), again);
       return;
     }
     proposals.afterCommit(() -> {
       times.add(clock.monotonicMillis() - next.sinceMillis, results.size());
-      repeatedMessages.name(
-          repeats,
-          next.arrival.ids(),
-          results,
-          () -> call.reply(new ShardReply.Enqueued(call.id(), results)));
+      call.reply(new ShardReply.Enqueued(call.id(), results));
     });
   }
 
-  /** Adds to {@code repeats} the places of the SQS messages that were there already. */
-  private List<EnqueueResult> decideJobs(
-      Waiting next, IdMatches jobsWithId, boolean hasRoom, List<Integer> repeats) {
+  private static boolean isDecided(EnqueueResult result) {
+    return !result.equals(Admission.AWAITS_QUOTA) && !result.equals(Admission.AWAITS_NAME);
+  }
+
+  private List<EnqueueResult> decideJobs(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
     List<EnqueueResult> results = new ArrayList<>(next.arrival.ids().size());
     // A job that is left open will come again, and must not then follow a later one with its ID or
     // key.
@@ -185,9 +189,8 @@ final class EnqueueLine {
     for (ScopedId id : next.arrival.ids()) {
       int i = results.size();
       EnqueueResult earlier = open.isEmpty() ? null : open.get(id.strand());
-      long nextSequence = proposals.nextSequence();
       EnqueueResult result;
-      if (!next.results.isEmpty() && !next.results.get(i).equals(Admission.AWAITS_QUOTA)) {
+      if (!next.results.isEmpty() && isDecided(next.results.get(i))) {
         result = next.results.get(i);
       } else if (earlier != null && earlier.status() == Status.UNKNOWN) {
         result = earlier;
@@ -197,11 +200,6 @@ final class EnqueueLine {
       }
       if (result.status() == Status.UNKNOWN || result.status() == Status.QUOTA_EXHAUSTED) {
         open.put(id.strand(), result);
-      }
-      if (next.arrival.request().jobs().get(i).sqs() != null
-          && (result.status() == Status.SAVED || result.status() == Status.DUPLICATE)
-          && proposals.nextSequence() == nextSequence) {
-        repeats.add(i);
       }
       results.add(result);
     }

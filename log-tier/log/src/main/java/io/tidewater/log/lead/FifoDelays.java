@@ -46,6 +46,7 @@ final class FifoDelays {
   private final Set<String> changedSincePass = new HashSet<>();
 
   private Map<String, Long> seen = Map.of();
+  private long seenMapVersion;
 
   private Map<TypeName, NavigableMap<Long, Long>> blockedByDueSecond = Map.of();
   private long restsUntilMillis = Long.MIN_VALUE;
@@ -82,10 +83,13 @@ final class FifoDelays {
 
   void tick() {
     Map<String, Long> delays = transitions.policies().fifoDelays();
-    if (!delays.equals(seen)) {
+    long version = transitions.policies().topology().map().version();
+    if (version != seenMapVersion) {
+      boolean missedAMap = version != seenMapVersion + 1;
       delays.keySet().stream()
-          .filter(queue -> !Objects.equals(delays.get(queue), seen.get(queue)))
+          .filter(queue -> missedAMap || !Objects.equals(delays.get(queue), seen.get(queue)))
           .forEach(changedSincePass::add);
+      seenMapVersion = version;
       seen = delays;
     }
     if (next != null) {

@@ -4,6 +4,8 @@ import io.tidewater.log.life.Decision;
 import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Delete;
+import io.tidewater.log.life.JobEvent.Discard;
+import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
@@ -80,6 +82,13 @@ final class IdHolders {
         : 0;
   }
 
+  /** The label that tells of the deletion may be overwritten or dropped. */
+  void forgetIfOfDeletedQueue(JobRef record) {
+    if (policies.get().isOfDeletedQueue(record)) {
+      transitions.apply(record, record.isDead() ? new Follow(Sequel.QUEUE_DELETED) : new Discard());
+    }
+  }
+
   /** Tells the ID's dead letters that it has passed on, so that none holds it again. */
   void followLetters(List<JobRef> sameId, Sequel sequel) {
     for (JobRef job : sameId) {
@@ -110,8 +119,18 @@ final class IdHolders {
 
   /** Without the record, as when that is damaged, it leaves no epitaph. */
   void cancel(JobRef job, String id, @Nullable Job record, List<JobRef> sameId) {
+    remove(job, id, record, sameId, false);
+  }
+
+  void purge(JobRef job, String id, @Nullable Job record, List<JobRef> sameId) {
+    remove(job, id, record, sameId, isFifoMessageInFlight(job));
+    dropUncountedLease(job);
+  }
+
+  private void remove(
+      JobRef job, String id, @Nullable Job record, List<JobRef> sameId, boolean freesKey) {
     long heldUntil = sameId.stream().mapToLong(this::rememberedUntilMillis).max().orElse(0);
-    Decision decision = propose(job, cancellationOf(job, heldUntil), id, sameId);
+    Decision decision = propose(job, cancellationOf(job, heldUntil, freesKey), id, null, sameId);
     if (record != null) {
       transitions.keepEpitaph(job, record, decision, null, null);
     }
@@ -120,25 +139,32 @@ final class IdHolders {
   }
 
   /** For a job whose ID no other record holds. It leaves no epitaph. */
-  void cancel(JobRef job) {
-    transitions.apply(job, cancellationOf(job, 0));
+  void purge(JobRef job) {
+    transitions.apply(job, cancellationOf(job, 0, isFifoMessageInFlight(job)));
     removals.note(job);
-    freeGroupOfPurged(job);
+    dropUncountedLease(job);
   }
 
-  /** As in SQS, a purged message in flight frees its group, unless a concurrency must count it. */
-  void freeGroupOfPurged(JobRef job) {
+  /** As in SQS, a purge frees its group. */
+  private static boolean isFifoMessageInFlight(JobRef job) {
     Lease lease = job.state().lease();
-    if (lease != null
+    return lease != null
         && LeaseToken.isVisibilityTimeout(lease.id())
-        && SqsLabels.isFifo(job.name().queue())
-        && !policies.get().isLimited(job.name())) {
-      transitions.discard(job);
+        && SqsLabels.isFifo(job.name().queue());
+  }
+
+  /** This frees the group at any cluster format. */
+  private void dropUncountedLease(JobRef purged) {
+    if (isFifoMessageInFlight(purged) && !policies.get().isLimited(purged.name())) {
+      transitions.discard(purged);
     }
   }
 
-  private Cancel cancellationOf(JobRef job, long idHeldUntilMillis) {
-    return new Cancel(relay.get().mayBeDispatched(job.sequence()), idHeldUntilMillis);
+  private Cancel cancellationOf(JobRef job, long idHeldUntilMillis, boolean freesKey) {
+    return new Cancel(
+        relay.get().mayBeDispatched(job.sequence()),
+        idHeldUntilMillis,
+        freesKey && proposals.hasFormat(6));
   }
 
   /** Only its record has the ID, which may still be held, or have an earlier job's epitaph. */
@@ -146,12 +172,13 @@ final class IdHolders {
     return rememberedUntilMillis(dead) > clock.wallMillis() || transitions.mayFollowRecord(dead);
   }
 
-  void delete(JobRef dead, String id, List<JobRef> sameId) {
+  void delete(JobRef dead, Job record, List<JobRef> sameId) {
     long heldUntil = heldUntilMillis(dead, sameId);
     boolean isOutlasted =
         sameId.stream()
             .anyMatch(other -> !other.isDead() && heldUntilMillis(other, sameId) >= heldUntil);
-    if (propose(dead, new Delete(isOutlasted ? 0 : heldUntil), id, sameId).leavesStandIn()) {
+    if (propose(dead, new Delete(isOutlasted ? 0 : heldUntil), record.id(), record, sameId)
+        .leavesStandIn()) {
       forgetStandIns(sameId);
     }
   }
@@ -167,9 +194,10 @@ final class IdHolders {
     forgetStandIns(sameId);
   }
 
-  private Decision propose(JobRef job, JobEvent event, String id, List<JobRef> sameId) {
+  private Decision propose(
+      JobRef job, JobEvent event, String id, @Nullable Job record, List<JobRef> sameId) {
     Decision decision = transitions.decide(job, event);
-    transitions.propose(CurrentJob.among(proposals, job, sameId), id, decision);
+    transitions.propose(CurrentJob.among(proposals, job, sameId), id, record, decision);
     return decision;
   }
 }

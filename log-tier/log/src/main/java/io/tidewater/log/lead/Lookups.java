@@ -123,8 +123,8 @@ final class Lookups {
   private boolean showsLetter(ShardRequest.Lookup request, JobRef letter) {
     return request.withDead()
         && (request.only() != null
-            || letter.sequel() == null
-            || !policies.get().keepsFinished(letter.name()));
+            || !letter.isFollowed()
+            || !policies.get().keepsAnyFinishedOf(letter.name().queue()));
   }
 
   private void findFinished(@Nullable Search search, Consumer<List<JobView>> done) {

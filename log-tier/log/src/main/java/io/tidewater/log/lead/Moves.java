@@ -13,6 +13,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -118,13 +119,21 @@ final class Moves {
       Job job = loaded.get(key.sequence());
       if (!hashRange.serves(key.hash()) || (current != null && job == null)) {
         next.call.redirect();
-      } else if (current == null || job == null) {
+      } else if (current == null || job == null || isByOtherPolicy(next.request, job)) {
         reply(next.call, 0);
       } else {
         move(next.call, next.request, current, job);
       }
     }
     proposals.flushIfFull();
+  }
+
+  /** A gateway's map may be of any age. */
+  private boolean isByOtherPolicy(ShardRequest.Move request, Job job) {
+    return request.redrivePolicy() != null
+        && !request
+            .redrivePolicy()
+            .equals(SqsLabels.redrivePolicy(policies.get().defaultOf(job.queue())));
   }
 
   private void move(Call call, ShardRequest.Move request, CurrentJob current, Job job) {

@@ -46,6 +46,15 @@ final class NewUses {
     }
   }
 
+  /** A clock that was ahead may have dated a use, which would then outlast a deletion now. */
+  void dateByNow(String queue) {
+    long nowMillis = clock.getAsLong();
+    noticedAtMillis.computeIfPresent(queue, (_, atMillis) -> Math.min(atMillis, nowMillis));
+    if (proposals.notes().uses().getOrDefault(queue, 0L) > nowMillis) {
+      proposals.note(new Note.Used(queue, nowMillis));
+    }
+  }
+
   Map<String, Long> copyOfTimes() {
     return new LinkedHashMap<>(noticedAtMillis);
   }

@@ -25,7 +25,7 @@ public final class Policies {
   private final Map<String, Long> quotas = new HashMap<>();
   private final Map<String, Long> fifoDelays = new HashMap<>();
   private final List<String> queuesWithQuota;
-  private final boolean keepsAnyFinished;
+  private final Set<String> queuesThatKeepFinished = new HashSet<>();
   private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
 
   public Policies(Topology topology) {
@@ -36,6 +36,9 @@ public final class Policies {
         .forEach((name, policy) -> {
           if (policy.rememberMillis() != null) {
             queuesThatRemember.add(name.queue());
+          }
+          if (policy.keepFinishedMillis() != null && policy.keepFinishedMillis() > 0) {
+            queuesThatKeepFinished.add(name.queue());
           }
           if (policy.expiresInMillis() != null) {
             expiries.put(name, policy.expiresInMillis());
@@ -56,9 +59,6 @@ public final class Policies {
           }
         });
     queuesWithQuota = List.copyOf(quotas.keySet());
-    keepsAnyFinished =
-        topology.map().policies().values().stream()
-            .anyMatch(policy -> policy.keepFinishedMillis() != null);
   }
 
   public Topology topology() {
@@ -117,8 +117,12 @@ public final class Policies {
   }
 
   boolean keepsFinished(TypeName name) {
-    return keepsAnyFinished
+    return keepsAnyFinishedOf(name.queue())
         && topology.policyOf(name.queue(), name.type()).keepFinishedMillis() > 0;
+  }
+
+  boolean keepsAnyFinishedOf(String queue) {
+    return queuesThatKeepFinished.contains(queue);
   }
 
   boolean remembersAnyOf(String queue) {

@@ -1,56 +1,51 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.StoreReads;
-import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.SqsMessage.Name;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Answers an SQS send that repeats a message with that message's own ID and number. */
-record RepeatedMessages(StoreReads reads, Proposals proposals, Admission admission) {
-  /** Changes the results at these places, reading one record at a time. It follows their commit. */
-  void name(List<Integer> places, List<ScopedId> ids, List<EnqueueResult> results, Runnable done) {
-    if (places.isEmpty()) {
-      done.run();
-      return;
+/**
+ * The names of the messages that one request's SQS sends repeat. They are read before those sends
+ * are decided, so that an answer is logged with its decision.
+ */
+final class RepeatedMessages {
+  private static final int BYTES_PER_READ = 256 << 10;
+
+  private final Map<Long, Name> byRecord = new HashMap<>();
+  private final List<CurrentJob> wanted = new ArrayList<>();
+  private long wantedBytes;
+
+  /** Null if it has yet to be {@linkplain #read read}. */
+  @Nullable Name nameOf(CurrentJob message) {
+    Name name = byRecord.get(message.job().newestSequence());
+    if (name == null && wantedBytes < BYTES_PER_READ && !wanted.contains(message)) {
+      wanted.add(message);
+      wantedBytes += message.length();
     }
-    int place = places.getFirst();
-    readHolder(
-        ids.get(place),
-        null,
-        message -> results.set(place, results.get(place).repeating(message)),
-        () -> name(places.subList(1, places.size()), ids, results, done));
+    return name;
   }
 
-  /** A job that finishes during the read may leave a stand-in, so it looks again. */
-  private void readHolder(ScopedId id, @Nullable Long unread, Consumer<Job> found, Runnable done) {
-    reads.findIds(
-        List.of(id),
-        proposals.latestLetters(),
-        matches -> {
-          JobRef holder = admission.holderOf(id, matches);
-          if (holder == null || Long.valueOf(holder.sequence()).equals(unread)) {
-            done.run();
-          } else {
-            proposals.afterCommit(() -> read(id, holder, found, done));
-          }
-        });
-  }
-
-  private void read(ScopedId id, JobRef holder, Consumer<Job> found, Runnable done) {
-    reads.load(
-        List.of(holder),
+  /** Reads some of those that were asked for, in the callback that found them. */
+  void read(Proposals proposals, StoreReads reads, Runnable done) {
+    List<CurrentJob> messages = List.copyOf(wanted);
+    wanted.clear();
+    wantedBytes = 0;
+    CurrentJob.load(
+        proposals,
+        reads,
+        messages,
         loaded -> {
-          Job message = loaded.get(holder.sequence());
-          if (message == null) {
-            readHolder(id, holder.sequence(), found, done);
-          } else {
-            found.accept(message);
-            done.run();
+          for (CurrentJob message : messages) {
+            Job record = loaded.get(message.job().sequence());
+            byRecord.put(
+                message.job().newestSequence(), record == null ? Name.AS_SENT : Name.of(record));
           }
+          done.run();
         });
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.lead.OwnedNumbers.Keys;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.resend.FormatFourMarks;
 import io.tidewater.log.store.resend.SenderMarks;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * with nothing in doubt gets none, and while any such job is recent, a resend that has no recorded
  * answer cannot be decided. At twice that count, every new sender that needs a mark waits, except
  * gateways, which each stand for many producers.
+ *
+ * <p>The serials in the marks are bounded in bytes. Past that, the shard itself raises floors, and
+ * a copy of a job below them cannot be decided.
  */
 final class Resends {
   private static final EnqueueResult OVERTAKEN =
@@ -41,11 +45,18 @@ final class Resends {
   private static final EnqueueResult NO_ROOM_FOR_SENDER =
       EnqueueResult.failed(Status.UNKNOWN, "the shard has had too many new clients");
 
+  private static final EnqueueResult FORGOTTEN =
+      EnqueueResult.failed(
+          Status.UNKNOWN, "the shard has had no room to remember if it saved this job");
+
+  private static final long SERIAL_BYTES_PER_SENDER = 512;
+
   /** Stands for the origins that got no mark, and is kept, copied and forgotten like any other. */
   private static final long UNMARKED = Long.MIN_VALUE;
 
   private final Proposals proposals;
   private final SenderMarks marks;
+  private final OwnedNumbers numbers;
   private final Clock clock;
   private final int senders;
 
@@ -54,6 +65,7 @@ final class Resends {
     this.clock = clock;
     this.senders = senders;
     marks = proposals.marks();
+    numbers = new OwnedNumbers(proposals);
   }
 
   /** The answer for a copy that must have no effect, or null if this one is to be decided. */
@@ -63,25 +75,31 @@ final class Resends {
     if (isReserved(request.sender()) || (origin != null && isReserved(origin.sender()))) {
       return RESERVED;
     }
-    EnqueueResult earlier = marks.answerTo(request.sender(), serial);
+    makeRoomForSerials();
+    Keys sender = keysOf(request, request.sender());
+    EnqueueResult earlier = sender.find(key -> marks.answerTo(key, serial));
     if (earlier == null && origin != null) {
-      earlier = marks.answerTo(origin.sender(), origin.serial());
+      earlier = keysOf(request, origin.sender()).find(key -> marks.answerTo(key, origin.serial()));
     }
 
     if (earlier != null) {
       return earlier.equals(DUPLICATE_OF_ITS_KIND) ? duplicateOf(request.jobs().get(i)) : earlier;
     }
-    if (origin != null && marks.isOvertaken(origin.sender(), Long.MAX_VALUE, origin.serial())) {
-      return GIVEN_UP;
+    if (origin != null
+        && keysOf(request, origin.sender())
+            .any(key -> marks.isOvertaken(key, Long.MAX_VALUE, origin.serial()))) {
+      return keysOf(request, origin.sender()).any(marks::isTrimmed) ? FORGOTTEN : GIVEN_UP;
     }
-    if (marks.isOvertaken(request.sender(), request.requestId(), serial)) {
+    if (sender.any(key -> marks.isOvertaken(key, request.requestId(), serial))) {
       return OVERTAKEN;
     }
     // Commits do this too, but there are none while every sender waits.
     marks.forgetOld(clock.monotonicMillis());
     boolean isGateway = request.origins() != null;
-    if (!hasRoomFor(request.sender(), isGateway ? 3 : 2)
-        || (origin != null && needsMark(origin) && !hasRoomFor(origin.sender(), 2))) {
+    if (!hasRoomFor(sender, isGateway ? 3 : 2)
+        || (origin != null
+            && needsMark(request, origin)
+            && !hasRoomFor(keysOf(request, origin.sender()), 2))) {
       return NO_ROOM_FOR_SENDER;
     }
     return origin != null && origin.doubt() == Origin.Doubt.THIS_JOB && marks.knows(UNMARKED)
@@ -114,10 +132,15 @@ final class Resends {
     // A resend may find room, where the fence can tell it from an earlier copy.
     EnqueueResult own = result.status() == Status.QUOTA_EXHAUSTED ? null : kept;
     long fence = own == null ? request.requestId() : 0;
-    mark(request.sender(), request.floor(), fence, request.serials()[i], own);
+    mark(
+        keysOf(request, request.sender()).written(),
+        request.floor(),
+        fence,
+        request.serials()[i],
+        own);
     Origin origin = originOf(request, i);
-    if (origin != null && needsMark(origin)) {
-      mark(origin.sender(), origin.floor(), 0, origin.serial(), kept);
+    if (origin != null && needsMark(request, origin)) {
+      mark(keysOf(request, origin.sender()).written(), origin.floor(), 0, origin.serial(), kept);
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
     }
@@ -127,14 +150,31 @@ final class Resends {
     return sender == UNMARKED || FormatFourMarks.standsForNotes(sender);
   }
 
-  private boolean hasRoomFor(long sender, int timesTheCount) {
-    return marks.size() < timesTheCount * senders || marks.knows(sender);
+  private Keys keysOf(Enqueue request, long sender) {
+    return numbers.keysOf(request.owner(), sender);
   }
 
-  private boolean needsMark(Origin origin) {
+  /** A leader of the last release would take such a floor for the sender's, and refuse its job. */
+  private void makeRoomForSerials() {
+    long bytesMax = SERIAL_BYTES_PER_SENDER * senders;
+    if (marks.serialBytes() > bytesMax && proposals.hasFormat(6)) {
+      for (Changes.Mark halving : marks.halvings(clock.monotonicMillis())) {
+        if (marks.serialBytes() > bytesMax * 3 / 4) {
+          proposals.beginAnswer(EnqueueResult.SAVED);
+          proposals.mark(halving);
+        }
+      }
+    }
+  }
+
+  private boolean hasRoomFor(Keys sender, int timesTheCount) {
+    return marks.size() < timesTheCount * senders || sender.any(marks::knows);
+  }
+
+  private boolean needsMark(Enqueue request, Origin origin) {
     return marks.size() < senders
         || origin.doubt() != Origin.Doubt.NOTHING
-        || marks.knows(origin.sender());
+        || keysOf(request, origin.sender()).any(marks::knows);
   }
 
   private void mark(

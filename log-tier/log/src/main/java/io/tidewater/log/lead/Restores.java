@@ -269,7 +269,7 @@ final class Restores {
       return true;
     }
     if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
-      return true;
+      return !proposals.marks().isTrimmed(request.sender());
     }
     if (hasRunOrIsHere(request, i, id) && damagedWith(id, matches).isEmpty()) {
       noteLineOf(view, isInLine(view) && holdsUpItsLine(view.job(), matches.of(id)));

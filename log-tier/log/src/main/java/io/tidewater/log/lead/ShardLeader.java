@@ -376,7 +376,7 @@ public final class ShardLeader implements Issuer.Host {
               .answer(call, ticks);
       case ShardRequest.GetBound bound -> {
         // A queue's deletion begins here, and an earlier use must not seem to be later.
-        counters.noticeUses();
+        counters.noticeUses().dateByNow(bound.queue());
         bounds.give(call, bound);
       }
       case ShardRequest.Sweep asked -> {

@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.StoreReads;
@@ -131,6 +132,8 @@ final class SweepStep {
       case PURGE -> job.isUnfinished();
       case EXPORT -> JobViews.travels(job.state());
       case EXPORT_FINISHED -> false;
+      case FORGET_IDS ->
+          job.state() instanceof Remembered || (job.isDead() && job.sequel() == null);
       case LIST_WAITING -> job.state().asWaiting() != null;
       case RETRY_NOW -> {
         Waiting waiting = job.state().asWaiting();

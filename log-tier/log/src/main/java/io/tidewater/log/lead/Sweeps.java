@@ -211,6 +211,7 @@ final class Sweeps {
         switch (request.operation()) {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
           case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
+          case FORGET_IDS -> Sequences.Kind.WITH_STATUS;
           case PURGE, LIST_WAITING -> Sequences.Kind.UNFINISHED;
           case EXPORT, EXPORT_FINISHED -> Sequences.Kind.ALL;
         };
@@ -251,6 +252,7 @@ final class Sweeps {
       case DELETE_DEAD -> !request.dryRun() && deadLetters.deleteLoads(job);
       case PURGE -> !request.dryRun() && unfinished.purgeLoads(job);
       case RETRY_NOW -> UnfinishedSweeps.retryLoads(job);
+      case FORGET_IDS -> false;
     };
   }
 
@@ -266,6 +268,7 @@ final class Sweeps {
       }
       case PURGE -> unfinished.purge(step, chosen);
       case DELETE_DEAD -> deadLetters.delete(step, chosen);
+      case FORGET_IDS -> deadLetters.forgetIds(step, chosen);
       case LIST_DEAD, LIST_WAITING, EXPORT, EXPORT_FINISHED ->
           lookups.replyWithJobs(
               step.call(), chosen, "", operation == Operation.EXPORT, step.nextCursor());

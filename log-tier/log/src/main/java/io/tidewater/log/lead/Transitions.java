@@ -11,7 +11,6 @@ import io.tidewater.log.life.Invariants;
 import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobEvent.Discard;
 import io.tidewater.log.life.JobEvent.Follow;
-import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
@@ -97,8 +96,8 @@ final class Transitions {
   boolean mayFollowRecord(JobRef job) {
     String queue = job.name().queue();
     return (finished.mayKeepAnyOf(queue) || proposals.keepsAnyOf(queue))
-        && job.state() instanceof Whole whole
-        && !(whole instanceof Dead dead && dead.sequel() != null);
+        && job.state() instanceof Whole
+        && !job.isFollowed();
   }
 
   void discard(JobRef record) {
@@ -118,11 +117,11 @@ final class Transitions {
   }
 
   /** For a removal. Its stand-in names no payload, so that a restore brings the job back. */
-  void propose(CurrentJob job, String id, Decision decision) {
+  void propose(CurrentJob job, String id, @Nullable Job record, Decision decision) {
+    Job standIn =
+        record == null ? standInFor(job, id) : SqsMessage.namedLike(record, standInFor(job, id));
     propose(
-        job.job(),
-        decision,
-        decision.leavesStandIn() ? standInFor(job, id).with(StandIns.OF_REMOVAL) : null);
+        job.job(), decision, decision.leavesStandIn() ? standIn.with(StandIns.OF_REMOVAL) : null);
     hideEarlierRecords(job, id, decision);
   }
 

@@ -47,7 +47,7 @@ final class UnfinishedSweeps {
       if (purgeLoads(current.job())) {
         toLoad.add(current);
       } else {
-        idHolders.cancel(current.job());
+        idHolders.purge(current.job());
         step.countOne();
       }
     }
@@ -83,8 +83,7 @@ final class UnfinishedSweeps {
       List<JobRef> sameId = proposals.withId(id, found.of(id));
       JobRef job = step.ifSelectedAmong(sameId, sequence);
       if (job != null && read.remove(job.newestSequence())) {
-        idHolders.cancel(job, id.id(), loaded.get(sequence), sameId);
-        idHolders.freeGroupOfPurged(job);
+        idHolders.purge(job, id.id(), loaded.get(sequence), sameId);
         step.countOne();
       }
     });
@@ -94,7 +93,7 @@ final class UnfinishedSweeps {
           List<CurrentJob> replaced = new ArrayList<>();
           for (CurrentJob current : rest) {
             if (read.contains(current.job().newestSequence())) {
-              idHolders.cancel(current.job());
+              idHolders.purge(current.job());
               step.countOne();
             } else {
               replaced.add(current);

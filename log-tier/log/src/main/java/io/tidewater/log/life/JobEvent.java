@@ -72,8 +72,16 @@ public sealed interface JobEvent {
   /** Its FIFO queue's delay has changed, so that it would have been due at this time. */
   record Redelay(long dueAtMillis) implements JobEvent {}
 
-  /** A cancellation or a purge. Dead letters would hold the job's ID until the given time. */
-  record Cancel(boolean dispatched, long idHeldUntilMillis) implements JobEvent {}
+  /**
+   * A cancellation or a purge. Dead letters would hold the job's ID until the given time.
+   *
+   * @param freesKey the next job of its order key need not wait for its run to end
+   */
+  record Cancel(boolean dispatched, long idHeldUntilMillis, boolean freesKey) implements JobEvent {
+    public Cancel(boolean dispatched, long idHeldUntilMillis) {
+      this(dispatched, idHeldUntilMillis, false);
+    }
+  }
 
   /** Deletes a dead letter, which alone holds its ID until the given time. */
   record Delete(long idHeldUntilMillis) implements JobEvent {}

@@ -212,8 +212,13 @@ public sealed interface JobState {
    * it fills its slot of a concurrency until that run is over.
    *
    * @param lease null until its dispatcher has said whether it had started
+   * @param freesKey it has left the line of its order key. From cluster format 6
    */
-  record Ending(@Nullable Lease lease) implements JobState {
+  record Ending(@Nullable Lease lease, boolean freesKey) implements JobState {
+    public Ending(@Nullable Lease lease) {
+      this(lease, false);
+    }
+
     /** From when it can go, if no dispatcher has it. */
     public long overAtMillis() {
       return lease == null ? 0 : lease.overAtMillis();

@@ -279,8 +279,9 @@ public final class Lifecycle {
   private Decision cancel(Unfinished job, Cancel cancel) {
     long heldUntil = cancel.idHeldUntilMillis();
     StandIn standIn = heldUntil > nowMillis ? new Freed(heldUntil) : null;
-    return Decision.to(
-            new Exit(endingOf(job, cancel.dispatched()), standIn, null, epitaphOf(job, null)))
+    Ending ending =
+        cancel.freesKey() ? new Ending(job.lease(), true) : endingOf(job, cancel.dispatched());
+    return Decision.to(new Exit(ending, standIn, null, epitaphOf(job, null)))
         .counting(Count.REMOVED);
   }
 

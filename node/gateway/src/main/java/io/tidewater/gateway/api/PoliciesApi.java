@@ -17,7 +17,7 @@ final class PoliciesApi {
   static CompletableFuture<Response> list(Call call) {
     return call.cluster()
         .admin()
-        .topology()
+        .presentTopology()
         .thenApply(topology -> Response.json(PolicyForms.allOf(topology)));
   }
 

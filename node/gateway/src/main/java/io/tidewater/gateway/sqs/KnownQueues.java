@@ -105,7 +105,7 @@ public final class KnownQueues {
           }
           return call.cluster()
               .admin()
-              .topology()
+              .presentTopology()
               .thenApply(now -> !settings.isDeleted() && mayHaveBeenUsed(queue, now.map()));
         });
   }

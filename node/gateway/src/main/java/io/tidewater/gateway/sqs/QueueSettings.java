@@ -193,7 +193,7 @@ record QueueSettings(Policy policy) {
   QueueSettings deleted(long atMillis, long rememberMillis, @Nullable String call) {
     Map<String, String> labels = new TreeMap<>();
     labels.put(UsedQueues.DELETED_LABEL, Long.toString(atMillis));
-    labels.put(SqsLabels.LAST_DELETED, Long.toString(atMillis));
+    labels.put(SqsLabels.LAST_DELETED, Long.toString(Math.max(atMillis, lastDeletedMillis())));
     labels.put(
         REMEMBERED_UNTIL,
         Long.toString(Math.max(rememberedUntilMillis(), atMillis + rememberMillis)));
@@ -204,6 +204,21 @@ record QueueSettings(Policy policy) {
     }
     return new QueueSettings(Policy.EMPTY.withQueueQuota(policy.queueQuotaBytes()))
         .with(null, labels);
+  }
+
+  /** Whether IDs that were sent while its deletion came into force may still be held. */
+  boolean awaitsLastBound() {
+    return isDeleted() && lastDeletedMillis() <= UsedQueues.deletedAtMillis(policy);
+  }
+
+  QueueSettings freeingIdsBefore(long millis) {
+    Map<String, String> labels = labels();
+    labels.put(SqsLabels.LAST_DELETED, Long.toString(Math.max(millis, lastDeletedMillis())));
+    return with(null, labels);
+  }
+
+  private long lastDeletedMillis() {
+    return SqsLabels.number(policy, SqsLabels.LAST_DELETED);
   }
 
   boolean wasDeletedBy(@Nullable String call) {

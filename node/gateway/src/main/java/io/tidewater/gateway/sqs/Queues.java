@@ -14,6 +14,7 @@ import io.tidewater.protocol.TypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The actions on whole queues. A standard queue can be used without being created. */
@@ -40,7 +41,7 @@ final class Queues {
 
   static CompletableFuture<Response> create(SqsCall call) {
     String queue = QueueNames.check(call.input().required("QueueName"));
-    return StoredSettings.update(
+    return createOrUpdate(
             call,
             queue,
             settings -> {
@@ -59,9 +60,15 @@ final class Queues {
 
   static CompletableFuture<Response> setAttributes(SqsCall call) {
     String queue = call.queue();
-    return StoredSettings.update(
+    return createOrUpdate(
             call, queue, settings -> settings.withAttributes(queue, call.input().queueAttributes))
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
+  }
+
+  private static CompletableFuture<QueueSettings> createOrUpdate(
+      SqsCall call, String queue, UnaryOperator<QueueSettings> edit) {
+    return Deleting.freeLastIds(call, queue)
+        .thenCompose(_ -> StoredSettings.update(call, queue, edit));
   }
 
   static CompletableFuture<Response> attributes(SqsCall call) {
@@ -92,7 +99,7 @@ final class Queues {
     return call.cluster()
         .wholeStatsByQueue()
         .thenCombine(
-            call.cluster().admin().topology(),
+            call.cluster().admin().presentTopology(),
             (stats, topology) -> {
               if (stats.logTypes().stream()
                   .anyMatch(type -> type.name().equals(TypeName.OTHERS) && type.unfinished() > 0)) {
@@ -141,7 +148,11 @@ final class Queues {
   }
 
   static BulkOperation purgeOf(AsyncAdmin admin, String queue) {
-    return admin.bulk(Operation.PURGE, new Selection(queue, "", 0, Long.MAX_VALUE, List.of()));
+    return admin.bulk(Operation.PURGE, allOf(queue));
+  }
+
+  static Selection allOf(String queue) {
+    return new Selection(queue, "", 0, Long.MAX_VALUE, List.of());
   }
 
   /** Of one queue's statistics. A row may sum many types, so only the totals can be compared. */

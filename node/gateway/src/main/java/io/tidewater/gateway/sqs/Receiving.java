@@ -14,6 +14,7 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.SqsLabels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +84,7 @@ final class Receiving {
                 ? completedFuture(jobs)
                 // The policy may have changed during the wait.
                 : call.settings(poll.queue())
-                    .thenCompose(now -> keepUnspent(call, poll, startNanos, jobs, now.redrive())));
+                    .thenCompose(now -> keepUnspent(call, poll, startNanos, jobs, now)));
   }
 
   /** Moves the others, and polls again if that leaves none. */
@@ -92,7 +93,8 @@ final class Receiving {
       Cluster.Poll poll,
       long startNanos,
       List<Delivery> jobs,
-      QueueSettings.@Nullable Redrive redrive) {
+      QueueSettings settings) {
+    QueueSettings.Redrive redrive = settings.redrive();
     if (redrive == null) {
       return completedFuture(jobs);
     }
@@ -102,7 +104,11 @@ final class Receiving {
     CompletableFuture<?> moved =
         spent.isEmpty()
             ? completedFuture(spent)
-            : moveWhatFits(call.cluster(), spent, redrive.target());
+            : moveWhatFits(
+                call.cluster(),
+                spent,
+                redrive.target(),
+                SqsLabels.redrivePolicy(settings.policy()));
     if (!kept.isEmpty()) {
       return completedFuture(kept);
     }
@@ -119,7 +125,7 @@ final class Receiving {
 
   /** The others go back, and then this takes a moment, so that the poll does not fetch more. */
   private static CompletableFuture<?> moveWhatFits(
-      Cluster cluster, List<Delivery> jobs, String target) {
+      Cluster cluster, List<Delivery> jobs, String target, @Nullable String policy) {
     List<Delivery> moving = new ArrayList<>();
     List<Outcome> later = new ArrayList<>();
     for (Delivery job : jobs) {
@@ -131,7 +137,7 @@ final class Receiving {
     }
     int bytes = moving.stream().mapToInt(Receiving::bytesOf).sum();
     CompletableFuture<?> moved =
-        (moving.isEmpty() ? completedFuture(moving) : move(cluster, moving, target))
+        (moving.isEmpty() ? completedFuture(moving) : move(cluster, moving, target, policy))
             .whenComplete((_, _) -> cluster.moveBytes().release(bytes));
     return later.isEmpty()
         ? moved
@@ -147,13 +153,14 @@ final class Receiving {
     return job.job().weightBytes() + job.job().payload().length + 2 * Limits.HEADER_BYTES_MAX;
   }
 
-  private static CompletableFuture<?> move(Cluster cluster, List<Delivery> jobs, String target) {
-    return moveInOneStep(cluster, jobs, target).thenCompose(cluster::report);
+  private static CompletableFuture<?> move(
+      Cluster cluster, List<Delivery> jobs, String target, @Nullable String policy) {
+    return moveInOneStep(cluster, jobs, target, policy).thenCompose(cluster::report);
   }
 
   /** Gives the outcomes for the leases. One whose job was not moved must not end it. */
   private static CompletableFuture<List<Outcome>> moveInOneStep(
-      Cluster cluster, List<Delivery> jobs, String target) {
+      Cluster cluster, List<Delivery> jobs, String target, @Nullable String policy) {
     List<CompletableFuture<Outcome>> outcomes =
         Batches.map(
             jobs,
@@ -161,7 +168,7 @@ final class Receiving {
                 cluster
                     .client()
                     .leases()
-                    .move(job.lease(), target, Messages.movedTo(target, job).headers())
+                    .move(job.lease(), target, Messages.movedTo(target, job).headers(), policy)
                     .thenApply(
                         moved -> Outcome.of(job.lease(), moved ? Action.COMPLETE : Action.RELEASE))
                     .exceptionally(

@@ -71,8 +71,15 @@ record Sending(
     NewJob job = shardsDecide ? withOwnMessageId(plain, left, place) : plain;
     JsonObject checksums = Messages.checksumsOf(entry, job);
     return invocation == null
-        ? new Message(job, Origin.NONE, checksums)
+        ? new Message(job, ownOriginOf(job), checksums)
         : new Message(invocation.named(job, place), invocation.originOf(place), checksums);
+  }
+
+  /** This gateway may resend it, and only a call's answer is kept with a message's name. */
+  private static Origin ownOriginOf(NewJob job) {
+    return job.sqs() == null || job.id().isEmpty()
+        ? Origin.NONE
+        : Origin.ofCall(UUID.randomUUID().getLeastSignificantBits());
   }
 
   /** A deduplication ID may be used again, so the message's own cannot be made from it. */

@@ -1,6 +1,7 @@
 package io.tidewater.server.security;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
@@ -49,6 +50,7 @@ public final class Guard implements Link {
 
   private final Token token;
   private final LeaseSeals seals;
+  private final long owner;
   private final Link client;
   private final BiConsumer<Link, Message> node;
 
@@ -58,6 +60,7 @@ public final class Guard implements Link {
   public Guard(Pass pass, Link client, BiConsumer<Link, Message> node) {
     this.token = pass.token;
     this.seals = pass.seals;
+    owner = JobKey.hashOf(token.name());
     this.client = client;
     this.node = node;
   }
@@ -68,7 +71,7 @@ public final class Guard implements Link {
 
   public void receive(Message message) {
     switch (message) {
-      case ShardRequest.Enqueue enqueue -> enqueue(enqueue);
+      case ShardRequest.Enqueue enqueue -> enqueue(enqueue.ownedBy(owner));
       case ShardRequest.Move move -> move(move);
       case WorkerRequest.Report report ->
           settle(
@@ -94,6 +97,8 @@ public final class Guard implements Link {
   private void pass(Message message) {
     if (message instanceof ShardRequest.Lookup lookup && lookup.queues().isEmpty()) {
       node.accept(this, lookup.in(queuesFor(lookup)));
+    } else if (message instanceof ShardRequest.Sweep sweep) {
+      node.accept(this, sweep.ownedBy(owner));
     } else if (message instanceof WorkerRequest.Subscribe s) {
       List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
       node.accept(this, s.withBusy(busy));
@@ -150,7 +155,8 @@ public final class Guard implements Link {
             request.floor(),
             serials,
             batch.kept(),
-            origins == null ? null : batch.positions().mapToObj(origins::get).toList()));
+            origins == null ? null : batch.positions().mapToObj(origins::get).toList(),
+            owner));
   }
 
   private EnqueueResult forbidden(NewJob job) {
@@ -204,7 +210,8 @@ public final class Guard implements Link {
             move.shard(),
             move.lease().withSeal(0),
             move.queue(),
-            move.headers()));
+            move.headers(),
+            move.redrivePolicy()));
   }
 
   private boolean owns(LeaseToken lease) {

@@ -53,6 +53,8 @@ final class Rules {
               sweep.selection().queue().isEmpty() ? Token.EVERY_QUEUE : sweep.selection().queue());
       case ShardRequest.Sweep sweep -> needToSweep(token, sweep.selection().queue());
       case ShardRequest.GetBound bound -> needToSweep(token, bound.queue());
+      // No definition has this name, so the answer is only the version of the map.
+      case ControlRequest.GetDefinitions get when get.name().equals(TypeName.ANY) -> null;
       case ControlRequest.GetPolicy get ->
           token.allowsAnything(get.name().queue())
               ? null

@@ -40,7 +40,8 @@ class ClientLinkTest {
               desk,
               budget,
               recording(Line.class),
-              new ReadGate(_ -> {}, 1, budget, budget, new SpareTurn(), ""), null);
+              new ReadGate(_ -> {}, 1, budget, budget, new SpareTurn(), ""),
+              null);
       link.receive(
           new WorkerRequest.Subscribe(1, "q", List.of(), 1, 0, List.of(), null, null, null, null));
       link.receive(

@@ -55,6 +55,7 @@ class RecordFormatTest {
           "log.store.index.Rows$Stored",
           "log.store.index.SlotTable$Summary",
           "log.store.lines.LineTable$Row",
+          "log.store.resend.SqsCallRows$WithAnswers",
           "protocol.History",
           "protocol.Job",
           "protocol.LeaseToken",

@@ -554,6 +554,10 @@ final class Life {
     return policies.numbers(queue, job.type(), field, now);
   }
 
+  Stream<Boolean> isSetForAnyType(Field field, Span now) {
+    return policies.isSetForAnyType(queue, field, now);
+  }
+
   private static boolean wants(Call.Poll poll, Job job) {
     return poll.type() == null || poll.type().equals(job.type());
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record LookUps(Timeline timeline, Views views, Slots slots) {
   /**
    * The unfinished job, else the later of the last to die and the last to finish, if that is still
-   * kept. Where ends are kept, a letter that another job has followed is not shown.
+   * kept. Where any type's ends are kept, a letter that another job has followed is not shown.
    */
   Stream<State> latest(Life life, State state, @Nullable View view, Span now) {
     if (state.live() != null) {
@@ -28,8 +28,8 @@ record LookUps(Timeline timeline, Views views, Slots slots) {
     Job letter = state.dead().isEmpty() ? null : state.dead().getLast();
     return letter == null || !((State.Dead) letter.phase()).isFollowed()
         ? later(state, letter, view, now)
-        : life.setting(letter, Call.Field.KEEP_FINISHED, now)
-            .flatMap(millis -> later(state, millis > 0 ? null : letter, view, now));
+        : life.isSetForAnyType(Call.Field.KEEP_FINISHED, now)
+            .flatMap(keeps -> later(state, keeps ? null : letter, view, now));
   }
 
   private Stream<State> later(State state, @Nullable Job letter, @Nullable View view, Span now) {

@@ -60,6 +60,25 @@ final class Policies {
         .noneMatch(period -> period.value.equals(defaultOf(field)));
   }
 
+  /** Each answer that may be true, for a field whose default is 0. */
+  Stream<Boolean> isSetForAnyType(String queue, Field field, Span when) {
+    List<String> types =
+        history.stream()
+            .flatMap(each ->
+                each.call() instanceof Call.SetPolicy set
+                        && set.queue().equals(queue)
+                        && set.field() == field
+                    ? Stream.of(set.type())
+                    : Stream.of())
+            .distinct()
+            .toList();
+    return Stream.concat(
+        Life.when(
+            types.stream().flatMap(type -> numbers(queue, type, field, when)).anyMatch(n -> n > 0),
+            true),
+        Life.when(types.stream().noneMatch(type -> isSet(queue, type, field, when)), false));
+  }
+
   Stream<Long> sharedConcurrency(String queue, Span when) {
     List<Exchange> changes =
         history.stream()

@@ -90,7 +90,7 @@ public final class NativeCalls {
               .thenApply(
                   status -> status == Outcome.Status.OK ? new Answer.Ok() : new Answer.Stale());
       case Call.Forward(var offer, Name copy) ->
-          core.move(LeaseToken.parse(offer.token()), copy.queue(), headersOfCopy(offer, copy))
+          core.move(LeaseToken.parse(offer.token()), copy.queue(), headersOfCopy(offer, copy), null)
               .thenApply(moved -> moved ? new Answer.Ok() : new Answer.Stale());
       case Call.LookUp(Name name, long waitMillis) ->
           core.lookUp(name.queue(), idOf(name), null, waitMillis, Caller.PATIENT)

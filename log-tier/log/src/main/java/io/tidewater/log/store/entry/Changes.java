@@ -112,15 +112,23 @@ public record Changes(
    *
    * @param fence its latest request in which a job was answered without being listed here
    * @param answers for those of the serials that were not answered {@code SAVED}. From format 4.
+   * @param trimmed set if the shard has raised the floor for lack of room, so the sender may still
+   *     wait below it. From format 6.
    */
   public record Mark(
       long sender,
       long floor,
       long fence,
       long[] serials,
-      @Extension(111) @Nullable List<Answer> answers) {
+      @Extension(111) @Nullable List<Answer> answers,
+      @Extension(1623) @Nullable Boolean trimmed) {
     public Mark(long sender, long floor, long fence, long[] serials) {
       this(sender, floor, fence, serials, null);
+    }
+
+    public Mark(
+        long sender, long floor, long fence, long[] serials, @Nullable List<Answer> answers) {
+      this(sender, floor, fence, serials, answers, null);
     }
   }
 

@@ -42,7 +42,7 @@ public record JobRef(
    */
   public static final Comparator<JobRef> UNFINISHED_THEN_LATEST =
       Comparator.comparing(JobRef::isUnfinished)
-          .thenComparing(job -> job.sequel() == null)
+          .thenComparing(job -> !job.isFollowed())
           .thenComparingLong(JobRef::enqueuedAtMillis)
           .thenComparingLong(JobRef::sequence);
 
@@ -119,6 +119,11 @@ public record JobRef(
 
   public @Nullable Sequel sequel() {
     return status == null ? null : status.sequel();
+  }
+
+  /** Whether it is a dead letter whose ID a later job has had. */
+  public boolean isFollowed() {
+    return sequel() != null && sequel() != Sequel.QUEUE_DELETED;
   }
 
   public boolean isEnding() {

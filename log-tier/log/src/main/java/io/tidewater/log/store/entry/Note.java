@@ -1,7 +1,10 @@
 package io.tidewater.log.store.entry;
 
+import io.tidewater.protocol.SqsMessage;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard keeps beside its jobs, mostly about requests other than a sender's enqueues. Each is
@@ -80,9 +83,14 @@ public sealed interface Note
   @Tag(475)
   record CancelsDropped(long belowRound) implements Note {}
 
-  /** The SQS call with this random number saved the job with this sequence number. */
+  /**
+   * The SQS call with this random number saved the job with this sequence number.
+   *
+   * @param answer for a message with a deduplication ID. From cluster format 6
+   */
   @Tag(476)
-  record SqsSend(long sequence, long call) implements Note {}
+  record SqsSend(long sequence, long call, @Extension(1620) SqsMessage.@Nullable Name answer)
+      implements Note {}
 
   /**
    * Every {@linkplain io.tidewater.protocol.Job#sequence job with an order key} has a lower one.

@@ -87,6 +87,7 @@ public record Status(
 
   // In place of an error.
   private static final String FREED = "cancelled";
+  private static final String FREES_KEY = "purged";
 
   public static Status of(JobState state) {
     return switch (state) {
@@ -156,7 +157,7 @@ public record Status(
         0,
         at,
         id,
-        "",
+        job.freesKey() ? FREES_KEY : "",
         null,
         null,
         null,
@@ -249,7 +250,7 @@ public record Status(
               past(),
               payload(),
               sequel);
-      case ENDING -> new Ending(leaseId == NO_LEASE ? null : lease());
+      case ENDING -> new Ending(leaseId == NO_LEASE ? null : lease(), error.equals(FREES_KEY));
       case REMEMBERED -> {
         if (atMillis == FOR_EVER) {
           yield new LaterPayload();
@@ -372,7 +373,9 @@ public record Status(
    * cannot run without a lease on record.
    */
   public boolean keepsPlace() {
-    return isUnfinished() || leaseOfDead != null || (kind == Kind.ENDING && leaseId != NO_LEASE);
+    return isUnfinished()
+        || leaseOfDead != null
+        || (kind == Kind.ENDING && leaseId != NO_LEASE && !error.equals(FREES_KEY));
   }
 
   /** Whether it is neither unfinished nor dead. The index files all such as remembered. */

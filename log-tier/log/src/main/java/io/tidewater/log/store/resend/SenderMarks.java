@@ -4,6 +4,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.EnqueueResult;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,11 @@ public final class SenderMarks {
   /** Well past the time for which a client resends. */
   static final long KEEP_MILLIS = 300_000;
 
+  /** An array has room to double. */
+  private static final long SERIAL_BYTES = 2 * Long.BYTES;
+
+  private static final long ANSWER_BYTES = 256;
+
   /**
    * Most senders have one serial open, which is a field here. It is its older serials, and does not
    * hold them. Each saves every job a cache miss on every replica.
@@ -31,6 +37,12 @@ public final class SenderMarks {
     long fence;
     long seenMillis;
     @Nullable Map<EnqueueResult, SortedLongs> answers;
+    long answerBytes;
+    boolean trimmed;
+
+    long serialBytes() {
+      return SERIAL_BYTES * size() + answerBytes;
+    }
 
     void raiseFloor(long to) {
       if (to > floor) {
@@ -41,6 +53,9 @@ public final class SenderMarks {
         if (answers != null) {
           answers.values().forEach(serials -> serials.removeThrough(to - 1));
           answers.values().removeIf(SortedLongs::isEmpty);
+          answerBytes = 0;
+          answers.forEach(
+              (result, serials) -> answerBytes += bytesOf(result) + SERIAL_BYTES * serials.size());
           answers = answers.isEmpty() ? null : answers;
         }
       }
@@ -69,15 +84,22 @@ public final class SenderMarks {
 
     void addOpen(SortedLongs to, long[] serials) {
       for (long serial : serials) {
-        if (serial >= floor) {
+        if (serial >= floor && !to.contains(serial)) {
           to.add(serial);
+          answerBytes += SERIAL_BYTES;
         }
       }
     }
 
     SortedLongs answered(EnqueueResult result) {
       answers = answers != null ? answers : new LinkedHashMap<>();
+      answerBytes += answers.containsKey(result) ? 0 : bytesOf(result);
       return answers.computeIfAbsent(result, _ -> new SortedLongs());
+    }
+
+    static long bytesOf(EnqueueResult answer) {
+      return ANSWER_BYTES
+          + 2L * (answer.queue().length() + answer.type().length() + answer.message().length());
     }
 
     @Nullable List<Changes.Answer> listAnswers() {
@@ -92,11 +114,14 @@ public final class SenderMarks {
   private final Long2ObjectHashMap<Sender> senders = new Long2ObjectHashMap<>();
 
   private long forgetAtMillis = Long.MIN_VALUE;
+  private long serialBytes;
 
   public void apply(Changes.Mark mark, long nowMillis) {
 
     Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
+    serialBytes -= sender.serialBytes();
     sender.seenMillis = nowMillis;
+    sender.trimmed |= mark.trimmed() != null;
 
     sender.fence = Math.max(sender.fence, mark.fence());
     sender.raiseFloor(mark.floor());
@@ -107,6 +132,32 @@ public final class SenderMarks {
       mark.answers()
           .forEach(each -> sender.addOpen(sender.answered(each.result()), each.serials()));
     }
+    serialBytes += sender.serialBytes();
+  }
+
+  /** About the heap that open serials and their answers take. */
+  public long serialBytes() {
+    return serialBytes;
+  }
+
+  /** Marks that each drop the older half of a sender's serials, the largest and idlest first. */
+  public List<Changes.Mark> halvings(long nowMillis) {
+    record Weighed(long weight, Changes.Mark mark) {}
+    List<Weighed> all = new ArrayList<>();
+    senders.forEachLong((id, sender) -> {
+      if (sender.serialBytes() > 0) {
+        long floor = (sender.isEmpty() ? sender.newest : sender.middle()) + 1;
+        long idleSeconds = (nowMillis - sender.seenMillis) / 1_000;
+        all.add(
+            new Weighed(
+                sender.serialBytes() * (1 + idleSeconds),
+                new Changes.Mark(id, floor, 0, new long[0], null, true)));
+      }
+    });
+    return all.stream()
+        .sorted(Comparator.comparingLong(Weighed::weight).reversed())
+        .map(Weighed::mark)
+        .toList();
   }
 
   public int size() {
@@ -115,6 +166,11 @@ public final class SenderMarks {
 
   public boolean knows(long senderId) {
     return senders.containsKey(senderId);
+  }
+
+  public boolean isTrimmed(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender != null && sender.trimmed;
   }
 
   long floorOf(long senderId) {
@@ -160,7 +216,7 @@ public final class SenderMarks {
       List.copyOf(senders.keySet()).stream()
           .filter(
               id -> nowMillis - Objects.requireNonNull(senders.get(id)).seenMillis > KEEP_MILLIS)
-          .forEach(senders::remove);
+          .forEach(id -> serialBytes -= Objects.requireNonNull(senders.remove(id)).serialBytes());
     }
   }
 
@@ -169,7 +225,12 @@ public final class SenderMarks {
     senders.forEachLong((id, sender) ->
         marks.add(
             new Changes.Mark(
-                id, sender.floor, sender.fence, sender.listOpen(), sender.listAnswers())));
+                id,
+                sender.floor,
+                sender.fence,
+                sender.listOpen(),
+                sender.listAnswers(),
+                sender.trimmed ? true : null)));
 
     return marks;
   }

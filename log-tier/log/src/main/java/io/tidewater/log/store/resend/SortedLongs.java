@@ -27,6 +27,10 @@ public class SortedLongs {
     return values[Objects.checkIndex(start, end)];
   }
 
+  long middle() {
+    return values[start + Objects.checkIndex(size() / 2, size())];
+  }
+
   public long last() {
     return values[start + Objects.checkIndex(size() - 1, size())];
   }

@@ -3,14 +3,15 @@ package io.tidewater.log.store.resend;
 import io.tidewater.log.store.entry.Note.SqsSend;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.Index;
+import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -23,6 +24,11 @@ import java.util.stream.Collectors;
 record SqsCallRows(Index index, Keys keys) {
   private static final int BUCKETS = 256;
   private static final int CALL_BYTES = Long.BYTES + Character.BYTES;
+  private static final int KEY_PARTS_WITH_ANSWERS = 5;
+  private static final Codec<WithAnswers> WITH_ANSWERS = Codec.of(WithAnswers.class);
+
+  /** The value of a row in which any call has an answer. Its key has one more part. */
+  record WithAnswers(List<SqsSend> sends) {}
 
   static long generationOf(long sequence) {
     return sequence >> Character.SIZE;
@@ -47,10 +53,15 @@ record SqsCallRows(Index index, Keys keys) {
     rows.forEach((row, own) -> {
       LongSummaryStatistics span = own.stream().mapToLong(SqsSend::sequence).summaryStatistics();
       long sum = own.stream().mapToLong(SqsSend::call).sum();
-      ByteBuffer value = ByteBuffer.allocate(own.size() * CALL_BYTES);
-      own.forEach(send -> value.putLong(send.call()).putChar((char) send.sequence()));
-      byte[] key = keys.of(Keys.SQS_CALLS, row / BUCKETS, row % BUCKETS, span.getMin(), sum);
-      changes.add(new Index.Put(key, value.array()));
+      long[] parts = {row / BUCKETS, row % BUCKETS, span.getMin(), sum};
+      if (own.stream().anyMatch(send -> send.answer() != null)) {
+        byte[] key = keys.of(Keys.SQS_CALLS, Arrays.copyOf(parts, KEY_PARTS_WITH_ANSWERS));
+        changes.add(new Index.Put(key, WITH_ANSWERS.encode(new WithAnswers(own))));
+      } else {
+        ByteBuffer value = ByteBuffer.allocate(own.size() * CALL_BYTES);
+        own.forEach(send -> value.putLong(send.call()).putChar((char) send.sequence()));
+        changes.add(new Index.Put(keys.of(Keys.SQS_CALLS, parts), value.array()));
+      }
     });
     return changes;
   }
@@ -60,8 +71,8 @@ record SqsCallRows(Index index, Keys keys) {
   }
 
   /** Those of the calls that these generations have. It stops as soon as it has found them. */
-  Set<Long> find(List<Long> calls, List<Long> generations) throws IOException {
-    Set<Long> found = new HashSet<>();
+  Map<Long, SqsSend> find(List<Long> calls, List<Long> generations) throws IOException {
+    Map<Long, SqsSend> found = new HashMap<>();
     for (var bucket :
         calls.stream()
             .distinct()
@@ -74,7 +85,7 @@ record SqsCallRows(Index index, Keys keys) {
             keys.of(Keys.SQS_CALLS, generations.get(i), bucket.getKey()),
             keys.of(Keys.SQS_CALLS, generations.get(i), bucket.getKey() + 1),
             row -> {
-              addMatches(ByteBuffer.wrap(row.value()), wanted, found);
+              read(row.key(), row.value(), send -> addIfWanted(send, wanted, found));
               return found.size() < all;
             });
       }
@@ -82,13 +93,23 @@ record SqsCallRows(Index index, Keys keys) {
     return found;
   }
 
-  private static void addMatches(ByteBuffer row, long[] wanted, Set<Long> found) {
-    for (int at = 0; at < row.limit(); at += CALL_BYTES) {
-      for (long call : wanted) {
-        if (row.getLong(at) == call) {
-          found.add(call);
-        }
+  private static void addIfWanted(SqsSend send, long[] wanted, Map<Long, SqsSend> found) {
+    for (long call : wanted) {
+      if (send.call() == call) {
+        found.put(call, send);
       }
+    }
+  }
+
+  private static void read(byte[] key, byte[] row, Consumer<SqsSend> visitor) {
+    long[] parts = Keys.partsOf(key);
+    if (parts.length == KEY_PARTS_WITH_ANSWERS) {
+      WITH_ANSWERS.decode(row).sends().forEach(visitor);
+      return;
+    }
+    for (ByteBuffer value = ByteBuffer.wrap(row); value.hasRemaining(); ) {
+      long call = value.getLong();
+      visitor.accept(new SqsSend(firstSequenceOf(parts[0]) + value.getChar(), call, null));
     }
   }
 
@@ -98,14 +119,14 @@ record SqsCallRows(Index index, Keys keys) {
         keys.of(Keys.SQS_CALLS, generationOf(from)),
         keys.of(Keys.SQS_CALLS, generationOf(to - 1) + 1),
         row -> {
-          long first = firstSequenceOf(Keys.partsOf(row.key())[0]);
-          for (ByteBuffer value = ByteBuffer.wrap(row.value()); value.hasRemaining(); ) {
-            long call = value.getLong();
-            long sequence = first + value.getChar();
-            if (sequence >= from && sequence < to) {
-              visitor.accept(new SqsSend(sequence, call));
-            }
-          }
+          read(
+              row.key(),
+              row.value(),
+              send -> {
+                if (send.sequence() >= from && send.sequence() < to) {
+                  visitor.accept(send);
+                }
+              });
           return true;
         });
   }

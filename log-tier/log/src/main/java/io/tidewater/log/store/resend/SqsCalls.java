@@ -6,13 +6,14 @@ import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.SqsMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,6 +36,7 @@ public final class SqsCalls {
   private static final class Batch {
     private final LongArrayList sequences = new LongArrayList();
     private final LongArrayList calls = new LongArrayList();
+    private final Map<Integer, SqsMessage.Name> answersByPlace = new HashMap<>();
     private @Nullable Batch next;
 
     Stream<Batch> andLater() {
@@ -42,15 +44,18 @@ public final class SqsCalls {
     }
 
     Stream<SqsSend> sends() {
-      return IntStream.range(0, calls.size())
-          .mapToObj(i -> new SqsSend(sequences.getLong(i), calls.getLong(i)));
+      return IntStream.range(0, calls.size()).mapToObj(this::sendAt);
+    }
+
+    SqsSend sendAt(int place) {
+      return new SqsSend(sequences.getLong(place), calls.getLong(place), answersByPlace.get(place));
     }
   }
 
   /** Once it is ready, it knows its calls as of whenever it is asked. */
   public final class Lookup {
     private final Batch unwrittenAtStart = oldest;
-    private @Nullable Set<Long> written;
+    private @Nullable Map<Long, SqsSend> written;
 
     private Lookup() {}
 
@@ -58,13 +63,19 @@ public final class SqsCalls {
       return written != null;
     }
 
-    public boolean has(long call) {
-      return Objects.requireNonNull(written).contains(call)
-          || (filter.mayHave(call) && isUnwritten(call));
+    public @Nullable SqsSend get(long call) {
+      SqsSend send = Objects.requireNonNull(written).get(call);
+      return send == null && filter.mayHave(call) ? unwritten(call) : send;
     }
 
-    private boolean isUnwritten(long call) {
-      return unwrittenAtStart.andLater().anyMatch(batch -> batch.calls.containsLong(call));
+    private @Nullable SqsSend unwritten(long call) {
+      for (Batch batch = unwrittenAtStart; batch != null; batch = batch.next) {
+        int place = batch.calls.indexOf(call);
+        if (place >= 0) {
+          return batch.sendAt(place);
+        }
+      }
+      return null;
     }
   }
 
@@ -124,6 +135,9 @@ public final class SqsCalls {
   }
 
   public void add(SqsSend send, long nowMillis) {
+    if (send.answer() != null) {
+      newest.answersByPlace.put(newest.calls.size(), send.answer());
+    }
     newest.sequences.addLong(send.sequence());
     newest.calls.addLong(send.call());
     unwritten++;
@@ -138,9 +152,12 @@ public final class SqsCalls {
   public Lookup lookUp(LongStream calls) {
     Lookup lookup = new Lookup();
     List<Long> toRead =
-        calls.filter(call -> filter.mayHave(call) && !lookup.isUnwritten(call)).boxed().toList();
+        calls
+            .filter(call -> filter.mayHave(call) && lookup.unwritten(call) == null)
+            .boxed()
+            .toList();
     if (toRead.isEmpty()) {
-      lookup.written = Set.of();
+      lookup.written = Map.of();
     } else {
       List<Long> newestFirst = List.copyOf(heardMillisByGeneration.descendingKeySet());
       gate.run(Pool.LOOKUP, () -> rows.find(toRead, newestFirst), read -> lookup.written = read);
