@@ -237,9 +237,13 @@ class TokensTest {
     Api admin = as(cluster.access().token());
     Function<String, Api> numbered =
         secret ->
-            anonymous
-                .with("authorization", "Bearer " + secret, "tidewater-sender", "0123456789abcdef")
-                .with("tidewater-serials", "1");
+            anonymous.with(
+                "authorization",
+                "Bearer " + secret,
+                "tidewater-sender",
+                "0123456789abcdef",
+                "tidewater-serials",
+                "1");
     numbered
         .apply(cluster.access().token())
         .post("/v1/jobs", "{'jobs':[{'id':'resent','queue':'first','type':'t'}]}")
