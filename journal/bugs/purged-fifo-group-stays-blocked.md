@@ -4,8 +4,8 @@
 
 **Cause.** A removed job keeps its key's turn until its lease ends. SQS forgets a purged message at once.
 
-**Fix.** A FIFO queue's job that is purged under a visibility timeout leaves nothing behind. Under a `concurrency` it still does, or that limit could be passed.
+**Fix.** A FIFO queue's job that is purged under a visibility timeout leaves nothing behind. Under a `concurrency` its lease stays, or that limit could be passed. From cluster format 6 that lease is marked as out of its line, so it keeps only its slot.
 
 **A mistake.** At first a cancel freed the group too. `ChaosCommandTest` then saw two jobs of one key run at once. `SqsLivesTest.aCancelledMessageInFlightStillBlocksItsGroup` covers that.
 
-**Test.** `SqsLivesTest.aPurgedMessageInFlightDoesNotBlockItsGroup`.
+**Test.** `SqsLivesTest.aPurgedMessageInFlightDoesNotBlockItsGroup` and `underAConcurrencyAPurgedMessageKeepsItsSlotButNotItsGroup`.

@@ -18,4 +18,6 @@ A caller that presents the mixed number as a plain one can thus only read. An SQ
 
 **Cost.** With tokens, a job takes two look-ups of its marks in place of one, which we have not timed. A resend must use a token of the same name.
 
+**A mistake.** The test that was expected to fail did so because it sent no token. Once mended, it failed without the fix and passed with it.
+
 **Tests.** `TokensTest.aTokenThatHasLearntAnothersSenderCannotHaveItsJobDropped`; `ResentEnqueueTest.noTokenCanRaiseAnothersFloorOrOvertakeItsPurge` and `aTokensResendIsKnownAcrossARaiseOfTheFormat`.

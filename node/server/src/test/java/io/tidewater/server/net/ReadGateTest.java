@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.transport.SpareTurn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadGateTest {
   private static final int MIB = 1 << 20;
@@ -33,6 +34,22 @@ class ReadGateTest {
     assertThat(others).extracting(client -> client.reading).containsExactly(true, false);
     others.getFirst().gate.arrived(MIB, 0);
     assertThat(others.getLast().reading).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-callers-hold-up-other-tokens",
+      withExceptions = AssertionError.class)
+  void soDoTwoTokens() {
+    new Client().gate.incomplete(MIB, 100, false);
+    token = "second";
+    new Client().gate.incomplete(MIB, 100, false);
+    token = "third";
+    Client third = new Client();
+
+    third.gate.incomplete(MIB, 100, false);
+
+    assertThat(third.reading).isTrue();
   }
 
   @Test
