@@ -43,6 +43,7 @@ final class Subprocess {
     RESULT
   }
 
+  private final String program;
   private final Output output;
   private final Sentinel sentinel;
   private final Process process;
@@ -60,7 +61,7 @@ final class Subprocess {
    */
   Subprocess(List<String> command, LeasedJob job, Output output, Sentinel sentinel)
       throws IOException {
-
+    program = command.getFirst();
     this.output = output;
     this.sentinel = sentinel;
     ProcessBuilder builder = new ProcessBuilder(Sessions.inOwn(command));
@@ -181,7 +182,8 @@ final class Subprocess {
    * Returns the exit code, once any result has been read to its end. An interrupt kills the command
    * and whatever it has started.
    *
-   * @throws IOException if the command turns out not to have started
+   * @throws IOException if the command turns out not to have started, or has failed with no reader
+   *     for its output
    * @throws JobFailure a release, if it may have been told to stop, when no exit code can be
    *     trusted
    */
@@ -203,8 +205,11 @@ final class Subprocess {
       throw JobFailure.release();
     }
     int code = process.exitValue();
+    if (code != 0 && output == Output.SHARED && StandardOutput.hasLostItsReader()) {
+      throw new IOException("cannot write to standard output");
+    }
     if (code == 126 || code == 127) {
-      var refusal = Sessions.refusalIn(errors());
+      var refusal = Sessions.refusalIn(errors(), program);
       if (refusal.isPresent()) {
         throw new IOException(refusal.get());
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -86,9 +87,50 @@ class CommandProcessesTest {
   }
 
   @Test
+  void evenThoseInAGroupOrSessionOfTheirOwn() throws Exception {
+    enqueue("groups", "");
+    String script =
+        """
+        s='sleep 10; echo ran on'; (timeout 30 sh -c "$s" &)
+        setsid sh -c "sleep 1; kill -9 ${worker}; $s"; true
+        """;
+    assertThat(work("groups", script).out()).isEmpty();
+  }
+
+  @Test
+  void aCommandGetsExactlyTheLaunchersEnvironment() throws Exception {
+    enqueue("exact", "");
+    ProcessBuilder work = Run.command(cluster);
+    String launcher = Run.launcher(folder).toString();
+    work.command(launcher, "work", "-q", "exact", "--count", "1", "--", "env", "-0");
+    Map<String, String> given = work.environment();
+    given.keySet().retainAll(List.of("PATH", "TIDEWATER_SERVERS"));
+    given.put("JAVA_HOME", System.getProperty("java.home"));
+    given.put("TIDEWATER_JAVA_OPTS", "-Xshare:off");
+    given.put("SHELLOPTS", "allexport:pipefail");
+    given.put("BASHOPTS", "nullglob");
+    List.of("PS1", "PS4", "IFS", "OLDPWD", "RANDOM", "OPTIND", "BASH", "odd.name")
+        .forEach(name -> given.put(name, "7"));
+    assertThat(Run.of(work, "").ok().split("\0", -1))
+        .filteredOn(entry -> !entry.matches("|TIDEWATER_JOB_.*|TRACE.*"))
+        .containsExactlyInAnyOrderElementsOf(
+            given.entrySet().stream().map(String::valueOf).toList());
+  }
+
+  @Test
+  void aWorkerWhoseOutputHasNoReaderGivesItsJobBackAndStops() throws Exception {
+    enqueue("unread", "");
+    ProcessBuilder work = Run.command(cluster, "work", "-q", "unread", "--count", "1", "--", "yes");
+    work.command().addAll(0, List.of("bash", "-o", "pipefail", "-c", "\"$@\" | head -1", "bash"));
+    Run.of(work, "").failedWith("cannot write to standard output");
+    assertThat(job("unread").get("attempts").asInt()).isZero();
+  }
+
+  @Test
   void aProcessThatOutlivesAKilledWorkerReadsTheWholePayload() throws Exception {
     enqueue("cut", ",\"payload\":\"" + "x".repeat(1 << 20) + "\"");
-    String script = "setsid sh -c \"kill -9 ${worker}; sleep 0.2; wc -c\"; true";
+    String script =
+        "exec 3<&0; (setsid sh -c \"sleep 0.5; kill -9 ${worker}; sleep 0.2; wc -c\" <&3 &); sleep 20";
     assertThat(work("cut", script).out()).isEqualTo((1 << 20) + "\n");
   }
 
