@@ -39,6 +39,7 @@ final class Sockets implements Dialer {
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean metAnotherCluster = new AtomicBoolean();
   private final AtomicBoolean warnedOfSettings = new AtomicBoolean();
+  private final AtomicBoolean warnedOfToken = new AtomicBoolean();
   private volatile boolean hasConnected;
 
   Sockets(Transport transport, EventLoop loop, Tidewater.Builder options, Executor core) {
@@ -119,7 +120,10 @@ final class Sockets implements Dialer {
     public void closed(TransportException cause) {
       String reason = String.valueOf(cause.getMessage());
       if (cause.kind() == TransportException.Kind.UNAUTHORIZED) {
-        core.execute(() -> listener.denied("unauthorized", reason));
+        if (hasConnected && !warnedOfToken.getAndSet(true)) {
+          LOG.warn("A node refuses this client's token: {}", reason);
+        }
+        core.execute(() -> listener.denied(Failure.UNAUTHORIZED, reason));
       } else if (cause.kind() == TransportException.Kind.WRONG_CLUSTER) {
         // Workers stop only once most seeds say so, and until then have no other way to tell.
         if (!metAnotherCluster.getAndSet(true)) {

@@ -228,12 +228,18 @@ final class Cluster {
     }
     leaders.learn(update.node(), update.leaders());
     seeds.forEach(Peer::closeIdleChannels);
+    // Or an old denial would end the client at its next outage.
+    seeds.forEach(Peer::forgetDenial);
   }
 
   /** Why nothing can be reached, if every seed has failed and no map leads elsewhere. */
   @Nullable Failure seedFailure() {
     if (hasMap()) {
-      return isReplaced()
+      if (isShutOutAs(Failure.UNAUTHORIZED)) {
+        return new Failure(
+            Failure.UNAUTHORIZED, "the token is no longer valid" + problems(), false);
+      }
+      return isShutOutAs(Failure.WRONG_CLUSTER)
           ? new Failure(
               Failure.WRONG_CLUSTER,
               "another cluster has these addresses; start a new client" + problems(),
@@ -248,10 +254,10 @@ final class Cluster {
     return new Failure(code, "cannot connect" + problems(), false);
   }
 
-  /** Whether another cluster has taken this one's place, as after a restore. */
-  private boolean isReplaced() {
-    long taken = seeds.stream().filter(seed -> Failure.WRONG_CLUSTER.equals(seed.denial())).count();
-    return 2 * taken > seeds.size()
+  /** One node's word is not enough: its address may be reused, or its token file out of date. */
+  private boolean isShutOutAs(String code) {
+    long denials = seeds.stream().filter(seed -> code.equals(seed.denial())).count();
+    return 2 * denials > seeds.size()
         && peers.values().stream().noneMatch(peer -> peer.health() == Peer.Health.UP);
   }
 

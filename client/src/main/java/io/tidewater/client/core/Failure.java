@@ -9,6 +9,7 @@ public final class Failure extends RuntimeException {
   public static final String UNAVAILABLE = "unavailable";
   public static final String QUOTA_EXHAUSTED = "quota_exhausted";
   public static final String NOT_IN_FORCE = "not_in_force";
+  public static final String UNAUTHORIZED = "unauthorized";
   public static final String FORBIDDEN = "forbidden";
   public static final String CLOSED = "closed";
   public static final String WRONG_CLUSTER = "wrong_cluster";

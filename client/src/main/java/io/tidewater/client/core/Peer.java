@@ -169,6 +169,10 @@ final class Peer {
     return health == Health.UP ? null : denial;
   }
 
+  void forgetDenial() {
+    denial = null;
+  }
+
   void start(Call call) {
     if (call.expectsPromptAnswer() && !awaitsPromptAnswer()) {
       quietSinceMillis = scheduler.now();

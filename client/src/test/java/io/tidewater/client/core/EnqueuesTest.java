@@ -374,6 +374,15 @@ final class EnqueuesTest {
   }
 
   @Test
+  void soDoesOneWhoseTokenHasBeenRemoved() {
+    warmUp();
+    cluster.denial = "unauthorized";
+    enqueue("late", 10);
+    cluster.run(3_000);
+    assertThat(results.get("late")).endsWith("unauthorized");
+  }
+
+  @Test
   void aFlushEndsOnlyAfterEveryResultIsGiven() {
     warmUp();
     enqueue("refused", 10);
