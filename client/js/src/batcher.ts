@@ -7,7 +7,7 @@ import { outsideTraces } from './trace.js';
 
 const BATCH_ITEMS_MAX = 1000;
 
-/** A link that can carry the largest job in time can then carry a batch. */
+/** Of the whole body. A link that can carry the largest job in time can then carry a batch, and nginx allows this much. */
 const BATCH_BYTES_MAX = 1 << 20;
 
 /** Jobs go one batch at a time, which keeps them in order. */
@@ -127,9 +127,9 @@ export class Batcher {
 
   /** Adds waiting items as far as they fit, and returns whether the batch has any. */
   #fill(batch: Item[]): boolean {
-    let bytes = batch.reduce((sum, { json }) => sum + Buffer.byteLength(json), 0);
+    let bytes = batch.reduce((sum, { json }) => sum + Buffer.byteLength(json) + 1, this.#bodyOf([]).length);
     for (const item of this.#waiting.slice(this.#taken, this.#taken + BATCH_ITEMS_MAX - batch.length)) {
-      bytes += Buffer.byteLength(item.json);
+      bytes += Buffer.byteLength(item.json) + 1;
       if (batch.length > 0 && bytes > BATCH_BYTES_MAX) break;
       batch.push(item);
       this.#taken++;
@@ -151,8 +151,8 @@ export class Batcher {
       verdicts = await this.#post(batch);
     } catch (thrown) {
       const error = thrown instanceof TidewaterError ? thrown : new Unknown('unavailable', String(thrown));
-      if (batch.length > 1 && error instanceof NotDone && error.code === 'invalid') {
-        // A value of the wrong type refuses the whole request, which must not fail its neighbours.
+      if (batch.length > 1 && error instanceof NotDone && ['invalid', 'too_large'].includes(error.code)) {
+        // A value of the wrong type, or a proxy's limit, refuses the whole request. Its parts may pass.
         const rest = batch.splice(batch.length >> 1);
         const open = await this.#try(batch);
         return open.length > 0 ? [...open, ...rest] : this.#try(rest);
@@ -170,8 +170,12 @@ export class Batcher {
     return open;
   }
 
+  #bodyOf(batch: Item[]): string {
+    return `{"${this.field}":[${batch.map(({ json }) => json)}]}`;
+  }
+
   async #post(batch: Item[]): Promise<(Result | TidewaterError)[]> {
-    const body = `{"${this.field}":[${batch.map(({ json }) => json)}]}`;
+    const body = this.#bodyOf(batch);
     const serials = batch.map(({ serial }) => serial);
     const headers = this.#fence?.headersFor(serials, batch.map(({ mayBeDone }) => mayBeDone).lastIndexOf(true) + 1);
     const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {

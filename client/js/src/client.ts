@@ -2,6 +2,7 @@ import { randomUUID } from 'node:crypto';
 import { Batcher } from './batcher.js';
 import { NotDone, TidewaterError } from './errors.js';
 import { type Access, Nodes } from './nodes.js';
+import { Outcomes } from './outcomes.js';
 import { Removals, refuseUnknown, type Selection, type StoredJob } from './removals.js';
 import type { Handler, Priority } from './run.js';
 import { withTrace } from './trace.js';
@@ -47,7 +48,7 @@ export interface Scope {
 export class Tidewater {
   readonly #nodes: Nodes;
   readonly #jobs: Batcher;
-  readonly #outcomes: Batcher;
+  readonly #outcomes: Outcomes;
   readonly #removals: Removals;
   readonly #workers = new Set<Worker>();
   #closing = false;
@@ -59,7 +60,7 @@ export class Tidewater {
     if (!(timeoutMs > 0)) throw new NotDone('invalid', `timeoutMs must be above 0, got ${timeoutMs}`);
     this.#nodes = new Nodes(typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : servers, options);
     this.#jobs = new Batcher(this.#nodes, 'jobs', timeoutMs);
-    this.#outcomes = new Batcher(this.#nodes, 'outcomes', timeoutMs);
+    this.#outcomes = new Outcomes(this.#nodes, timeoutMs);
     this.#removals = new Removals(this.#nodes, timeoutMs);
   }
 

@@ -32,7 +32,7 @@ export interface Access {
   ca?: string | Buffer;
 }
 
-interface Extras {
+export interface Extras {
   method?: string;
   /** Whether a reply is what was asked for, if that is neither jobs nor results. */
   isAnswer?: (reply: object) => boolean;
@@ -67,7 +67,7 @@ export class Nodes {
     const { method = 'POST', isAnswer, headers, heard, written, deadline } = extras;
     const turn = this.#turn;
     const node = this.#urls[turn % this.#urls.length] as URL;
-    const request = this.#open(new URL(path, node), method, REPLY_MS_MAX, headers);
+    const request = this.#open(under(node, path), method, REPLY_MS_MAX, headers);
     if (written) request.once('finish', written);
     const halfClose = () => request.end(() => request.socket?.end());
     endWait?.addEventListener('abort', halfClose);
@@ -84,11 +84,15 @@ export class Nodes {
       });
       const status = response.statusCode ?? 0;
       heard?.(response.headers);
-      const reply: Reply | null = JSON.parse(text);
+      const reply = replyIn(text);
       if (status === 503) this.#turn = turn + 1;
       if (reply && status === 200 && isAnswer?.(reply)) return reply;
       if (reply && Array.isArray(path === '/v1/leases' ? reply.jobs : reply.results)) return reply;
-      if (typeof reply?.error?.code !== 'string') throw new Error(`a reply with status ${status} is not a node's`);
+      if (typeof reply?.error?.code !== 'string') {
+        if (status === 413)
+          throw new NotDone('too_large', `${node.host}: a proxy refused ${Buffer.byteLength(body)} bytes with status 413`);
+        throw new Error(`a reply with status ${status} is not a node's`);
+      }
       const { code, message, to_ms } = reply.error;
       if (code === 'bound_required' && to_ms) throw new BoundRequired(message, to_ms);
       throw new (status === 408 || status >= 500 ? Unknown : NotDone)(code, message);
@@ -116,7 +120,7 @@ export class Nodes {
   }
 
   #probe(node: URL): Promise<unknown> {
-    return exchange(this.#open(new URL('/healthz', node), 'GET', PROBE_MS));
+    return exchange(this.#open(under(node, '/healthz'), 'GET', PROBE_MS));
   }
 
   #open(url: URL, method: string, timeout: number, headers: Record<string, string> = {}): http.ClientRequest {
@@ -130,7 +134,19 @@ export class Nodes {
 function urlOf(server: string, secure: boolean): URL {
   const url = new URL(server.includes('://') ? server : `${secure ? 'https' : 'http'}://${server}`);
   if (secure && url.protocol !== 'https:') throw new NotDone('invalid', `ca is given, so ${url.host} must be reached by https`);
+  if (!url.pathname.endsWith('/')) url.pathname += '/';
   return url;
+}
+
+/** A proxy may serve the cluster under a path. */
+const under = (node: URL, path: string): URL => new URL(`.${path}`, node);
+
+function replyIn(text: string): Reply | null {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return null;
+  }
 }
 
 function exchange(request: http.ClientRequest, body?: string): Promise<[http.IncomingMessage, string]> {

@@ -1,7 +1,7 @@
 import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BoundRequired, NotDone, Unknown } from './errors.js';
-import { mayPass, type Nodes, pauseMs } from './nodes.js';
+import { type Extras, mayPass, type Nodes, pauseMs, type Reply } from './nodes.js';
 
 /** Well within the time for which a reply is awaited. */
 const RUN_MS = 2000;
@@ -53,22 +53,22 @@ export class Removals {
   async awaitEnd(id: string, scope: Record<string, string>, waitMs: number): Promise<StoredJob | undefined> {
     if (!(waitMs >= 0)) throw new NotDone('invalid', `waitMs must be a number from 0, got ${waitMs}`);
     const deadline = performance.now() + waitMs;
-    let job = await this.#askAbout('GET', id, scope, this.#deadline());
+    let job = await this.#lookUp(id, scope, this.#deadline());
     for (let left = waitMs; job && !hasEnded(job) && left > 0; left = deadline - performance.now()) {
       const part = Math.ceil(Math.min(left, WAIT_MS));
-      job = await this.#askAbout('GET', id, { ...scope, key: job.key, wait_ms: `${part}` }, this.#deadline() + part);
+      job = await this.#lookUp(id, { ...scope, key: job.key, wait_ms: `${part}` }, this.#deadline() + part);
     }
     return job;
   }
 
   async cancel(id: string, scope: Record<string, string>, key: string | undefined): Promise<boolean> {
     const deadline = this.#deadline();
-    if (key !== undefined) return Boolean(await this.#askAbout('DELETE', id, { ...scope, key }, deadline));
+    if (key !== undefined) return await this.#delete(id, { ...scope, key }, deadline);
     for (;;) {
-      const job = await this.#askAbout('GET', id, scope, deadline);
+      const job = await this.#lookUp(id, scope, deadline);
       if (!job || hasEnded(job) || job.key === key) return false;
       ({ key } = job);
-      if (await this.#askAbout('DELETE', id, { ...scope, key }, deadline)) return true;
+      if (await this.#delete(id, { ...scope, key }, deadline)) return true;
     }
   }
 
@@ -114,8 +114,24 @@ export class Removals {
     return performance.now() + this.#timeoutMs;
   }
 
-  #askAbout(method: string, id: string, query: Record<string, string>, deadline: number): Promise<StoredJob | undefined> {
-    return this.#ask<StoredJob>(method, pathOf(id, query), undefined, 'key', { deadline, changes: method !== 'GET' }).catch(ifNotFound);
+  #lookUp(id: string, query: Record<string, string>, deadline: number): Promise<StoredJob | undefined> {
+    return this.#ask<StoredJob>('GET', pathOf(id, query), undefined, 'key', { deadline }).catch(ifNotFound);
+  }
+
+  async #delete(id: string, query: Record<string, string>, deadline: number): Promise<boolean> {
+    return Boolean(await this.#ask('DELETE', pathOf(id, query), undefined, 'key', { deadline, changes: true }).catch(ifNotFound));
+  }
+
+  /** A proxy repeats a DELETE unseen, and the copy finds nothing. So it goes as a POST, except to a node of 0.3.0. */
+  async #try(path: string, body: string, extras: Extras): Promise<Reply> {
+    if (extras.method === 'DELETE') {
+      try {
+        return await this.#nodes.post(path, body, undefined, { ...extras, method: 'POST', headers: { 'tidewater-method': 'DELETE' } });
+      } catch (error) {
+        if (!(error instanceof NotDone && error.code === 'method_not_allowed')) throw error;
+      }
+    }
+    return await this.#nodes.post(path, body, undefined, extras);
   }
 
   async #ask<T>(method: string, path: string, body: object | undefined, field: string, asking: Asking): Promise<T> {
@@ -124,7 +140,7 @@ export class Removals {
     for (let failures = 0; ; failures++) {
       const headers = step ? { 'tidewater-step': `${step},${Math.min(failures + 1, TRIES_MAX)}` } : undefined;
       try {
-        return (await this.#nodes.post(path, JSON.stringify(body) ?? '', undefined, {
+        return (await this.#try(path, JSON.stringify(body) ?? '', {
           method,
           deadline,
           headers,
@@ -151,8 +167,9 @@ export function refuseUnknown(fields: object): void {
   if (misspelt) throw new NotDone('invalid', `unknown field ${misspelt}`);
 }
 
+/** An address with a wrong path gets the same code, and says nothing of the job. */
 function ifNotFound(error: unknown): undefined {
-  if (error instanceof NotDone && error.code === 'not_found') return undefined;
+  if (error instanceof NotDone && error.code === 'not_found' && !error.message.startsWith('no such path')) return undefined;
   throw error;
 }
 

@@ -1,7 +1,7 @@
 import { inspect, types } from 'node:util';
-import type { Batcher } from './batcher.js';
 import { JobFailure, type Outcome } from './errors.js';
 import { FRESH_MS, Freshness } from './freshness.js';
+import { isBulky, type Outcomes } from './outcomes.js';
 import { admit, endTurn } from './suspects.js';
 import { timer } from './timer.js';
 
@@ -68,6 +68,8 @@ export class Run {
   #leaseEnd: NodeJS.Timeout | undefined;
   #leaseEndsAt: number;
   #ended = false;
+  /** It goes on while a bulky outcome waits its turn. */
+  #renews = true;
   #stale = false;
   #watched = false;
   #renewing = false;
@@ -78,7 +80,7 @@ export class Run {
   constructor(
     readonly delivery: Delivery,
     sentAt: number,
-    private readonly outcomes: Batcher,
+    private readonly outcomes: Outcomes,
     private readonly warn: (error: Error) => void,
     private readonly freeSlot: () => void,
   ) {
@@ -188,7 +190,7 @@ export class Run {
   }
 
   async #renew(written?: () => void): Promise<boolean> {
-    if (this.#stale || this.#ended) return false;
+    if (this.#stale || !this.#renews) return false;
     this.#renewing = true;
     this.owesStart = false;
     const endsAt = performance.now() + this.#extensionMs;
@@ -218,15 +220,17 @@ export class Run {
   #end(outcome: Outcome): void {
     if (this.#ended) return;
     this.#ended = true;
-    for (const each of [this.#renewal, this.#overrun, this.#leaseEnd]) clearTimeout(each);
+    for (const each of [this.#overrun, this.#leaseEnd]) clearTimeout(each);
     if (!this.#overrun) endTurn(this.delivery.lease);
-    void this.#report(outcome);
+    this.#renews = isBulky(outcome);
+    if (!this.#renews) clearTimeout(this.#renewal);
+    void this.#report(outcome).then(() => clearTimeout(this.#renewal));
     this.freeSlot();
   }
 
   async #report(outcome: Outcome, written?: () => void): Promise<string | undefined> {
     try {
-      return (await this.outcomes.send({ lease: this.delivery.lease, ...outcome }, written)).status;
+      return (await this.outcomes.send(this.delivery.lease, outcome, written)).status;
     } catch (error) {
       this.warn(error as Error);
       return undefined;

@@ -1,8 +1,8 @@
 import { hostname } from 'node:os';
 import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promises';
-import type { Batcher } from './batcher.js';
 import { NotDone } from './errors.js';
 import { mayPass, type Nodes, pauseMs } from './nodes.js';
+import type { Outcomes } from './outcomes.js';
 import { type Delivery, type Handler, Run } from './run.js';
 import { timer } from './timer.js';
 
@@ -54,7 +54,7 @@ export class Worker {
   /** @internal */
   constructor(
     private readonly nodes: Nodes,
-    private readonly outcomes: Batcher,
+    private readonly outcomes: Outcomes,
     private readonly handlers: Handler | Record<string, Handler>,
     private readonly options: WorkerOptions,
     forget: () => void,
@@ -79,7 +79,7 @@ export class Worker {
     const { signal } = this.#closing;
     let failures = 0;
     while (!signal.aborted) {
-      if (this.#runs.size >= this.#slots) {
+      if (this.#runs.size >= this.#slots || !this.outcomes.hasRoom(() => this.#wake())) {
         await this.#change();
         continue;
       }

@@ -44,6 +44,16 @@ const cases = {
     await text(process.stdin);
     await tell(async () => (await client.enqueue({ type: 't', queue })).status);
   },
+  async burst() {
+    const job = { type: 't', queue, payload: 'x'.repeat(1000), delayMs: 3_600_000 };
+    await Promise.all(Array.from({ length: 2000 }, () => client.enqueue(job)));
+    await tell(() => client.purge({ queue }));
+  },
+  cancel: () => tell(() => client.cancel('j', { queue })),
+  async results() {
+    client.work((job) => job.setResult('x'.repeat(60_000)), { queue });
+    await text(process.stdin);
+  },
   async listener() {
     process.on('uncaughtException', console.error);
     client.work(() => new Promise(() => {}), { queue, onWarning: () => JSON.parse('') });

@@ -50,6 +50,15 @@ match case:
         tell(lambda: "idle")
         sys.stdin.read()
         tell(lambda: client.enqueue("t", queue=queue).status)
+    case "burst":
+        for receipt in [client.submit("t", "x" * 1000, queue=queue, delay=3600) for _ in range(2000)]:
+            receipt.result()
+        tell(lambda: client.purge(queue))
+    case "cancel":
+        tell(lambda: client.cancel("j", queue=queue))
+    case "results":
+        client.work(lambda job: job.set_result("x" * 60_000), queue=queue)
+        sys.stdin.read()
     case "breakdown":
         client.enqueue("t", queue=queue)
         with patch("tidewater._run.Run.tick", side_effect=MemoryError):

@@ -17,7 +17,7 @@ from ._nodes import Nodes, pause_s
 
 BATCH_ITEMS_MAX = 1000
 
-# A link that can carry the largest job in time can then carry every batch.
+# Of the whole body. A link that can carry the largest job in time can then carry a batch, and nginx allows this much.
 BATCH_BYTES_MAX = 1 << 20
 
 BUFFER_BYTES_MAX = 64 << 20
@@ -177,11 +177,11 @@ class Batcher:
 
     def _fill(self, batch: list[_Item], wait: bool = True) -> list[_Item]:
         """Adds waiting items as far as they fit. With `wait`, it stays empty only once the client is closed."""
-        size = sum(len(item.text) for item in batch)
+        size = len(self._body_of(batch))
         with self._added:
             self._added.wait_for(lambda: not wait or batch or self._waiting or self._closed)
             while self._waiting and len(batch) < BATCH_ITEMS_MAX:
-                size += len(self._waiting[0].text)
+                size += len(self._waiting[0].text) + 1
                 if batch and size > BATCH_BYTES_MAX:
                     break
                 batch.append(self._waiting.popleft())
@@ -196,8 +196,8 @@ class Batcher:
         try:
             verdicts = self._post(batch)
         except TidewaterError as error:
-            if len(batch) > 1 and isinstance(error, NotDone) and error.code == "invalid":
-                # A value of the wrong type refuses the whole request, which must not fail its neighbours.
+            if len(batch) > 1 and isinstance(error, NotDone) and error.code in ("invalid", "too_large"):
+                # A value of the wrong type, or a proxy's limit, refuses the whole request. Its parts may pass.
                 half = len(batch) // 2
                 again = self._try(batch[:half])
                 return again + batch[half:] if again else self._try(batch[half:])
@@ -233,8 +233,11 @@ class Batcher:
                 del self._open[item.serial]
             self._settled.notify_all()
 
+    def _body_of(self, batch: list[_Item]) -> bytes:
+        return b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
+
     def _post(self, batch: list[_Item]) -> list[Verdict]:
-        body = b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
+        body = self._body_of(batch)
         resent = max((i + 1 for i, item in enumerate(batch) if item.may_be_done), default=0)
         serials = [item.serial for item in batch]
         headers = self._fence.headers_for(serials, resent) | {"Tidewater-Trace": "per-job"} if self._fence else None

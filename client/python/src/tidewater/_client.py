@@ -16,6 +16,7 @@ from ._batcher import Batcher
 from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
 from ._nodes import Nodes
+from ._outcomes import Outcomes
 from ._removals import Removals
 from ._run import Handler, Priority
 from ._trace import with_trace
@@ -45,7 +46,7 @@ class _Parts:
         self.pid = os.getpid()
         self.nodes = nodes
         self.jobs = Batcher(nodes, "jobs", timeout)
-        self.outcomes = Batcher(nodes, "outcomes", timeout)
+        self.outcomes = Outcomes(nodes, timeout)
         self.removals = Removals(nodes, timeout)
         self.callbacks = Callbacks()
         self.workers: list[Worker] = []

@@ -84,8 +84,9 @@ class Nodes:
             self._turn = turn + 1
             raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
         exchange = _Exchange(node, connection.sock, end_wait, time.monotonic(), deadline)
+        target = method, node.path + path
         try:
-            response, reply = self._exchange(exchange, connection, (method, path), body, headers or {}, written)
+            response, reply = self._exchange(exchange, connection, target, body, headers or {}, written)
         except (OSError, HTTPException, ValueError) as cause:
             connection.close()
             # What broke this one may have broken the others unseen, and each would cost a try.
@@ -106,6 +107,8 @@ class Nodes:
                 raise BoundRequired(message, to_ms)
             case {"error": {"code": str(code), "message": str(message)}}:
                 raise (Unknown if undecided else NotDone)(code, message)
+        if response.status == 413:
+            raise NotDone("too_large", f"{node.netloc}: a proxy refused {len(body)} bytes with status 413")
         self._turn = turn + 1
         raise Unknown("unavailable", f"{node.netloc}: a reply with status {response.status} is not a node's")
 
@@ -145,7 +148,7 @@ class Nodes:
             if end_wait and end_wait.is_set():
                 self.end_waits()
             response = connection.getresponse()
-            reply = json.loads(response.read())
+            reply = _reply_in(response.read())
         finally:
             with self._lock:
                 self._open.remove(exchange)
@@ -197,7 +200,7 @@ class Nodes:
     def _probe(self, node: SplitResult) -> bool:
         try:
             with contextlib.closing(self._connect(node, PROBE_S)) as connection:
-                connection.request("GET", "/healthz")
+                connection.request("GET", f"{node.path}/healthz")
                 connection.getresponse().read()
             return True
         except Exception:
@@ -223,7 +226,15 @@ def _url_of(server: str, secure: bool) -> SplitResult:
     url = urlsplit(server if "://" in server else f"{'https' if secure else 'http'}://{server}")
     if secure and url.scheme != "https":
         raise NotDone("invalid", f"tls is given, so {url.netloc} must be reached by https")
-    return url
+    # A proxy may serve the cluster under a path.
+    return url._replace(path=url.path.rstrip("/"))
+
+
+def _reply_in(body: bytes) -> object:
+    try:
+        return json.loads(body)
+    except ValueError:
+        return None
 
 
 def pause_s(failures: int) -> float:

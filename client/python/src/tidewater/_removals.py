@@ -3,7 +3,9 @@ from __future__ import annotations
 import json
 import secrets
 import time
+from collections.abc import Callable
 from datetime import datetime
+from functools import partial
 from urllib.parse import quote, urlencode
 
 from ._errors import BoundRequired, Json, NotDone, TidewaterError, Unknown, millis
@@ -82,7 +84,8 @@ class Removals:
         try:
             return self._ask(method, path, None, "key", deadline, changes=method != "GET")
         except NotDone as error:
-            if error.code == "not_found":
+            # An address with a wrong path gets the same code, and says nothing of the job.
+            if error.code == "not_found" and not error.message.startswith("no such path"):
                 return None
             raise
 
@@ -104,7 +107,7 @@ class Removals:
         while True:
             headers = {"Tidewater-Step": f"{step},{min(failures + 1, TRIES_MAX)}"} if step else None
             try:
-                return self._nodes.post(path, text, method=method, answer_has=field, headers=headers, deadline=deadline)
+                return _try(partial(self._nodes.post, path, text, answer_has=field, deadline=deadline), method, headers)
             except TidewaterError as error:
                 may_be_done |= changes and isinstance(error, Unknown)
                 if error.may_pass():
@@ -114,6 +117,17 @@ class Removals:
                         raise Unknown(error.code, error.message) from error
                     raise
             failures += 1
+
+
+def _try(post: Callable[..., Json], method: str, headers: dict[str, str] | None) -> Json:
+    """A proxy repeats a DELETE unseen, and the copy finds nothing. So it goes as a POST, except to a node of 0.3.0."""
+    if method == "DELETE":
+        try:
+            return post(headers={"Tidewater-Method": "DELETE"})
+        except NotDone as error:
+            if error.code != "method_not_allowed":
+                raise
+    return post(method=method, headers=headers)
 
 
 def _time_ms(name: str, moment: datetime | None, if_none: int) -> int:

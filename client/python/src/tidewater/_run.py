@@ -14,9 +14,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Literal
 
-from ._batcher import Batcher
 from ._errors import JobFailure, Json, NotDone, TidewaterError
 from ._freshness import FRESH_S, Freshness
+from ._outcomes import Outcomes, is_bulky
 from ._suspects import end_turn
 
 LOG = logging.getLogger("tidewater")
@@ -86,7 +86,7 @@ class _Cancelled(threading.Event):
 class Run:
     """One attempt at one job. It renews the lease until it has reported its one outcome."""
 
-    def __init__(self, delivery: Json, sent_at: float, outcomes: Batcher, ended: Callable[[Run], None]) -> None:
+    def __init__(self, delivery: Json, sent_at: float, outcomes: Outcomes, ended: Callable[[Run], None]) -> None:
         payload = (
             delivery["payload"].encode() if "payload" in delivery else base64.b64decode(delivery["payload_base64"])
         )
@@ -147,16 +147,19 @@ class Run:
         """Never before it has started: until then its checks renew the lease, and may yet find it alive."""
         if self._overrun_at == math.inf:
             return math.inf
+        if self._has_outcome.locked():
+            return self._renew_at
         return min(self._renew_at, self._overrun_at, self._lease_ends_at)
 
     def tick(self, now: float) -> None:
         if now < self.due_at():
             return
-        if now >= self._overrun_at:
+        running = not self._has_outcome.locked()
+        if running and now >= self._overrun_at:
             LOG.error("job %r ran for longer than max_run_ms; its slot is taken until its handler returns", self.job.id)
             self._end({"action": "fail", "error": "it ran for longer than max_run_ms"})
             self.job.cancelled.set()
-        elif now >= self._lease_ends_at:
+        elif running and now >= self._lease_ends_at:
             self._lease_ends_at = math.inf
             self.job.cancelled.set()
         elif now >= self._renew_at:
@@ -197,17 +200,28 @@ class Run:
         status = None if isinstance(result, TidewaterError) else result["status"]
         if status == "stale":
             self._stale = True
-            self.job.cancelled.set()
+            if not self._has_outcome.locked():
+                self.job.cancelled.set()
         elif status == "ok":
             self._lease_ends_at = max(self._lease_ends_at, ends_at)
         holds.set_result(status == "ok")
 
     def _end(self, outcome: Json) -> None:
-        if self._has_outcome.acquire(blocking=False):
-            try:
-                self._outcomes.send({"lease": self._lease, **outcome}, self._reported)
-            finally:
+        if not self._has_outcome.acquire(blocking=False):
+            return
+        # A bulky outcome may wait its turn for longer than the lease.
+        renews_on = False
+        try:
+            bulky = is_bulky(outcome)
+            self._outcomes.send({"lease": self._lease, **outcome}, self._reported_last if bulky else self._reported)
+            renews_on = bulky
+        finally:
+            if not renews_on:
                 self._ended(self)
+
+    def _reported_last(self, result: Json | TidewaterError) -> None:
+        self._ended(self)
+        self._reported(result)
 
     def _reported(self, result: Json | TidewaterError) -> None:
         if isinstance(result, TidewaterError):

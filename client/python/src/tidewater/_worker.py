@@ -8,14 +8,15 @@ from collections.abc import Callable, Mapping
 from email.message import Message
 from queue import SimpleQueue
 
-from ._batcher import Batcher
 from ._errors import Json, NotDone, TidewaterError
 from ._nodes import Nodes, pause_s
+from ._outcomes import Outcomes
 from ._run import LOG, Handler, Run
 from ._signals import on_stop_signals
 from ._suspects import admit
 
 WAIT_MS = 15_000
+ROOM_CHECK_S = 0.01
 
 # A job of any of these may crash the process, so the cluster must not blame one queue's alone.
 _queues: set[str] = set()
@@ -27,7 +28,7 @@ class Worker:
     def __init__(
         self,
         nodes: Nodes,
-        outcomes: Batcher,
+        outcomes: Outcomes,
         handlers: Handler | Mapping[str, Handler],
         demand: Json,
         slots: int,
@@ -118,6 +119,9 @@ class Worker:
                 request = json.dumps({**self._demand, "max": self._free_slots}).encode()
             if self._stopping.is_set():
                 return
+            if not self._outcomes.has_room():
+                self._stopping.wait(ROOM_CHECK_S)
+                continue
             try:
                 self._poll(request)
                 failures = 0

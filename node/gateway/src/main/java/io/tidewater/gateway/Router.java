@@ -76,8 +76,8 @@ final class Router implements Route.Picker {
     if (sqs != null) {
       return sqs;
     }
-    String method = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
     String path = PercentCoding.pathOf(head.uri());
+    String method = methodOf(head, path);
     List<String> allowed = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {
       List<String> names = endpoint.match(path);
@@ -103,6 +103,16 @@ final class Router implements Route.Picker {
         new HttpError(405, "method_not_allowed", "this path takes " + methods)
             .toResponse()
             .with("allow", methods));
+  }
+
+  /** A cancel may come as a POST, which no proxy repeats by itself. */
+  private static String methodOf(HttpRequest head, String path) {
+    if (head.method().equals(HttpMethod.POST)
+        && path.startsWith("/v1/jobs/")
+        && head.headers().contains("tidewater-method", "DELETE", false)) {
+      return "DELETE";
+    }
+    return head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
   }
 
   @Override

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -103,6 +106,83 @@ class HttpMishapsTest {
         Api.eventually(() -> assertThat(program.said("result")).isNotEmpty());
         proxy.restart();
         assertThat(resultsOf(program)).containsExactly("idle", "saved");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBurstFitsAProxysUsualLimitAndIsSplitForALowerOne(Client client) throws Exception {
+    try (var proxy = new ReverseProxy(node)) {
+      String address = proxy.atRoot();
+      assertThat(resultsOf(start(client, "burst", address))).containsExactly("2000");
+      assertThat(proxy.hasRefused).isFalse();
+      proxy.bodyBytesMax = 400_000;
+      assertThat(resultsOf(start(client, "burst", address))).containsExactly("2000");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aProxyThatRepeatsDeletesDoesNotMakeACancelDenyItsRemoval(Client client) throws Exception {
+    try (var proxy = new ReverseProxy(node)) {
+      proxy.repeatsDeletes = true;
+      assertThat(resultsOf(start(client, "nulls", proxy.atRoot()))).endsWith("true");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCancelWorksAtANodeThatTakesItOnlyAsADelete(Client client) throws Exception {
+    try (var proxy = new ReverseProxy(node)) {
+      proxy.droppedHeader = "Tidewater-Method";
+      assertThat(resultsOf(start(client, "nulls", proxy.atRoot()))).endsWith("true");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAddressKeepsItsPathAndAWrongOneIsAnError(Client client) throws Exception {
+    assertThat(resultsOf(start(client, "cancel", node + "/wrong"))).containsExactly("NotDone");
+    try (var proxy = new ReverseProxy(node)) {
+      assertThat(resultsOf(start(client, "nulls", proxy.underAPath()))).endsWith("true");
+    }
+  }
+
+  /** No result is confirmed until a job that has ended is renewed for the second time. */
+  @ParameterizedTest
+  @EnumSource
+  void aWorkerWhoseResultsLagTakesNoMoreJobsAndKeepsItsLeases(Client client) throws Exception {
+    var given = new AtomicInteger();
+    var renewed = new CountDownLatch(2);
+    String job =
+        """
+        {"id":"j","lease":"lease-#","queue":"q","type":"t","payload":"","attempt":1,
+         "lease_ms":3000,"max_run_ms":600000}\
+        """;
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        JsonNode request = Api.json(post.body());
+        if (!request.has("outcomes")) {
+          var jobs =
+              Stream.generate(() -> job.replace("#", "" + given.incrementAndGet()))
+                  .limit(given.get() > 200 ? 0 : request.get("max").asInt());
+          return new FaultyProxy.Reply(200, "{\"jobs\":" + jobs.toList() + "}");
+        }
+        if (post.body().contains("complete")) {
+          renewed.await();
+          return null;
+        }
+        if (post.body().contains("\"lease-1\"")) {
+          renewed.countDown();
+        }
+        var results = Collections.nCopies(request.get("outcomes").size(), "{\"status\":\"ok\"}");
+        return new FaultyProxy.Reply(200, "{\"results\":" + results + "}");
+      });
+      try (var _ = start(client, "results", proxy.address())) {
+        boolean wasRenewed = renewed.await(30, TimeUnit.SECONDS);
+        assertThat(given.get()).isLessThan(200);
+        assertThat(wasRenewed).isTrue();
       }
     }
   }
