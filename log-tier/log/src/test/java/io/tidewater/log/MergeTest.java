@@ -593,4 +593,17 @@ class MergeTest {
 
     assertThat(allOf(target)).hasSize(2).allMatch(view -> view.sequel() == null);
   }
+
+  @Test
+  void aJobDoesNotExpireByAnotherClustersPolicy() {
+    source.cluster.setRarePolicy(Policy.EMPTY.withExpiry(5_000L));
+    source.enqueue("doc", "waits");
+    target.restore(allOf(source));
+    source.cluster.world.runFor(10_000);
+
+    target.restore(allOf(source));
+
+    assertThat(source.contents()).containsExactly("waits DEAD");
+    assertThat(target.contents()).containsExactly("waits WAITING");
+  }
 }

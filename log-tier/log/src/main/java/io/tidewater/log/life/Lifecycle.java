@@ -231,8 +231,8 @@ public final class Lifecycle {
   private boolean isFurther(Whole elsewhere, Waiting own) {
     int lead = elsewhere.past().attempts() - own.past().attempts();
     if (elsewhere instanceof Dead dead) {
-      boolean mayExpire = own.past().attempts() == 0 && !own.payload().begun();
-      return dead.cause() == Cause.FAILED || (dead.cause() == Cause.EXPIRED && mayExpire);
+      // An expiry goes by this cluster's policy alone.
+      return dead.cause() == Cause.FAILED;
     }
     // The backoff after a failure that is known here may have been ended on purpose.
     return lead > 0
