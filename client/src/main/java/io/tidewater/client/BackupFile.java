@@ -70,7 +70,8 @@ final class BackupFile {
       @Extension(263) @Nullable Boolean snoozed,
       @Extension(423) JobView.@Nullable Cause cause,
       @Extension(859) JobView.@Nullable End end,
-      @Extension(value = 1306, advisory = true) JobView.@Nullable Sequel sequel) {
+      @Extension(value = 1306, advisory = true) JobView.@Nullable Sequel sequel,
+      @Extension(value = 2114, advisory = true) @Nullable Long placeMillis) {
     static Kept of(JobView view) {
       return new Kept(
           view.job(),
@@ -83,7 +84,8 @@ final class BackupFile {
           view.snoozed(),
           view.cause(),
           view.end(),
-          view.sequel());
+          view.sequel(),
+          view.placeMillis());
     }
 
     JobView toView() {
@@ -103,7 +105,8 @@ final class BackupFile {
           cause,
           null,
           end,
-          sequel);
+          sequel,
+          placeMillis);
     }
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     first of them, and elsewhere empty
  * @param end set if it has finished. Its payload and headers are then gone
  * @param sequel only for a restore: what has followed a dead letter, if anything has
+ * @param placeMillis only for a restore: where it stood in its lane before a run that was given up
+ *     or lost, or is still going
  */
 public record JobView(
     JobKey key,
@@ -32,7 +34,8 @@ public record JobView(
     @Extension(value = 422, advisory = true) @Nullable Cause cause,
     @Extension(value = 707, advisory = true) @Nullable String behind,
     @Extension(853) @Nullable End end,
-    @Extension(value = 1300, advisory = true) @Nullable Sequel sequel) {
+    @Extension(value = 1300, advisory = true) @Nullable Sequel sequel,
+    @Extension(value = 2113, advisory = true) @Nullable Long placeMillis) {
   /**
    * What is known of a finished job's end, besides its time.
    *
@@ -45,11 +48,14 @@ public record JobView(
   public static JobView finished(
       JobKey key, Job job, State state, int attempts, long atMillis, String lastError, End end) {
     return new JobView(
-        key, job, state, attempts, atMillis, lastError, null, null, null, null, null, end, null);
+        key, job, state, attempts, atMillis, lastError, null, null, null, null, null, end, null,
+        null);
   }
 
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
-    this(key, job, state, attempts, atMillis, lastError, null, null, null, null, null, null, null);
+    this(
+        key, job, state, attempts, atMillis, lastError, null, null, null, null, null, null, null,
+        null);
   }
 
   public JobView(
@@ -73,6 +79,7 @@ public record JobView(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -90,7 +97,8 @@ public record JobView(
         cause,
         behind,
         end,
-        sequel);
+        sequel,
+        placeMillis);
   }
 
   public JobView withState(State shown) {
@@ -107,7 +115,8 @@ public record JobView(
         cause,
         behind,
         end,
-        sequel);
+        sequel,
+        placeMillis);
   }
 
   public JobView withLastError(String error) {
@@ -124,7 +133,8 @@ public record JobView(
         cause,
         behind,
         end,
-        sequel);
+        sequel,
+        placeMillis);
   }
 
   public JobView withCause(Cause why) {
@@ -141,7 +151,8 @@ public record JobView(
         why,
         behind,
         end,
-        sequel);
+        sequel,
+        placeMillis);
   }
 
   public JobView blockedBehind(String id) {
@@ -158,7 +169,8 @@ public record JobView(
         cause,
         id,
         end,
-        sequel);
+        sequel,
+        placeMillis);
   }
 
   /** Whether it is unfinished, and has an order key. */

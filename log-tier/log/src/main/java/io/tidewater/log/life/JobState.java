@@ -62,7 +62,7 @@ public sealed interface JobState {
     }
 
     /** Back in its place, if it has one and is due. */
-    Waiting placedAt(long nowMillis) {
+    public Waiting placedAt(long nowMillis) {
       Long place = past.placeMillis();
       return place != null && dueAtMillis <= nowMillis
           ? new Waiting(

@@ -39,7 +39,7 @@ public record Past(
     return new Past(0, losses, error, failedLeaseId, placeMillis);
   }
 
-  Past withPlace(@Nullable Long millis) {
+  public Past withPlace(@Nullable Long millis) {
     return new Past(attempts, losses, error, failedLeaseId, millis);
   }
 

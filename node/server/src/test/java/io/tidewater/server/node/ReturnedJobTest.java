@@ -2,18 +2,27 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Standing;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A job that has reached the head of a backlog, and whose run ends without a result. */
@@ -52,6 +61,46 @@ class ReturnedJobTest {
     }
     // The workers go on meanwhile, or the dispatcher would give its jobs back.
     assertThat(startsBefore(first, 1_000, 50)).isLessThan(50);
+  }
+
+  @ParameterizedTest(name = "given back before the backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void itKeepsItsPlaceInARestore(boolean released) {
+    Delivery first = startFirstOf(Backlog.IN_THE_LOG);
+    if (released) {
+      cluster.tellDispatcher(Outcome.of(first.lease(), Action.RELEASE));
+    }
+    List<ClusterMap.Shard> shards = cluster.node(1).topology().shards();
+    List<List<JobView>> backup =
+        shards.stream().map(shard -> sweep(Operation.EXPORT, shard)).toList();
+    shards.forEach(shard -> sweep(Operation.PURGE, shard));
+    restart(cluster.hosts);
+
+    backup.forEach(this::restore);
+
+    assertThat(startsBefore(first, 1_000, 50)).isLessThan(50);
+  }
+
+  private List<JobView> sweep(Operation operation, ClusterMap.Shard shard) {
+    var all = new Selection("", "", 0, Long.MAX_VALUE, List.of());
+    return cluster
+        .askShard(
+            shard.firstHash(),
+            id ->
+                new ShardRequest.Sweep(
+                    1, id, operation, all, false, BACKLOG, new byte[0], shard.lastHash()),
+            ShardReply.Page.class)
+        .jobs();
+  }
+
+  private void restore(List<JobView> jobs) {
+    long[] serials = LongStream.rangeClosed(1, jobs.size()).toArray();
+    ShardReply.Page saved =
+        cluster.askShard(
+            jobs.getFirst().key().hash(),
+            shard -> new ShardRequest.Restore(1, shard, 9, 1, serials, jobs),
+            ShardReply.Page.class);
+    assertThat(saved.count()).isEqualTo(jobs.size());
   }
 
   @Test

@@ -232,7 +232,7 @@ final class SmallCluster {
   }
 
   /** Tries each replica of the shard in turn. */
-  private <R> R askShard(long hash, IntFunction<Request> request, Class<R> answer) {
+  <R> R askShard(long hash, IntFunction<Request> request, Class<R> answer) {
     for (int tries = 0; tries < 100; tries++) {
       ClusterMap.Shard shard = Objects.requireNonNull(anyNode().topology().shardOf(hash));
       int node = shard.replicas().get(tries % shard.replicas().size());

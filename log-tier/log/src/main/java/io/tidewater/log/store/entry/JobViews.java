@@ -119,7 +119,13 @@ public final class JobViews {
             || (isUnstarted ? dueAt > job.dueAtMillis() : job.dueAtMillis() > nowMillis);
     long heldUntil =
         Math.clamp(Objects.requireNonNullElse(view.heldUntilMillis(), dueAt), 0, dueAt);
+    Hold hold = isHeld ? new Hold(heldUntil, view.snoozed() != null) : null;
+    Long place = hadEarlierPlace ? null : view.placeMillis();
     return new Waiting(
-        dueAt, isHeld ? new Hold(heldUntil, view.snoozed() != null) : null, past, payload);
+            dueAt,
+            hold,
+            place == null ? past : past.withPlace(Math.clamp(place, 0, dueAt)),
+            payload)
+        .placedAt(nowMillis);
   }
 }

@@ -335,7 +335,8 @@ public record Status(
         leaseId == SALVAGED ? Cause.SALVAGED : cause,
         null,
         null,
-        sequel);
+        sequel,
+        place == null ? null : place.millis());
   }
 
   /** Without its hold. Its lease is void, but it waits for that to end. */
