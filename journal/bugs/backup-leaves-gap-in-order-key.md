@@ -14,4 +14,4 @@
 
 **What that left.** A job that was redriven meanwhile stayed in its old place, and so did every message that had gone from a queue with an SQS `RedrivePolicy`. Both could still make a hole. Now they are left out, and what carries on for them is copied at the end: a redriven job by its ID, and moved messages by reading the policy's target queues again, each after its sources (`MoveTargets`). So those queues are read twice. `BackupTest.aGroupHasNoHoleThoughItsMessagesMayHaveMoved` shows it.
 
-**Still open.** If the policies form a loop, no order of reading is sure to find a moved message. There the old copy is kept, as a hole is better than a loss.
+**Still open.** If the policies form a loop, no order of reading is sure to find a moved message. There the old copy is kept, as a hole is better than a loss. `BackupTest.norHasOneInALoopOfQueues` is expected to fail.

@@ -14,4 +14,4 @@
 
 **Tests.** In `MergeTest`: `aCompletedJobRunsAgainBehindOneThatHasComeBack` and `butNotBehindOneThatWasLeftOut`.
 
-**Still open.** If a merge is cut short between the two jobs, the one that finishes it knows of the first only while that still waits.
+**Still open.** If a merge is cut short between the two jobs, the one that finishes it knows of the first only while that still waits. `MergeTest.alsoOnceThatJobHasRun` is expected to fail.

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored or salvaged job meets others with its ID, and none is dropped. */
 class MergeTest {
@@ -605,5 +606,34 @@ class MergeTest {
 
     assertThat(source.contents()).containsExactly("waits DEAD");
     assertThat(target.contents()).containsExactly("waits WAITING");
+  }
+
+  private void finishMergeOfTwoEdits(boolean firstRunsMeanwhile) {
+    List<JobView> backup = completeTwoEdits(true, false);
+    var part = new ShardRequest.Restore.Part(7, true);
+    var cutShort =
+        new ShardRequest.Restore(
+            1, 1, 77, 1, new long[] {1}, backup.subList(0, 1), null, part, null);
+    target.cluster.ask("", _ -> cutShort);
+    if (firstRunsMeanwhile) {
+      target.run(edit(1), Action.COMPLETE);
+    }
+
+    target.cluster.ask(
+        "",
+        _ -> new ShardRequest.Restore(1, 1, 78, 1, new long[] {1, 2}, backup, null, part, null));
+
+    assertThat(target.contents()).endsWith("2 WAITING");
+  }
+
+  @Test
+  void aMergeThatWasCutShortKnowsThatAJobHasComeBack() {
+    finishMergeOfTwoEdits(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-leaves-gap-in-order-key", withExceptions = AssertionError.class)
+  void alsoOnceThatJobHasRun() {
+    finishMergeOfTwoEdits(true);
   }
 }

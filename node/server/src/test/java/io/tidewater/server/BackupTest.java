@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -819,11 +820,22 @@ class BackupTest {
 
   @Test
   void aGroupHasNoHoleThoughItsMessagesMayHaveMoved() throws Exception {
+    checkBackupOfAGroupThatMovesOnTo("c");
+  }
+
+  @Test
+  @ExpectedToFail(value = "backup-leaves-gap-in-order-key", withExceptions = AssertionError.class)
+  void norHasOneInALoopOfQueues() throws Exception {
+    checkBackupOfAGroupThatMovesOnTo("a");
+  }
+
+  private void checkBackupOfAGroupThatMovesOnTo(String third) throws Exception {
     IntFunction<JobRequest> edit = i -> JobRequest.of("t" + i, "").queue("a").orderKey("row");
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
       Tidewater client = old.client();
       redrive(client, "a", "b");
+      redrive(client, "b", third);
       IntStream.rangeClosed(1, 3).forEach(i -> client.enqueue(edit.apply(i)));
       var out = new ByteArrayOutputStream();
       var ran = new AtomicBoolean();
