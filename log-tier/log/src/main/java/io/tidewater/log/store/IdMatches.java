@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -45,9 +46,8 @@ public final class IdMatches {
   /** Jobs that have one of the hashes, and whose IDs could not be read. */
   private final List<Unreadable> damaged = new ArrayList<>();
 
-  private final ColdLanes.Names names;
-
   private final Namesakes namesakes;
+  private ColdLanes.Names names;
 
   private IdMatches(ShardStore store, Wanted wanted) {
     this.store = store;
@@ -61,7 +61,14 @@ public final class IdMatches {
     if (probes.isEmpty()) {
       done.accept(matches);
     } else {
-      matches.read(Pool.LOOKUP, () -> probes, done);
+      matches.read(
+          Pool.LOOKUP,
+          () -> probes,
+          () -> {
+            List<Probe> current = probesFor(store.ids().filters().tables(), ids);
+            return () -> current;
+          },
+          done);
     }
   }
 
@@ -98,23 +105,28 @@ public final class IdMatches {
   static void findInEveryQueue(
       ShardStore store, String id, Wanted wanted, Consumer<IdMatches> done) {
     IdMatches matches = new IdMatches(store, wanted);
-    List<Filtered> tables = store.ids().filters().tables();
-    if (tables.isEmpty()) {
+    if (store.ids().filters().tables().isEmpty()) {
       done.accept(matches);
-      return;
+    } else {
+      matches.read(
+          Pool.PROMPT_READ,
+          probesInEveryQueue(store, id),
+          () -> probesInEveryQueue(store, id),
+          done);
     }
+  }
+
+  private static Background.Task<List<Probe>> probesInEveryQueue(ShardStore store, String id) {
+    List<Filtered> tables = store.ids().filters().tables();
     // Hot jobs count too, since a table lists them shortly before their lanes turn cold.
     Set<String> queues = store.hot().queues();
 
-    matches.read(
-        Pool.PROMPT_READ,
-        () -> {
-          long hash = JobKey.hashOf(id);
-          store.index().lanes().forEachQueue(queues::add);
-          return probesFor(
-              tables, queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList());
-        },
-        done);
+    return () -> {
+      long hash = JobKey.hashOf(id);
+      store.index().lanes().forEachQueue(queues::add);
+      return probesFor(
+          tables, queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList());
+    };
   }
 
   private static List<Probe> probesFor(List<Filtered> tables, List<ScopedId> ids) {
@@ -123,7 +135,14 @@ public final class IdMatches {
     return probes;
   }
 
-  private void read(Pool pool, Background.Task<List<Probe>> probes, Consumer<IdMatches> done) {
+  /**
+   * A further read needs {@code freshProbes}, as jobs may be spilled to a new table before it ends.
+   */
+  private void read(
+      Pool pool,
+      Background.Task<List<Probe>> probes,
+      Supplier<Background.Task<List<Probe>>> freshProbes,
+      Consumer<IdMatches> done) {
     store
         .gate()
         .run(
@@ -139,7 +158,8 @@ public final class IdMatches {
                 done.accept(this);
               } else {
                 damaged.clear();
-                read(pool, probes, done);
+                names = store.cold().lanes().names();
+                read(pool, freshProbes.get(), freshProbes, done);
               }
             });
   }
