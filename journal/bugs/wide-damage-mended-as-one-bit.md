@@ -9,6 +9,9 @@ Earlier releases ignore both.
 
 Not mending at all was the other choice. One flipped bit, which is far likelier, would then cost the only copy a salvage and reruns.
 
-**What is left.** A file with no second sum is mended as before: a manifest, a table in its first seconds, and the blobs and log that an earlier release wrote. A record of the write-ahead log keeps its 16-bit confirmation, with odds of 3 in 10^8.
+**The log and the control files (K114).** A record of the write-ahead log had room for only 16 bits of its second checksum, which left odds of 3 in 10^8 for a megabyte. Its batch's header had eight random bytes that nothing parsed. Four now hold a digest of the whole second checksums, at no cost in bytes or passes, and 0.3.0 ignores them.
+A control file had no second checksum, so its odds were 1 in 5,000 for 100 KB. From cluster format 6 it ends with one.
 
-**Tests.** `RocksIndexTest`, with damage that is built to pass for one bit in the log, a table and a blob.
+**What is left.** A file with no second sum is mended as before: a manifest, a table in its first seconds, and what an earlier release wrote. RocksDB writes the first two itself. For those the odds are up to 1 in 16,000.
+
+**Tests.** `RocksIndexTest`, with damage that is built to pass for one bit in the log, a table and a blob. Likewise `WalDamageTest.wideDamageThatARecordsOwnChecksumsTakeForOneBitIsNotMended` and `StoredFileTest`.

@@ -10,12 +10,14 @@ import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A small file that is replaced whole: a CRC32C of the rest, the format version, and one record.
+ * From cluster format 6 a second checksum follows, which only confirms a mend.
  */
 final class StoredFile<T> {
 
@@ -54,14 +56,16 @@ final class StoredFile<T> {
     if (format > ClusterMap.FORMAT_MAX) {
       throw new IOException(tooNew("the data directory", format, ClusterMap.FORMAT_MAX));
     }
-    byte[] body = new byte[bytes.capacity() - HEADER_BYTES];
+    byte[] body = new byte[bytes.capacity() - HEADER_BYTES - trailerBytes(format)];
     bytes.get(HEADER_BYTES, body);
     return codec.decode(body);
   }
 
   /** A cluster of one copy has nowhere to fetch the file from. */
   private boolean mend(Disk disk, ByteBuffer bytes) throws IOException {
-    if (bytes.capacity() < HEADER_BYTES || !Checksums.mend(bytes, 0, bytes.capacity())) {
+    if (bytes.capacity() < HEADER_BYTES
+        || !Checksums.mend(bytes, 0, bytes.capacity())
+        || !isConfirmed(bytes)) {
       return false;
     }
     LOG.warn("Mended a flipped bit in {}. The disk may be failing", path());
@@ -92,8 +96,12 @@ final class StoredFile<T> {
   }
 
   private void replace(Disk disk, int format, byte[] body, boolean syncs) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    bytes.putInt(0).putInt(format).put(body).putInt(0, checksum(bytes)).flip();
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length + trailerBytes(format));
+    bytes.putInt(0).putInt(format).put(body);
+    if (bytes.hasRemaining()) {
+      bytes.putInt(secondChecksum(bytes));
+    }
+    bytes.putInt(0, checksum(bytes)).flip();
     String temporary = path() + ".new";
     disk.delete(temporary);
     try (DiskFile file = disk.open(temporary)) {
@@ -127,5 +135,20 @@ final class StoredFile<T> {
 
   private static int checksum(ByteBuffer bytes) {
     return Checksums.ofRest(bytes, 0, bytes.capacity());
+  }
+
+  private static int trailerBytes(int format) {
+    return format >= 6 ? Integer.BYTES : 0;
+  }
+
+  private static boolean isConfirmed(ByteBuffer bytes) {
+    return trailerBytes(bytes.getInt(Integer.BYTES)) == 0
+        || bytes.getInt(bytes.capacity() - Integer.BYTES) == secondChecksum(bytes);
+  }
+
+  private static int secondChecksum(ByteBuffer bytes) {
+    CRC32 crc = new CRC32();
+    crc.update(bytes.slice(Integer.BYTES, bytes.capacity() - 2 * Integer.BYTES));
+    return (int) crc.getValue();
   }
 }

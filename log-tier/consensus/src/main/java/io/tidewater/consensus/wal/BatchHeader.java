@@ -12,16 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param position where the batch itself starts
  * @param previousEnd where the batch before it ended
  * @param salt drawn for each use of a segment, so that neither an earlier use nor a payload passes
- * @param incarnation drawn for each start of the process
+ * @param stamp see {@link #stampOf}. Earlier releases drew all of it for each start of the process
  * @param digest of the records' checksums
  */
 record BatchHeader(
-    long position, long previousEnd, long salt, long incarnation, int recordBytes, int digest) {
+    long position, long previousEnd, long salt, long stamp, int recordBytes, int digest) {
   static final int BYTES = 52;
   static final int BLOCK_BYTES = 4096;
 
   private static final int MAGIC = 0x5457414c;
   private static final int VERSION = 1;
+  private static final short HAS_SECOND_DIGEST = 0x5344;
 
   static int padded(int recordBytes) {
     return Math.ceilDiv(BYTES + recordBytes, BLOCK_BYTES) * BLOCK_BYTES;
@@ -31,6 +32,17 @@ record BatchHeader(
     return digest * 31 + recordChecksum;
   }
 
+  /** {@code secondDigest} is of the records' second checksums, of which they hold only half. */
+  static long stampOf(long incarnation, int secondDigest) {
+    return (incarnation << 48)
+        | ((long) HAS_SECOND_DIGEST << 32)
+        | Integer.toUnsignedLong(secondDigest);
+  }
+
+  boolean refutesMend(int secondDigest) {
+    return (short) (stamp >> 32) == HAS_SECOND_DIGEST && (int) stamp != secondDigest;
+  }
+
   long end() {
     return position + padded(recordBytes);
   }
@@ -38,7 +50,7 @@ record BatchHeader(
   void writeTo(ByteBuffer out) {
     ByteBuffer header = out.slice(0, BYTES);
     header.putInt(0).putInt(MAGIC).putInt(VERSION).putLong(position).putLong(previousEnd);
-    header.putLong(salt).putLong(incarnation).putInt(recordBytes).putInt(digest);
+    header.putLong(salt).putLong(stamp).putInt(recordBytes).putInt(digest);
     header.putInt(0, Checksums.ofRest(header, 0, BYTES));
   }
 

@@ -75,13 +75,16 @@ final class BatchWriter {
     }
     buffer.clear().position(BatchHeader.BYTES);
     int digest = 0;
+    int secondDigest = 0;
     for (WalRecord record : batch.records()) {
-      digest = BatchHeader.digest(digest, record.writeTo(buffer));
+      int start = buffer.position();
+      secondDigest = BatchHeader.digest(secondDigest, record.writeTo(buffer));
+      digest = BatchHeader.digest(digest, buffer.getInt(start));
     }
     buffer.put(PADDING, 0, bytes - buffer.position()).flip();
+    long stamp = BatchHeader.stampOf(incarnation, secondDigest);
     BatchHeader header =
-        new BatchHeader(
-            batch.position(), previousEnd, salt, incarnation, batch.recordBytes(), digest);
+        new BatchHeader(batch.position(), previousEnd, salt, stamp, batch.recordBytes(), digest);
     header.writeTo(buffer);
     return header;
   }

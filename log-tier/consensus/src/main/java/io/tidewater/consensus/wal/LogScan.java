@@ -242,7 +242,8 @@ final class LogScan {
       records.add(new Found(record, header.position() + BatchHeader.BYTES + offset, bytes));
       digest = BatchHeader.digest(digest, body.getInt(offset));
     }
-    if (digest != header.digest()) {
+    if (digest != header.digest()
+        || (mended && header.refutesMend(secondDigestOf(records, segment)))) {
       return null;
     }
 
@@ -255,6 +256,17 @@ final class LogScan {
       file.sync();
     }
     return records;
+  }
+
+  private static int secondDigestOf(List<Found> records, ByteBuffer segment) {
+    int digest = 0;
+    for (Found each : records) {
+      digest =
+          BatchHeader.digest(
+              digest,
+              WalRecord.secondChecksum(segment, Segment.offsetOf(each.position), each.bytes));
+    }
+    return digest;
   }
 
   private void replayRemains(Segment segment, BatchHeader header, ByteBuffer bytes) {

@@ -44,17 +44,17 @@ record WalRecord(
     return HEADER_BYTES + data.length;
   }
 
-  /** Returns the checksum. */
+  /** Returns all of the second checksum. */
   @SuppressWarnings("EnumOrdinal") // Constants are only ever added at the end.
   int writeTo(ByteBuffer out) {
     int start = out.position();
     out.putInt(0).putInt(data.length).put((byte) type.ordinal()).put((byte) kind.ordinal());
     out.putShort((short) 0).putInt(group).putLong(index).putLong(term).putLong(previousTerm);
     out.putLong(commit).put(data);
-    out.putShort(start + SECOND_CHECKSUM_OFFSET, secondChecksum(out, start, bytes()));
-    int checksum = Checksums.ofRest(out, start, bytes());
-    out.putInt(start, checksum);
-    return checksum;
+    int second = secondChecksum(out, start, bytes());
+    out.putShort(start + SECOND_CHECKSUM_OFFSET, (short) second);
+    out.putInt(start, Checksums.ofRest(out, start, bytes()));
+    return second;
   }
 
   /** The size of the record at an offset, or 0 if it is cut short or fails its checksum. */
@@ -86,7 +86,8 @@ record WalRecord(
     Checksums.flip(in, offset, bit);
     int bytes = verifiedBytes(in, offset);
     if (bytes > 0
-        && in.getShort(offset + SECOND_CHECKSUM_OFFSET) == secondChecksum(in, offset, bytes)) {
+        && in.getShort(offset + SECOND_CHECKSUM_OFFSET)
+            == (short) secondChecksum(in, offset, bytes)) {
       return true;
     }
     Checksums.flip(in, offset, bit);
@@ -97,11 +98,11 @@ record WalRecord(
    * By the first checksum alone, one torn record of a megabyte in 500 would pass for one with a
    * flipped bit. This one has another polynomial, and is read only to confirm a mend.
    */
-  private static short secondChecksum(ByteBuffer in, int offset, int bytes) {
+  static int secondChecksum(ByteBuffer in, int offset, int bytes) {
     int rest = SECOND_CHECKSUM_OFFSET + Short.BYTES;
     CRC32 crc = new CRC32();
     crc.update(in.slice(offset + rest, bytes - rest));
-    return (short) crc.getValue();
+    return (int) crc.getValue();
   }
 
   /** The size that its header states, or 0 if that does not fit. */

@@ -105,4 +105,33 @@ class WalDamageTest {
     assertThat(Checksums.flippedBit(bytes, 0, bytes.capacity())).isEqualTo(8 * at + 2);
     assertThat(WalRecord.mendedBytes(bytes, 0)).isZero();
   }
+
+  @Test
+  void wideDamageThatARecordsOwnChecksumsTakeForOneBitIsNotMended() throws IOException {
+    cluster.commit(1, 1, 100);
+    cluster.host(1).crash();
+    LogScan sound = scan();
+    String name = sound.segments().getLast().file().name();
+    int at = Segment.offsetOf(Objects.requireNonNull(sound.last()).position()) + BatchHeader.BYTES;
+    ByteBuffer content = contentOf(name);
+    byte[] record = new byte[WalRecord.statedBytes(content, at)];
+    content.get(at, record);
+    byte[] bytes;
+    int factor = 0;
+    do {
+      // No multiple of its polynomial changes a CRC32C.
+      long change = 0;
+      factor++;
+      for (int bit = 0; bit < 24; bit++) {
+        change ^= ((factor >> bit) & 1) * (0x105ec76f1L << bit);
+      }
+      bytes = record.clone();
+      ByteBuffer damaged = ByteBuffer.wrap(bytes);
+      damaged.putLong(60, damaged.getLong(60) ^ Long.reverseBytes(change));
+      Checksums.flip(damaged, 80, 0);
+    } while (WalRecord.mendedBytes(ByteBuffer.wrap(bytes.clone()), 0) == 0);
+    drive.open(name).write(at, ByteBuffer.wrap(bytes));
+
+    assertThat(scan().gaps()).isNotEmpty();
+  }
 }
