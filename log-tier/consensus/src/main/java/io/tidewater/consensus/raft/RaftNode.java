@@ -101,6 +101,14 @@ public final class RaftNode {
         WINDOW_BYTES_MAX, wal.ring().capacityBytes() / 4 / Math.max(2, wal.groups().size()));
   }
 
+  /**
+   * The most that a leader takes beyond its commit index. The next leader can commit such a tail
+   * only whole, so all groups' together must fit in a log that a full disk has shrunk.
+   */
+  long tailBytes() {
+    return wal.ring().bytesMin() / 2 / Math.max(2, wal.groups().size());
+  }
+
   public void startLeaving() {
     leavingUntilMillis = now() + LEAVING_MILLIS;
   }

@@ -504,6 +504,7 @@ public final class Replica implements Group {
   @Override
   public boolean isCongested() {
     return log.bytesBetween(store.applied(), log.last()) >= host.windowBytes()
+        || log.bytesBetween(store.commit(), log.last()) >= host.tailBytes()
         || host.wal().backlogFactor() >= 1
         || host.wal().ring().isShortOfSpace();
   }

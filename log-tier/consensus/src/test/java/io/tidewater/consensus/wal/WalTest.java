@@ -269,6 +269,24 @@ class WalTest {
     commitOldTailThroughSmallestLog(1, 100);
   }
 
+  @Test
+  void aLeaderWithALargeLogTakesNoMoreThanFitsInTheSmallest() {
+    Cluster cluster = Cluster.ofOneGroup(1, 3, 128 << 20);
+    cluster.consensus(2).limitWal(cluster.consensus(2).walBytesMin());
+    cluster.host(3).crash();
+    cluster.world.network().cut(1, 2);
+    int entries = 0;
+    for (; cluster.replica(1).canPropose() && !cluster.replica(1).isCongested(); entries++) {
+      cluster.proposeAtOnce(1, 1, 1, 250_000);
+      cluster.world.runFor(4);
+    }
+    cluster.world.runFor(5_000);
+    cluster.world.network().heal();
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.history(1).size()).isEqualTo(entries).isGreaterThan(10);
+  }
+
   private static void commitOldTailThroughSmallestLog(long seed, int entries) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.consensus(2).limitWal(cluster.consensus(2).walBytesMin());
