@@ -4,6 +4,8 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.life.JobEvent.Replace;
+import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
@@ -12,6 +14,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
@@ -34,6 +37,8 @@ final class Admission {
   static final long REFUSING_MILLIS = 2_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final String TICK_IN_DOUBT =
+      "salvaged: its shard lost every copy, and may have made this tick's job before";
   private static final EnqueueResult NO_ROOM =
       EnqueueResult.failed(
           Status.QUOTA_EXHAUSTED, "the disk quota is exhausted; enqueue resumes as jobs finish");
@@ -275,13 +280,19 @@ final class Admission {
 
   /**
    * Makes a tick's job, unless a producer has used its ID. Nobody could retry it, so no queue's
-   * quota refuses it.
+   * quota refuses it. One that is {@code inDoubt} may have run, and becomes a salvaged dead letter.
    */
-  void admitScheduled(NewJob job, long tickMillis, ScopedId id, IdMatches jobsWithId) {
+  void admitScheduled(
+      NewJob job, long tickMillis, boolean inDoubt, ScopedId id, IdMatches jobsWithId) {
     List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
     if (idHolders.among(sameId) == null) {
       long now = clock.wallMillis();
-      add(Job.of(job, now, Math.max(now, tickMillis + job.delayMillis())), sameId);
+      Job made = Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()));
+      if (!inDoubt) {
+        add(made, sameId);
+      } else if (sameId.isEmpty()) {
+        proposals.restore(made, Dead.of(Waiting.of(made), Cause.SALVAGED, TICK_IN_DOUBT, now));
+      }
     }
   }
 

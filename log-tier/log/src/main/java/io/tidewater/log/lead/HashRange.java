@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.store.Refill;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
@@ -280,9 +281,16 @@ public final class HashRange {
       proposals.setRange(range);
       return;
     }
-    PastTicks past = store.storage().refill().pastTicksOf(store.shard());
+    Refill refill = store.storage().refill();
+    PastTicks sure = refill.pastTicksOf(store.shard());
+    boolean inDoubt =
+        sure != null
+            && sure.isUnknown()
+            && map.hasFormat(6)
+            && !map.defined().schedules().isEmpty();
+    PastTicks past = inDoubt ? refill.ticksInOldFilesOf(store.shard()) : sure;
     if (past != null) {
-      Ticked notes = notesOf(past, map);
+      Ticked notes = notesOf(past, inDoubt, map);
       long first = Sequences.firstOfNewLife(store.storage().platform().random());
       var opening =
           new Changes(
@@ -297,12 +305,15 @@ public final class HashRange {
   }
 
   /** With no notes, a shard that starts again empty would make every tick of the past once more. */
-  private @Nullable Ticked notesOf(PastTicks past, ClusterMap map) {
+  private @Nullable Ticked notesOf(PastTicks past, boolean inDoubt, ClusterMap map) {
+    long now = clock.wallMillis();
+    // With no old files, the outage is known only since this empty replica opened.
+    long latest = inDoubt && past.isUnknown() ? now - store.ageMillis() : now;
     Map<String, Long> last = new TreeMap<>();
     for (String name : map.defined().schedules().keySet()) {
-      last.put(name, Math.min(past.lastOf(name), clock.wallMillis()));
+      last.put(name, Math.min(past.lastOf(name), latest));
     }
-    return last.isEmpty() ? null : new Ticked(map.version(), last);
+    return last.isEmpty() ? null : new Ticked(map.version(), last, inDoubt ? now : null);
   }
 
   private void sealIfQuiet(Range range) {

@@ -46,7 +46,10 @@ final class MapInForce {
     if (later > loggedIn(range)) {
       Ticked ticked = range.ticked();
       proposals.setRange(
-          range.with(new Ticked(later, ticked == null ? Map.of() : ticked.lastMillis())));
+          range.with(
+              ticked == null
+                  ? new Ticked(later, Map.of(), null)
+                  : new Ticked(later, ticked.lastMillis(), ticked.inDoubtThroughMillis())));
     }
   }
 }

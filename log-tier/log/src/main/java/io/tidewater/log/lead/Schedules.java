@@ -127,19 +127,22 @@ final class Schedules {
     // One copy serves the step, since an entry is encoded before the next one gets a tick.
     Map<String, Long> last = new TreeMap<>(lastTicks());
     last.keySet().retainAll(map.defined().schedules().keySet());
+    Ticked before = ticked();
+    Long inDoubtThrough = before == null ? null : before.inDoubtThroughMillis();
     for (Next tick : ticks) {
       ScopedId id = tick.jobId();
       if (hashRange.serves(id.hash())
           && tick.scheduled().equals(map.defined().schedules().get(tick.name()))) {
         NewJob job = tick.scheduled().schedule().job().withId(id.id());
         long sequence = proposals.nextSequence();
-        admission.admitScheduled(job, tick.atMillis(), id, withId);
+        boolean inDoubt = inDoubtThrough != null && tick.atMillis() <= inDoubtThrough;
+        admission.admitScheduled(job, tick.atMillis(), inDoubt, id, withId);
         if (proposals.nextSequence() > sequence) {
           // Also for a job that has no expiry, as a policy may yet give it one.
           proposals.countExpiryFrom(id, tick.atMillis() + job.delayMillis());
         }
         last.put(tick.name(), tick.atMillis());
-        proposals.setRange(range().with(new Ticked(map.version(), last)));
+        proposals.setRange(range().with(new Ticked(map.version(), last, inDoubtThrough)));
       }
     }
   }

@@ -116,8 +116,13 @@ public final class Salvage implements Refill {
 
   @Override
   public @Nullable PastTicks pastTicksOf(int shard) {
+    return isOnlyCopy(shard) ? ticksInOldFilesOf(shard) : PastTicks.UNKNOWN;
+  }
+
+  @Override
+  public @Nullable PastTicks ticksInOldFilesOf(int shard) {
     PastTicks known = null;
-    for (Folder folder : isOnlyCopy(shard) ? folders : List.<Folder>of()) {
+    for (Folder folder : folders) {
       PastTicks read = folder.ticks.get(shard);
 
       if (read != null) {

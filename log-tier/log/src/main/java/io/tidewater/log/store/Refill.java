@@ -20,6 +20,10 @@ public interface Refill {
       return new PastTicks(last, Math.max(allThroughMillis, other.allThroughMillis));
     }
 
+    public boolean isUnknown() {
+      return allThroughMillis == Long.MAX_VALUE;
+    }
+
     public long lastOf(String schedule) {
       return Math.max(allThroughMillis, lastMillis.getOrDefault(schedule, 0L));
     }
@@ -28,8 +32,11 @@ public interface Refill {
   /** Whether jobs should wait. One that finished now could be salvaged a second time. */
   boolean holdsJobsOf(int shard);
 
-  /** Null until the old files have been read. */
+  /** Known only for an only copy. Null until its old files have been read. */
   @Nullable PastTicks pastTicksOf(int shard);
+
+  /** Likewise for any copy, though others may have made more. */
+  @Nullable PastTicks ticksInOldFilesOf(int shard);
 
   /** How many records of finished jobs the salvages since the start could not bring back. */
   long lostEndsOf(int shard);

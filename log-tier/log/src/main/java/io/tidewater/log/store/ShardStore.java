@@ -66,6 +66,7 @@ public final class ShardStore {
 
   private final Storage storage;
   private final int shard;
+  private final long openedAtMillis;
   private final ShardIndex index;
   private final HotJobs hot;
   private final ColdJobs cold;
@@ -122,6 +123,7 @@ public final class ShardStore {
   public ShardStore(Storage storage, int shard) {
     this.storage = storage;
     this.shard = shard;
+    openedAtMillis = nowMillis();
     index = new ShardIndex(storage.platform().index(), shard);
     cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()), storage.fileBytesMax() / 8);
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
@@ -164,6 +166,11 @@ public final class ShardStore {
 
   public int shard() {
     return shard;
+  }
+
+  /** How long this process has had it. */
+  public long ageMillis() {
+    return nowMillis() - openedAtMillis;
   }
 
   public ShardIndex index() {

@@ -300,6 +300,12 @@ public record Changes(
   /**
    * The oldest map by which the shard may be served, and the last tick of each of its schedules
    * that made a job here.
+   *
+   * @param inDoubtThroughMillis copies that are lost may have made later ticks up to this time.
+   *     From cluster format 6
    */
-  public record Ticked(long mapVersion, Map<String, Long> lastMillis) {}
+  public record Ticked(
+      long mapVersion,
+      Map<String, Long> lastMillis,
+      @Extension(1840) @Nullable Long inDoubtThroughMillis) {}
 }
