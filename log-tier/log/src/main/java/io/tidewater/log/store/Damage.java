@@ -14,7 +14,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -236,6 +239,11 @@ public final class Damage {
     }
     unscrubbed = taken == left.size() ? List.of() : left.subList(taken, left.size());
     long sliceBytes = bytes;
+    Set<Long> givenUp =
+        slice.stream()
+            .map(Extent::sequence)
+            .filter(unreadable::contains)
+            .collect(Collectors.toCollection(TreeSet::new));
     store
         .gate()
         .run(
@@ -247,6 +255,9 @@ public final class Damage {
             },
             damaged -> {
               store.noteDamaged(damaged);
+              // A block that could not be read may have come back.
+              damaged.forEach(givenUp::remove);
+              givenUp.forEach(this::noteMended);
               done.accept(sliceBytes);
             });
   }

@@ -3,9 +3,11 @@ package io.tidewater.server.node;
 import static io.tidewater.server.node.OnlyCopy.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.platform.DiskFile;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,5 +109,22 @@ class FailingReadsTest {
     node.drive.refuseLinks();
     node.save(ids);
     node.world.runFor(2_000);
+  }
+
+  @Test
+  void theJobsOfABadSectorRunOnceItCanBeReadAgain() throws IOException {
+    saveToSpillFiles();
+    OnlyCopy.Place place = node.find("spill", OnlyCopy.payloadOf("job100"));
+    int block = (place.offset() + 2_000) / DiskFile.BLOCK_BYTES * DiskFile.BLOCK_BYTES;
+    ByteBuffer content = ByteBuffer.allocate(DiskFile.BLOCK_BYTES);
+    node.drive.open(place.file()).read(block, content);
+    node.drive.breakSector(place.file(), block);
+    node.world.runFor(30_000);
+    assertThat(node.cluster.lookUp("job100").getFirst().lastError()).startsWith("damaged");
+
+    node.drive.open(place.file()).write(block, content.flip());
+    node.world.runFor(30_000);
+
+    assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
   }
 }

@@ -469,6 +469,33 @@ class RocksIndexTest {
     assertThat(mended).isGreaterThan(sound.length / 6);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {".log", ".sst", "MANIFEST", "CURRENT", "OPTIONS", "IDENTITY", "WRITTEN", "blob"})
+  void aZeroedSectorInAnyFileIsHarmlessOrNoticed(String kind) throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 100));
+      while (largest(".log").toFile().length() > 0) {
+        flush(index);
+      }
+      index.write(List.of(new PutBlob(key(1, 0), blob(100_000))));
+    }
+    Path file =
+        kind.equals("blob")
+            ? folder.resolve("blobs").resolve(HexFormat.of().formatHex(key(1, 0)))
+            : largest(kind);
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, 0, Math.min(512, bytes.length), (byte) 0);
+    Files.write(file, bytes);
+
+    try (RocksIndex index = open()) {
+      assertThat(index.get(key(2, 0))).isEqualTo(prefix(1));
+      assertThat(index.read(key(1, 0), 0, 100_000)).isEqualTo(blob(100_000));
+    } catch (DamagedIndexException _) {
+      assertThat(kind).isNotIn("OPTIONS", "IDENTITY", "WRITTEN");
+    }
+  }
+
   @Test
   void anIndexThatWasSetAsideStillGivesItsBlobs() throws IOException {
     try (RocksIndex index = open()) {
