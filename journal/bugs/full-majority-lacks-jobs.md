@@ -10,6 +10,9 @@
 **Tried.** Letting a catch-up take jobs with no regard for room: the test still fails, as the jobs are larger than the ballast and the log together.
 A replica could vote for jobs whose payloads it lacks, but it would then pass for a copy in elections, moves and refills. That would turn a wait into a way to lose jobs, and was not built.
 
-**Not seen again.** A full follower that its shard needs takes the jobs in flight, so its log could fill. No seed of 1,500 with full disks did that on 84eb874e, and 74181901, which looked like it, was not that.
+**The jobs in flight (K46).** A full follower that its shard needs takes them, whatever its room. That stalled 7 of 9 simulated runs, in which a burst came just as the other follower crashed. It is this same bug (K44): the leader admitted those jobs on the room of the follower that had gone.
+A reserve for them would only move the line, as the same burst a second earlier leaves the full replica behind.
 
-**Test.** `OutOfRoomTest.aShardDrainsThoughItNeedsAFullReplicaThatIsBehind`, expected to fail.
+**Not built.** Refusing jobs as soon as any one replica is full would prevent both, except for an emptied disk. But one bad disk would then stop a healthy majority's enqueues, which `DiskSpaceTest.aFullFollowerKeepsRoomToDrainWhileOthersTakeNewJobs` forbids.
+
+**Tests.** `OutOfRoomTest.aShardDrainsThoughItNeedsAFullReplicaThatIsBehind` and `soItDoesIfThatReplicaHadToTakeTheJobsInFlight`, both expected to fail.

@@ -18,4 +18,11 @@ Only if the log is then stuck for room, or the replica stops, does the write go 
 
 **Open: the second.** Such a store is a mix of several moments, which no log describes. It needs either the design in which the survivor's store is the truth, or a second store to fetch into, with room for both.
 
+Two ways to close it (K50) were worked through, and neither was built.
+
+| Way | Against it |
+|---|---|
+| Serve from the mixed store | Each page is of a later moment than the one before. So an ID can have two unfinished jobs, and a job can name a payload that never came. Only a salvage sorts those out |
+| Let the salvaged jobs carry on, as with one copy | That is safe only because the shard serves nobody until the salvage ends. Here the leader may be another node, or one that went on from an older log, and a job that it had completed would run again |
+
 **Tests.** `SlowLeaderDiskTest.theyStillWaitIfACheckpointFellDueWhileItsLogWasStalled`. `soTheyDoThoughItsDiskLagged` is expected to fail.

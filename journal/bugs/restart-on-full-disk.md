@@ -8,6 +8,6 @@
 
 **Cost.** 33 MB more in an installation. Such a start uses Java's own sockets, as Netty cannot unpack its library either.
 
-**What it leaves.** Only glibc Linux on x86-64 and ARM has such a copy, and a program that embeds a node has none.
+**Without such a copy (K47).** Only glibc Linux on x86-64 and ARM has one, and a program that embeds a node has none. Such a node now unpacks the library in room from its ballast, which then has that much less for the drain. That is tested with a folder that cannot be made, and not on a full disk.
 
 **Test.** `NativeLibrariesTest`.

@@ -8,8 +8,9 @@
 
 **Wrong guess.** The first test filled the cluster to its quota, and passed without the fix. A backlog that stops short of the quota shows the bug.
 
-**Cost.** Until it has drained, such a node can grow further past its new quota.
+**A quota just above what the node holds (K47)** was not recognised as lowered unless the log was too large for it, and above 16 GB the log's size does not follow the quota. A node that has been full since it started now counts the spills that its log needs as held already.
 
-**What it leaves.** Above 16 GB the log's size does not follow the quota. A quota there that is lowered to just above what the node holds is not recognised as lowered.
+**Cost, and still open (K173).** Until it has drained, such a node can grow further past its new quota. In four simulated runs from 2.5 MB it grew by 4 to 86 KB, all at its start, when it writes four segments of the new size before the ballast has shrunk.
+Keeping the old size would leave the log too large for good. Where the log does not shrink, the node also grows by the jobs that it spills, without which it could not drain.
 
-**Test.** `DiskSpaceTest.aBacklogDrainsAfterTheQuotaIsLowered`.
+**Tests.** `DiskSpaceTest.aBacklogDrainsAfterTheQuotaIsLowered` and `QuotaTest.aNodeThatStartsJustUnderALoweredQuotaCanStillFreeItsLog`. `OutOfRoomTest.aNodeGrowsNoFurtherPastALoweredQuota` is expected to fail.

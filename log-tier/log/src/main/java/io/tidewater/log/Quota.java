@@ -67,6 +67,9 @@ final class Quota implements Space, SpaceAdmission {
   /** The node holds what a larger quota allowed, and has not yet drained to fit this one. */
   private boolean overdrawn;
 
+  /** It has had room for jobs since it started, so its quota covers the spills of all it took. */
+  private boolean hasFitted;
+
   /** Jobs have filled the file system, and the log gives them its files. */
   private boolean logYields;
 
@@ -264,6 +267,7 @@ final class Quota implements Space, SpaceAdmission {
     }
     freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
+    hasFitted |= !full;
     // Where the margin has gone too, another program is filling the disk, and would get the files.
     logYields = full && withinQuota > used.hotBytes() && -freeBytes < marginBytes / 2;
     overdrawn = full && salvage.diskBytes() == 0 && (overdrawn || holdsMoreThanAllowed(used));
@@ -294,8 +298,9 @@ final class Quota implements Space, SpaceAdmission {
   }
 
   private boolean holdsMoreThanAllowed(Usage used) {
+    long unspilledBytes = hasFitted ? 0 : used.hotBytes();
     return consensus.walBytes() > sizes.walBytes()
-        || leftOfQuota(used) + statusRoom.takenBytes() < -sizes.indexRoomBytes();
+        || leftOfQuota(used) + statusRoom.takenBytes() - unspilledBytes < -sizes.indexRoomBytes();
   }
 
   /** Set-aside files that are gone or going, but whose room has not been measured yet. */

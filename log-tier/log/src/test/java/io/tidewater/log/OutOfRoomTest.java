@@ -2,6 +2,12 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -29,5 +35,60 @@ class OutOfRoomTest {
     cluster.host(2).crash();
     IntStream.range(0, 1_500).forEach(i -> cluster.cancel("a" + i));
     assertThat(cluster.unfinishedOn(1)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "full-majority-lacks-jobs", withExceptions = AssertionError.class)
+  void soItDoesIfThatReplicaHadToTakeTheJobsInFlight() {
+    cluster.world.runFor(1_000);
+    cluster.host(3).drive().setCapacityBytes(cluster.host(3).drive().usedBytes());
+    cluster.enqueueBacklog("a", 300);
+    cluster.world.runFor(2_000);
+    cluster.host(2).crash();
+    for (int i = 0; i < 100; i++) {
+      var job = new NewJob("b" + i, "q", "t", 0, 0, Map.of(), new byte[5_000]);
+      cluster
+          .host(1)
+          .connect(_ -> {})
+          .send(new ShardRequest.Enqueue(1, 1, 100 + i, 1, new long[] {1}, List.of(job)));
+    }
+    cluster.world.runFor(5_000);
+    for (int i = 0; i < 300; i++) {
+      cancelPromptly(cluster, "a" + i);
+    }
+  }
+
+  private static void cancelPromptly(LogCluster cluster, String id) {
+    List<Message> replies = new ArrayList<>();
+    cluster.host(1).connect(replies::add).send(new ShardRequest.Cancel(1, 1, "q", id));
+    assertThat(cluster.world.runUntil(() -> !replies.isEmpty(), 20_000))
+        .as("%s is cancelled", id)
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "smaller-quota-stops-draining", withExceptions = AssertionError.class)
+  void aNodeGrowsNoFurtherPastALoweredQuota() {
+    cluster.enqueueAtOnce("a", 2_500);
+    cluster.world.runFor(200);
+    cluster.host(2).crash();
+    long bytes = cluster.host(2).drive().usedBytes();
+    cluster.quotaBytes = QUOTA_BYTES / 2;
+    cluster.host(2).start();
+    assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(bytes);
+  }
+
+  @Test
+  @ExpectedToFail(value = "full-disk-fills-memory", withExceptions = AssertionError.class)
+  void aLeaderWhoseMemoryFailuresHaveFilledStillTakesCancels() {
+    LogCluster lone = new LogCluster(1, 96_000_000, List.of(1));
+    lone.enqueueBacklog("a", 3_000);
+    lone.world.runFor(5_000);
+    lone.host(1).drive().setCapacityBytes(0);
+    for (int first = 0; first < 3_000; first += 100) {
+      lone.failAtOnce(
+          IntStream.range(first, first + 100).mapToObj(i -> "a" + i).toList(), "e".repeat(2_000));
+      cancelPromptly(lone, "a" + first);
+    }
   }
 }

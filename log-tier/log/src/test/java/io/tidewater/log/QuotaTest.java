@@ -47,6 +47,15 @@ class QuotaTest {
     assertThat(quota.canSpill(100, /* freesLog= */ false)).isTrue();
   }
 
+  @Test
+  void aNodeThatStartsJustUnderALoweredQuotaCanStillFreeItsLog() {
+    Quota quota = start();
+    used = new Usage(0, 0, 900_000, quota.writableBytes() - 1_000, 0, 0, 0, 0, 0, 0);
+    quota.update();
+
+    assertThat(quota.canSpill(50_000, /* freesLog= */ true)).isTrue();
+  }
+
   private Quota start() {
     List<Quota> quotas = new ArrayList<>();
     new World(1)

@@ -61,6 +61,15 @@ public final class Ballast {
     return false;
   }
 
+  /** Likewise, as many as it takes for so many bytes to be free. */
+  public static boolean free(Disk disk, long bytes) throws IOException {
+    boolean freed = false;
+    while (disk.usableBytes() < bytes && deletePiece(disk)) {
+      freed = true;
+    }
+    return freed;
+  }
+
   /** Some file systems store zeros in no space, and equal blocks only once. */
   public static ByteBuffer noise(int bytes, long seed) {
     byte[] noise = new byte[bytes];

@@ -98,7 +98,7 @@ public final class DataDirectory implements Disk, Closeable {
       }
       Folders.delete(root.resolve(DELETING));
       Folders.delete(root.resolve(NativeLibraries.FOLDER));
-      NativeLibraries.load(root);
+      NativeLibraries.load(root, bytes -> Ballast.free(directory, bytes));
       return directory;
     } catch (IOException e) {
       OPEN_HERE.remove(root);

@@ -21,7 +21,8 @@ class NativeLibrariesTest {
     private Start() {}
 
     public static void main(String[] args) throws IOException {
-      NativeLibraries.load(Path.of(args[0]));
+      Path data = Path.of(args[0]);
+      NativeLibraries.load(data, _ -> data.resolve(NativeLibraries.FOLDER).toFile().delete());
       new Options().close();
     }
   }
@@ -38,15 +39,25 @@ class NativeLibrariesTest {
       Files.copy(library, installed.resolve(name.replace("jni", "jnijni")));
     }
     Path noFolder = Files.createFile(home.resolve("file"));
+    checkThatItStarts(noFolder, noFolder, jar);
+  }
 
+  @Test
+  void withoutOneItIsUnpackedInRoomThatTheNodeFrees(@TempDir Path data) throws Exception {
+    Path inTheWay = Files.createFile(data.resolve(NativeLibraries.FOLDER));
+    checkThatItStarts(inTheWay, data, data);
+  }
+
+  private static void checkThatItStarts(Path temporary, Path data, Path firstOnClassPath)
+      throws Exception {
     Process start =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djava.io.tmpdir=" + noFolder,
+                "-Djava.io.tmpdir=" + temporary,
                 "-cp",
-                jar + File.pathSeparator + System.getProperty("java.class.path"),
+                firstOnClassPath + File.pathSeparator + System.getProperty("java.class.path"),
                 Start.class.getName(),
-                noFolder.toString())
+                data.toString())
             .redirectErrorStream(true)
             .start();
     String output = new String(start.getInputStream().readAllBytes(), UTF_8);
