@@ -146,6 +146,12 @@ public final class Model {
               state ->
                   Operations.bulk(life, state, call, scan(call.filter(), exchange, state), now));
       case Call.LookUp call when known && call.name().equals(name) -> lookUp(life, call, exchange);
+      case Call.Listing call
+          when known
+              && !call.dead()
+              && viewsOf(name, exchange).isEmpty()
+              && slots.mayBeLeasedInVain(name, exchange) ->
+          null;
       case Call.Listing call when known && covers(call.filter(), name) ->
           plain(
               exchange,

@@ -119,6 +119,17 @@ final class Slots {
             .anyMatch(each -> each.call() instanceof Call.SlowReads && !poll.precedes(each));
   }
 
+  /** A lease can be recorded for a worker that then stops, and so be given back unseen. */
+  boolean mayBeLeasedInVain(Name name, Exchange during) {
+    return history.stream()
+        .anyMatch(each ->
+            each.answer().equals(new Answer.Offers(List.of()))
+                && isWorker(each)
+                && !each.precedes(during)
+                && !during.precedes(each)
+                && mayAwaitRecord(each, name::equals));
+  }
+
   private boolean mayAwaitRecord(Exchange poll, Predicate<Name> ids) {
     String queue = ((Call.Poll) poll.call()).queue();
     return arrivals.stream()
