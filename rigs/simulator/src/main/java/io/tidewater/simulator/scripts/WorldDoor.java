@@ -44,8 +44,8 @@ public final class WorldDoor implements Door {
     if (script.seed() % Script.SHAPES == 0 || holdsFormat) {
       world.network().useCodec(Node.codec());
     }
-    nodes = new Nodes(world, 1, copiesOf(script), holdsFormat);
     salvages = script.steps().contains(Step.parse("salvage"));
+    nodes = new Nodes(world, 1, salvages ? 1 : copiesOf(script), holdsFormat);
     lastUpset = nodes.found().thenCompose(_ -> ageLog());
   }
 

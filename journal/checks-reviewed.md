@@ -1,0 +1,76 @@
+# A review of the checks' excuses
+
+Many checks had been loosened after a failure, and none of the random ones ever salvaged, merged or accepted a loss. A model that wrote none of them reviewed each. A verdict is from reading unless it names a run.
+
+## Excuses that could hide a lost job or a wrong order
+
+| Check | It was | It is |
+|---|---|---|
+| The simulator's audit of losses | Any later cancel of an ID exempted all its jobs | A cancel exempts the job that it names or returns. One that found nothing exempts none (`WitnessTest`) |
+| Its audit of concurrency | A job that might be cancelled stopped counting | It counts until its run or lease ends |
+| `chaos`, `nothing-lost` | One unanswered cancel excused every job of its ID | It excuses one (`VerdictTest`) |
+| `chaos`, `order` | Only first runs were judged | Every lease shows that its job was still in line (`OrderCases`) |
+
+`chaos` still misses a rerun of a key's last job, as it records no confirmation of an ordered job's outcome.
+
+## Loosened checks
+
+| | Verdict |
+|---|---|
+| K129 | Stays. It excuses only types with a concurrency, under the condition that docs/limits.md states. Why ed751910 brought seed 5008222 there was not traced |
+| K130 | Stays. A split is treated as the model's own `split` step is. It is loose by the time between two calls, in which the split is noticed |
+| K131 | Tightened. Slow reads excuse only jobs that are ordered or limited |
+| K133 | The dry run's allowance had been removed. A lost lease may show as delayed only if a fault met it |
+| K134 | Stays. It needs a fault or slow reads, and a poll that lasted a whole lease |
+| K135 | Tightened. `GetQueueUrl` is asked again, and must be answered within a minute. A refused poll still asks again, only at 64 KB, and the run fails if it is never served |
+| K136 | The late rate is removed, and any dead letter's hold had been. A deleted letter's hold is an exact rule. A poll's hold lasts 10 ms. The second of rest is what the manual promises |
+| K137 | Stays. The model judges those letters, and the wait that was cut asserts nothing |
+| K138 | Stays, a little loose. It needs a node's own word that it stood still, during a freeze. The rule still does not know which node was asked |
+| K139 | Stays. It is the rule of docs/dispatch.md for unnamed pollers |
+| K140, K141 | Both had been undone |
+| K142 | The old case is there on 16 seeds, and is expected to fail |
+| K143 | Stays. The attempts are exact for the company that the job had, and a failover adds one run at most |
+| K144 | The product's timing changed, and the test pins the new one to the second |
+| K145 | Stays. Each wait still falls in one window, which `MetricsTest` shows |
+| K146 | As strict. The poller must still get a job within the second. The last 100 ms are for older jobs, which must go first |
+| K147 | As strict. `collapse-and-early-hiccup` could still get worse unseen |
+| K148 | Stays. The quick run plays 944 scripts, and rare faults need a sweep |
+
+## Tests changed since 0.3.0
+
+| Test | Verdict |
+|---|---|
+| The model's `marksLetters` | Exact at format 6. Below it, it allows a letter to be marked or not, which is looser than 0.3.0's rule. It stays |
+| Its limit for each queue | As strict. It never counted across queues |
+| Its allowance for a late SQS send (K26) | Removed, as the bug is fixed |
+| `Order.hasRisen`, `OrderTest` | Stricter. A sequence must now stay the same through restores and redrives |
+| `HttpJobOptionsTest` | Sound. `ReplacedPayloadTest` has the new rule for the old case |
+| `FlippedBitTest` | As strict. Only the set-up is repeated, and a kind with no file still fails |
+| `BackupTest` | It had lost its merge that just fits. Mended |
+| `FIND_WORKER` | As strict. The signals go to the same processes |
+| `SilentShardLimitTest` | As strict. A redirect counts as no job, and both bounds on the start stand |
+| `AddressTest` | Weaker. The case that it dropped [fails](bugs/node-and-its-copy-both-stop.md), and is back |
+
+## Disasters in the model
+
+The model already had one copy and every kind of job. It got [steps](../docs/model.md) that must change nothing, so they need almost no rules. They are put into a script after it is drawn, so that each old seed keeps its script.
+So they cannot judge a disaster that rightly loses or brings back jobs, an unreadable index, or a merge of settings or of a newer backup.
+
+The first 2,800 scripts found three bugs: [a rerun](bugs/merge-reruns-earlier-job-of-id.md), [an early expiry](bugs/merge-takes-old-lease-for-progress.md) and [a lasting delay](bugs/salvage-keeps-replaced-delay.md).
+
+| Planted bug | Caught by |
+|---|---|
+| `merge-overlooks-completion` | Seed 32 |
+| `found-disk-doubles-jobs` | Seed 189 |
+| `salvage-drops-results` | Seed 500 |
+| `salvage-scrambles-order` | A written script. Drawn ones missed it for 110 s on three cores |
+
+**A wrong guess.** At first the salvages were none: a shard whose log has all its entries is rebuilt from those. The door now turns the log over first.
+
+## Sweeps
+
+- **K14.** Scripts shared their workers' names, so one's lease was company for another's. Each now has its own, and seeds 710000887 and 400710000257 pass. They were not run just before that change.
+- **K158.** Of 218 fresh simulator seeds, 3905000035 failed: a poll stayed empty at a dispatcher of 64 KB. It passes on later code, which has e1d69111. 4710000458 still fails so, at a worker's wait, and was not traced.
+- Seed 3000000013 failed as a listing lacked an ordered job, while a worker subscribed and stopped with nothing. The trace shows its lease being sent, recorded and given back meanwhile. The model now allows that, only for an ordered or limited job beside such a worker.
+- **K161.** `QueueQuotaFaultsTest` passed seeds 101 to 145, among them 125.
+- **K159, K160, K162** were not run again.
