@@ -105,8 +105,27 @@ class CrowdingTest {
   }
 
   @Test
-  void aLargestJobStartsWithinASecondBesideTheBacklogsOfOthers() {
-    var rig = new Rig(1, 4 << 20, 1, 1);
+  void aLimitedJobStartsThoughStuckJobsFillTheBuffer() {
+    var rig = new Rig(1, LEAST, 1, 1);
+    rig.setPolicy("limited", Policies.concurrency(1));
+    FakeShard shard = rig.shards.getFirst();
+    FakeJob limited = shard.enqueue("limited", 10, 0);
+    List<String> stuck = IntStream.range(0, 200).mapToObj(i -> "type" + i).toList();
+    new FakeWorker(rig, stuck, 1, false, (_, _) -> {});
+    IntStream.range(0, 2_000).forEach(i -> shard.enqueue(stuck.get(i % stuck.size()), 5_000, 0));
+    rig.runMillis(3_000);
+
+    new FakeWorker(rig, List.of("limited"), 1, false, FakeWorker.sleeping(rig, 1));
+    rig.runMillis(1_000);
+
+    assertThat(limited.finished).isTrue();
+  }
+
+  @ParameterizedTest(name = "under a limit: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLargestJobStartsWithinASecondBesideTheBacklogsOfOthers(boolean limited) {
+    var rig = new Rig(1, LEAST, 1, 1);
+    rig.setPolicy(limited ? "large" : "other", Policies.concurrency(1));
     FakeShard shard = rig.shards.getFirst();
     List<String> busy = IntStream.range(0, 4_000).mapToObj(i -> "type" + i).toList();
     new FakeWorker(rig, busy, 64, false, FakeWorker.sleeping(rig, 20));

@@ -258,7 +258,9 @@ public final class Prefetcher {
   }
 
   private static boolean isStarved(Lane lane, long now) {
-    return lane.buffered() == 0 && (hasIdleWorker(lane, now) || isUnsuspected(lane.type(), now));
+    return lane.buffered() == 0
+        && lane.type().throttle().isOpen(now)
+        && (hasIdleWorker(lane, now) || isUnsuspected(lane.type(), now));
   }
 
   private long roomBytes(long bufferBytesMax) {
@@ -311,7 +313,7 @@ public final class Prefetcher {
     List<JobType> others = new ArrayList<>();
     catalog.forEachType(type -> {
       BufferedJob oldest = type.oldest();
-      if (oldest != null && oldest.arrivedAt() <= arrivedBy) {
+      if (oldest != null && oldest.arrivedAt() <= arrivedBy && !awaitsPermit(oldest, now)) {
         (isUnsuspected(type, now) ? others : suspects).add(type);
       }
     });
@@ -324,6 +326,14 @@ public final class Prefetcher {
     lacking -= evictFrom(others, 1, lacking);
     lacking -= evictFrom(suspects, 0, lacking);
     evictFrom(others, 0, lacking);
+  }
+
+  /** Only a job that is here asks for one, and it would take long to make room for this again. */
+  private boolean awaitsPermit(BufferedJob job, long now) {
+    return job.weightBytes() > memory.bufferBytesMax() / 2
+        && now - job.arrivedAt() < CLEARS_FOR
+        && job.type().throttle().isLimited()
+        && job.type().needsOnlyAPermit(now);
   }
 
   /** Returns the bytes freed. */
@@ -388,7 +398,7 @@ public final class Prefetcher {
   private static boolean hasIdleWorker(Lane lane, long now) {
     for (Claim claim : lane.type().claims()) {
       if (claim.pool().freeSlots() > 0 && !claim.pool().controller().hasWaiters()) {
-        return lane.buffered() == 0 && lane.type().throttle().isOpen(now);
+        return lane.buffered() == 0 && lane.type().throttle().mayOpen(now);
       }
     }
     return false;

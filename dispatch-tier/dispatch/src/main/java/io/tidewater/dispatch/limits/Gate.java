@@ -121,6 +121,10 @@ final class Gate {
     permits.forgetIfUnused(this);
   }
 
+  boolean isInUse() {
+    return permits.uses(this);
+  }
+
   boolean hasMembers() {
     return !members.isEmpty();
   }

@@ -98,6 +98,10 @@ final class QueuePermits {
     }
   }
 
+  boolean uses(Gate gate) {
+    return inUse.contains(gate);
+  }
+
   void forgetIfUnused(Gate gate) {
     if (!gate.hasMembers() && !inUse.contains(gate)) {
       gates.remove(gate.name());

@@ -176,6 +176,14 @@ public final class Throttle {
     return gates.isEmpty() || gates.stream().allMatch(gate -> gate.isOpen(now));
   }
 
+  /** Also true of limits that have yet to be asked, which takes a job that is here. */
+  public boolean mayOpen(long now) {
+    return gates.isEmpty()
+        || gates.stream()
+            .allMatch(gate ->
+                gate.isOpen(now) || (!gate.isInUse() && !(gate.isSlow() && heldBy != Cause.NONE)));
+  }
+
   /** Its place among those that wait for a limit. It changes only while it waits for none. */
   long turn() {
     return turn;
