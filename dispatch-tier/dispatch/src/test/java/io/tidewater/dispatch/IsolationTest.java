@@ -63,7 +63,6 @@ class IsolationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "stall-limits-healthy-types", withExceptions = AssertionError.class)
   void healthyTypesRecoverFromAStallAsASlowdownBegins() {
     Scenario scenario = Scenario.isolation("collapse-and-early-hiccup");
     for (long seed = 1; seed <= SEEDS_OF_A_KNOWN_MISS; seed++) {

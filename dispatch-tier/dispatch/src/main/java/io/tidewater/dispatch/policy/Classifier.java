@@ -88,6 +88,11 @@ final class Classifier {
       setSluggish(flow, false, now);
     }
     boolean besideSlowTypes = slowdown.isOn(now) && now - slowdown.calmAt() > LASTING;
+    if (flow.isSluggish() && search.hasFoundOverload()) {
+      flow.parole().ranUnderLimit(completed && search.isQuick(took));
+      // It will run no more jobs outside the limit than it did within it.
+      setSluggish(flow, behind || !onTime || !flow.parole().isQuick(), now);
+    }
     if (completed && onTime && !behind && besideSlowTypes && !flow.isSluggish()) {
       flow.parole().keptUpBesideSlowTypes();
     }

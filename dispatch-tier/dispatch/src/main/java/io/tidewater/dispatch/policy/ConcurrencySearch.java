@@ -40,6 +40,8 @@ final class ConcurrencySearch {
   private int held;
 
   private int heldBefore;
+  private final Average run = new Average(LONG_RUN);
+  private final Average runSquared = new Average(LONG_RUN);
   private double heldTime;
   private long heldChangedAt;
 
@@ -103,7 +105,15 @@ final class ConcurrencySearch {
     count(1, now);
   }
 
+  /** Whether it took under half as long as the job that holds a typical slot. */
+  boolean isQuick(long took) {
+    return 2.0 * took * run.value() < runSquared.value();
+  }
+
   void ended(long startedAt, long now) {
+    double took = (double) (now - startedAt);
+    run.add(took, now);
+    runSquared.add(took * took, now);
     count(-stuck.ended(startedAt, held, now), now);
   }
 

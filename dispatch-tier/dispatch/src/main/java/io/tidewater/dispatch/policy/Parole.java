@@ -5,7 +5,7 @@ import static io.tidewater.dispatch.policy.Times.NEVER;
 
 /**
  * The way out of the sluggish types' limit for one that has kept up beside them, and so has another
- * downstream. Catching up is no way out, as the limit is what keeps it behind.
+ * downstream. Any other must catch up, which only a quick one can, as it goes first.
  */
 final class Parole {
   private boolean hasKeptUp;
@@ -14,6 +14,16 @@ final class Parole {
   private long term;
 
   private long slowAt = NEVER;
+  private int quickLead;
+
+  void ranUnderLimit(boolean quickly) {
+    quickLead = Math.clamp(quickLead + (quickly ? 1 : -1), 0, 2 * Conduct.STRIKES_MAX);
+  }
+
+  /** Whether most of its latest jobs were far shorter than those that fill the limit. */
+  boolean isQuick() {
+    return quickLead > 0;
+  }
 
   void keptUpBesideSlowTypes() {
     hasKeptUp = true;

@@ -10,6 +10,7 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
 
   private long heldBackNanos;
   private boolean ignoredAsLoad;
+  private boolean quick;
 
   Run(Flow<D> flow, Tier tier, long startedAt, boolean wasBehind, double heldTimeAtStart) {
     this.heldTimeAtStart = heldTimeAtStart;
@@ -50,6 +51,14 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
    */
   public void ignoreAsLoad() {
     ignoredAsLoad = true;
+  }
+
+  void markQuick() {
+    quick = true;
+  }
+
+  boolean isQuick() {
+    return quick;
   }
 
   boolean tellsOfLoad() {

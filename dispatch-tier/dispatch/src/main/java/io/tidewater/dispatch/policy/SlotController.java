@@ -33,6 +33,10 @@ public final class SlotController<D extends Demand> {
   private long flowsMade;
   private long places;
   private int adopted;
+
+  /** The running jobs that started under the limit while their types were quick. */
+  private int quickRuns;
+
   private boolean leftWaiting;
 
   /** The most jobs that the shared tiers have run since the last review. */
@@ -164,6 +168,14 @@ public final class SlotController<D extends Demand> {
         fairest = flow;
       }
     }
+    Flow<D> quick = waiting.firstQuick();
+    if (quick != null
+        && fairest != null
+        && fairest.place().tier() == Tier.LIMITED
+        && quickRuns < search.held() / 2) {
+      offer(quick, now);
+      return quick;
+    }
     return fairest;
   }
 
@@ -186,6 +198,10 @@ public final class SlotController<D extends Demand> {
     Tier tier = placed != null ? placed : classifier.tierOf(flow, now);
     boolean behind = flow.demand().waitedFor(now) > BEHIND;
     var run = new Run<>(flow, tier, now, behind, search.heldTime(now));
+    if (tier == Tier.LIMITED && flow.parole().isQuick()) {
+      run.markQuick();
+      quickRuns++;
+    }
     chosenToCatchUp = null;
     waiting.remove(flow);
     if (tier.isShared()) {
@@ -205,6 +221,7 @@ public final class SlotController<D extends Demand> {
     if (classifier.finished(run, completed, now)) {
       headroom.jobWasOnTime(now);
     }
+    quickRuns -= run.isQuick() ? 1 : 0;
     running.remove(run);
     if (flow.isSluggish()) {
       search.ended(run.startedAt(), now);

@@ -21,7 +21,7 @@ final class WaitingFlows<D extends Demand> {
 
   /** A flow's place. Its ranks must not change while it is there. */
   static final class Place extends FlowLine.Seat {
-    /** A backlog's second seat, in the line of those that catch up. */
+    /** A backlog's or a quick type's second seat, in the line of those that catch up. */
     private FlowLine.@Nullable Seat catchingUp;
 
     private @Nullable Tier tier;
@@ -41,6 +41,10 @@ final class WaitingFlows<D extends Demand> {
   private final Map<Tier, FlowLine<D>> tiers = new EnumMap<>(Tier.class);
   private final Shares shares;
   private final Slowdown slowdown;
+
+  /** The quick ones of {@link Tier#LIMITED}, in their second seats. */
+  private final FlowLine<D> quick = new FlowLine<>();
+
   private int count;
   private int countShared;
   private double virtualTime;
@@ -70,6 +74,10 @@ final class WaitingFlows<D extends Demand> {
 
   @Nullable Flow<D> first(Tier tier) {
     return countIn(tier) == 0 ? null : flowsIn(tier).first();
+  }
+
+  @Nullable Flow<D> firstQuick() {
+    return quick.size() == 0 ? null : quick.first();
   }
 
   /** By rank. */
@@ -129,6 +137,9 @@ final class WaitingFlows<D extends Demand> {
     if (tier == Tier.BACKLOG && (isModest(flow) || Shares.assuredOf(count) > 0)) {
       place.catchingUp = new FlowLine.Seat();
       flowsIn(Tier.CATCHING_UP).add(flow, place.catchingUp, cost, place.rank, place.tieRank);
+    } else if (tier == Tier.LIMITED && flow.parole().isQuick()) {
+      place.catchingUp = new FlowLine.Seat();
+      quick.add(flow, place.catchingUp, 0, place.rank, place.tieRank);
     }
     count++;
   }
@@ -178,7 +189,7 @@ final class WaitingFlows<D extends Demand> {
     if (tier != null) {
       flowsIn(tier).remove(place);
       if (place.catchingUp != null) {
-        flowsIn(Tier.CATCHING_UP).remove(place.catchingUp);
+        (tier == Tier.LIMITED ? quick : flowsIn(Tier.CATCHING_UP)).remove(place.catchingUp);
         place.catchingUp = null;
       }
       place.tier = null;
