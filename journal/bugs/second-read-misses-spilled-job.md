@@ -9,6 +9,6 @@ Cancels and look-ups search in the same way.
 
 **Fix.** Each read of `IdMatches` takes the tables, queues and lane names of its own start. The seed then takes the same path to that enqueue, which is answered `duplicate`.
 
-**Wrong guess.** The first tests passed without the fix, as no ID in them had two cold records. The test now holds one search open across a spill.
+**Wrong guess.** The first tests passed without the fix, as no spill fell between their reads. The test now searches beside each batch of a backlog.
 
 **Test.** `SpillDuringLookUpTest`.
