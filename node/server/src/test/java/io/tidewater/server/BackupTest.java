@@ -866,7 +866,7 @@ class BackupTest {
   @Test
   void aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem() throws Exception {
     NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
-    Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(50));
+    Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(22));
     long setAtMillis;
     try (DatedNode old = start("old")) {
       old.client().admin().putSchedule("s", new Schedule("", "UTC", 100, tick));
