@@ -1,18 +1,24 @@
-# Open: handlers that keep the interpreter busy lose their leases
+# Open in Python: handlers that keep the interpreter busy lose their leases
 
 **Found by** an independent, model-run test of the clients. A Python handler held the interpreter's lock in a native call for 10 s, under a lease of 4 s, and its job ran twice.
-A model's reading added Node.js handlers that each block briefly after an `await`, and resume together.
+A model's reading added Node.js handlers that each block briefly after an `await`, and resume together (K103).
 
-**Cause.** Renewals are sent by the same interpreter, or event loop. Neither client gets a turn in between, so a fix must renew from outside it.
+**Cause.** Renewals were sent by the same interpreter, or event loop. Neither client gets a turn in between, so a fix must renew from outside it.
 
-**No fix was built.** These were weighed on paper.
+**Fix for Node.js.** A worker thread stands by. While the event loop has had no turn for 200 ms, it renews the leases of started jobs whose outcomes are unreported, until `max_run_ms`.
+Each lease's end is in shared memory, or the run's own timer would abort its signal as the loop resumed. A paused process pauses the thread too, and so still loses its jobs.
+On a real node, 30 handlers that each blocked for 500 ms under a lease of 3 s each ran once, and no signal was aborted.
+
+**Cost.** A thread for each client that has workers, and a message for each poll, neither measured. A handler that loops for ever keeps its process's jobs until `max_run_ms`, as in Java.
+A bundler may drop the thread's file, and the worker then warns and goes on without it.
+
+**No fix was built for Python.** These were weighed on paper.
 
 | Option | What stands in the way |
 |---|---|
-| A second Python process that renews | An `ssl.SSLContext` cannot be passed to it, a frozen program has no interpreter to start, and forking a process with threads is unsafe. It must also stop renewing while its parent is paused |
-| A Node.js worker thread that renews | It needs a module of its own, which bundlers drop, and must tell each run what it has renewed. This one looks feasible |
+| A second process that renews | An `ssl.SSLContext` cannot be passed to it, a frozen program has no interpreter to start, and forking a process with threads is unsafe. It must also stop renewing while its parent is paused |
 | The node renews while a connection stays open | A paused or hung worker would keep its jobs |
 
 **Until then,** give such types a lease of three times the longest block, or do the work in a child process.
 
-**Tests,** expected to fail: `ConformanceTest.aPythonHandlerInALongNativeCallKeepsItsLease` and `.nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases`.
+**Tests.** `ConformanceTest.nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases`, and `.aPythonHandlerInALongNativeCallKeepsItsLease`, which is expected to fail.

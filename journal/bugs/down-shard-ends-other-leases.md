@@ -8,4 +8,7 @@ for 15 s if anything else in its batch was for that shard.
 A batch of outcomes now stops counting after half a second. A gateway replies half a second after an extension has its answer, and calls the rest unknown. That costs a resend of those in a slow failover,
 and in Python a thread for each batch.
 
-A client's enqueues still wait up to 15 s a try beside one for a stopped shard, as they must keep their order. `StoppedShardTest` has a test for each cause.
+`StoppedShardTest` has a test for each cause.
+
+**Open (K53).** A client's enqueues still wait up to 15 s a try beside one for a stopped shard. `HttpMishapsTest.aJobForAStoppedShardHoldsUpNoOtherEnqueue` is expected to fail. No fix was built, and two were weighed on paper.
+A second batch cannot go out, as its first serial must be the lowest that is open, so that needs a new header. A gateway could reply early, but only for a shard that it knows to have no leader, or a busy cluster would get resends.

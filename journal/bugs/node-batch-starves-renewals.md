@@ -7,6 +7,6 @@
 **Fix.** Renewals begin when the poll returns. Once handlers have blocked for 100 ms, the next waits until the renewals and outcomes are answered, for half a second at most.
 The first fix only slept for 3 ms, in which a second test saw no I/O happen, and leases still ran out. A job whose lease was lost meanwhile is not started.
 
-**Cost.** A round trip for each 100 ms of handlers that only compute. Handlers that block only after an `await` may still resume together.
+**Cost.** A round trip for each 100 ms of handlers that only compute. Handlers that block only after an `await` may resume together, and [a thread renews for those](busy-interpreter-loses-leases.md).
 
 **Test.** `ConformanceTest.nodeHandlersThatBlockInTurnKeepTheirLeases`. It passes with the first fix too, so only the reproduction shows the second.

@@ -5,6 +5,7 @@ import { type Access, Nodes } from './nodes.js';
 import { Outcomes } from './outcomes.js';
 import { Removals, refuseUnknown, type Selection, type StoredJob } from './removals.js';
 import type { Handler, Priority } from './run.js';
+import { Standby } from './standby.js';
 import { withTrace } from './trace.js';
 import { Worker, type WorkerOptions } from './worker.js';
 
@@ -50,6 +51,7 @@ export class Tidewater {
   readonly #jobs: Batcher;
   readonly #outcomes: Outcomes;
   readonly #removals: Removals;
+  readonly #standby: Standby;
   readonly #workers = new Set<Worker>();
   #closing = false;
   #closed = false;
@@ -58,7 +60,9 @@ export class Tidewater {
   constructor(servers: string | readonly string[], options: ClientOptions = {}) {
     const timeoutMs = Number(options.timeoutMs ?? 60_000);
     if (!(timeoutMs > 0)) throw new NotDone('invalid', `timeoutMs must be above 0, got ${timeoutMs}`);
-    this.#nodes = new Nodes(typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : servers, options);
+    const addresses = typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : [...servers];
+    this.#nodes = new Nodes(addresses, options);
+    this.#standby = new Standby(addresses, { token: options.token, ca: options.ca });
     this.#jobs = new Batcher(this.#nodes, 'jobs', timeoutMs);
     this.#outcomes = new Outcomes(this.#nodes, timeoutMs);
     this.#removals = new Removals(this.#nodes, timeoutMs);
@@ -81,7 +85,7 @@ export class Tidewater {
   /** Starts a worker, with a handler for each of its types or one for every type. */
   work(handlers: Handler | Record<string, Handler>, options: WorkerOptions = {}): Worker {
     if (this.#closing) throw new NotDone('closed', 'the client is closed');
-    const worker: Worker = new Worker(this.#nodes, this.#outcomes, handlers, options, () => this.#workers.delete(worker));
+    const worker: Worker = new Worker(this.#nodes, this.#outcomes, this.#standby, handlers, options, () => this.#workers.delete(worker));
     this.#workers.add(worker);
     return worker;
   }
@@ -122,6 +126,7 @@ export class Tidewater {
     this.#closed = true;
     await this.#jobs.flush();
     await this.#outcomes.flush();
+    this.#standby.close();
     this.#nodes.close();
   }
 

@@ -2,6 +2,7 @@ import { inspect, types } from 'node:util';
 import { JobFailure, type Outcome } from './errors.js';
 import { FRESH_MS, Freshness } from './freshness.js';
 import { isBulky, type Outcomes } from './outcomes.js';
+import { COVER_END, LEASE_END } from './standby.js';
 import { admit, endTurn } from './suspects.js';
 import { timer } from './timer.js';
 
@@ -58,6 +59,8 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
   dispatcher?: number;
 }
 
+export const extensionOf = ({ lease_ms }: Delivery): number => Math.min(lease_ms, EXTENSION_MS_MAX);
+
 /** One attempt at one job. It renews the lease until it has reported its one outcome. */
 export class Run {
   readonly #abort = new AbortController();
@@ -66,7 +69,6 @@ export class Run {
   #renewal: NodeJS.Timeout | undefined;
   #overrun: NodeJS.Timeout | undefined;
   #leaseEnd: NodeJS.Timeout | undefined;
-  #leaseEndsAt: number;
   #ended = false;
   /** It goes on while a bulky outcome waits its turn. */
   #renews = true;
@@ -80,13 +82,15 @@ export class Run {
   constructor(
     readonly delivery: Delivery,
     sentAt: number,
+    /** Shared with the standby. */
+    private readonly times: Float64Array,
     private readonly outcomes: Outcomes,
     private readonly warn: (error: Error) => void,
     private readonly freeSlot: () => void,
   ) {
-    this.#extensionMs = Math.min(delivery.lease_ms, EXTENSION_MS_MAX);
+    this.#extensionMs = extensionOf(delivery);
     this.#freshness = new Freshness(sentAt);
-    this.#leaseEndsAt = sentAt + delivery.lease_ms;
+    times[LEASE_END] = sentAt + delivery.lease_ms;
     this.owesStart = delivery.expires === true;
     this.#renewIn(sentAt + this.#extensionMs / 3 - performance.now());
   }
@@ -122,6 +126,7 @@ export class Run {
 
   async start(handler: Handler): Promise<void> {
     if (this.#ended) return endTurn(this.delivery.lease);
+    this.times[COVER_END] = performance.now() + this.delivery.max_run_ms;
     this.#overrun = timer(() => this.#overran(), this.delivery.max_run_ms);
     this.#watchLeaseEnd();
     let outcome: Outcome;
@@ -201,7 +206,7 @@ export class Run {
       this.#stale = true;
       this.#lose();
     } else if (status === 'ok') {
-      this.#leaseEndsAt = endsAt;
+      this.times[LEASE_END] = Math.min(Math.max(endsAt, this.#leaseEndsAt), performance.now() + this.#extensionMs);
       if (this.#overrun) this.#watchLeaseEnd();
     }
     return status === 'ok';
@@ -210,7 +215,12 @@ export class Run {
   /** Only from the start on: a signal cannot be taken back, and a late job's check may yet find its lease alive. */
   #watchLeaseEnd(): void {
     clearTimeout(this.#leaseEnd);
-    this.#leaseEnd = timer(() => this.#lose(), this.#leaseEndsAt - performance.now());
+    const look = () => (performance.now() < this.#leaseEndsAt ? this.#watchLeaseEnd() : this.#lose());
+    this.#leaseEnd = timer(look, this.#leaseEndsAt - performance.now());
+  }
+
+  get #leaseEndsAt(): number {
+    return this.times[LEASE_END] ?? 0;
   }
 
   #lose(): void {
@@ -224,7 +234,10 @@ export class Run {
     if (!this.#overrun) endTurn(this.delivery.lease);
     this.#renews = isBulky(outcome);
     if (!this.#renews) clearTimeout(this.#renewal);
-    void this.#report(outcome).then(() => clearTimeout(this.#renewal));
+    void this.#report(outcome).then(() => {
+      clearTimeout(this.#renewal);
+      this.times[COVER_END] = -1;
+    });
     this.freeSlot();
   }
 

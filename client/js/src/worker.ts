@@ -3,7 +3,8 @@ import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promi
 import { NotDone } from './errors.js';
 import { mayPass, type Nodes, pauseMs } from './nodes.js';
 import type { Outcomes } from './outcomes.js';
-import { type Delivery, type Handler, Run } from './run.js';
+import { type Delivery, extensionOf, type Handler, Run } from './run.js';
+import type { Cover, Standby } from './standby.js';
 import { timer } from './timer.js';
 
 const WAIT_MS = 15_000;
@@ -55,6 +56,7 @@ export class Worker {
   constructor(
     private readonly nodes: Nodes,
     private readonly outcomes: Outcomes,
+    private readonly standby: Standby,
     private readonly handlers: Handler | Record<string, Handler>,
     private readonly options: WorkerOptions,
     forget: () => void,
@@ -63,6 +65,7 @@ export class Worker {
     if (!(this.#slots >= 1)) throw new NotDone('invalid', `slots must be at least 1, got ${this.#slots}`);
     queues.add(options.queue ?? 'default');
     this.#warn = (error) => void tell(options.onWarning ?? log, error);
+    standby.start(this.#warn);
     this.closed = this.#takeJobs()
       .finally(() => this.#finishJobs())
       .finally(forget);
@@ -108,7 +111,8 @@ export class Worker {
         sentAt = Math.min(sentAt + (Number(reply['tidewater-waited']) || 0), performance.now());
       },
     });
-    return (jobs as Delivery[]).map((delivery) => this.#hold(delivery, sentAt));
+    const covers = this.standby.cover((jobs as Delivery[]).map((each) => ({ lease: each.lease, extensionMs: extensionOf(each) })));
+    return covers.map((cover, i) => this.#hold(jobs[i] as Delivery, sentAt, cover));
   }
 
   /** Handlers that block take turns with the renewals of the jobs that wait behind them. */
@@ -159,8 +163,8 @@ export class Worker {
     await Promise.race([this.outcomes.flush(), sleep(REPORTS_MS_MAX, undefined, { ref: false })]);
   }
 
-  #hold(delivery: Delivery, sentAt: number): Run {
-    const run: Run = new Run(delivery, sentAt, this.outcomes, this.#warn, () => {
+  #hold(delivery: Delivery, sentAt: number, { times }: Cover): Run {
+    const run: Run = new Run(delivery, sentAt, times, this.outcomes, this.#warn, () => {
       this.#runs.delete(run);
       this.#wake();
     });

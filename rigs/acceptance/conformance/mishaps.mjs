@@ -54,6 +54,11 @@ const cases = {
     client.work((job) => job.setResult('x'.repeat(60_000)), { queue });
     await text(process.stdin);
   },
+  async stuck() {
+    void tell(() => client.enqueue({ type: 't', queue, id: 'stuck' }));
+    await new Promise((resolve) => setTimeout(resolve, 200));
+    await client.enqueue({ type: 't', queue });
+  },
   async listener() {
     process.on('uncaughtException', console.error);
     client.work(() => new Promise(() => {}), { queue, onWarning: () => JSON.parse('') });

@@ -59,6 +59,10 @@ match case:
     case "results":
         client.work(lambda job: job.set_result("x" * 60_000), queue=queue)
         sys.stdin.read()
+    case "stuck":
+        client.submit("t", queue=queue, id="stuck")
+        threading.Event().wait(0.2)
+        client.enqueue("t", queue=queue)
     case "breakdown":
         client.enqueue("t", queue=queue)
         with patch("tidewater._run.Run.tick", side_effect=MemoryError):

@@ -498,7 +498,6 @@ class ConformanceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "busy-interpreter-loses-leases", withExceptions = AssertionError.class)
   void nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases() throws Exception {
     assertThat(renewsInTime(Client.NODE, 60, "block-later 500")).isTrue();
   }

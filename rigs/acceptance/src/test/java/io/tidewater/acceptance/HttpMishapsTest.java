@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** No odd argument or dead connection hangs or misleads the Node.js or Python client. */
@@ -183,6 +184,26 @@ class HttpMishapsTest {
         boolean wasRenewed = renewed.await(30, TimeUnit.SECONDS);
         assertThat(given.get()).isLessThan(200);
         assertThat(wasRenewed).isTrue();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "down-shard-ends-other-leases", withExceptions = AssertionError.class)
+  void aJobForAStoppedShardHoldsUpNoOtherEnqueue() throws Exception {
+    CountDownLatch others = new CountDownLatch(2);
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        if (post.body().contains("stuck")) {
+          boolean _ = others.await(15, TimeUnit.SECONDS);
+          return null;
+        }
+        others.countDown();
+        return post.deliver();
+      });
+      try (var _ = start(Client.NODE, "stuck", proxy.address());
+          var _ = start(Client.PYTHON, "stuck", proxy.address())) {
+        assertThat(others.await(5, TimeUnit.SECONDS)).isTrue();
       }
     }
   }
