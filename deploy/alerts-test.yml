@@ -140,6 +140,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterShardWithoutLeader",severity="critical"}', value: 1}
 
+  - name: a shard's only copy is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x5}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1 1 0x3}
+      - {series: 'tidewater_cluster_shards{instance="a"}', values: 2x5}
+      - {series: 'tidewater_replicas_leaderless{instance="a"}', values: 0+0x5}
+      - {series: 'tidewater_replicas_leading{instance="a"}', values: 2x5}
+      - {series: 'tidewater_replicas_leading{instance="b"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidewaterShardMissing",severity="critical"}', value: 1}
+
   - name: a certificate has ten days left
     interval: 1m
     input_series:

@@ -38,6 +38,15 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader; `tidewater status` says why"
           runbook: docs/runbooks.md#tidewatershardwithoutleader
 
+      # A shard whose every copy is down cannot report itself. The control group has a leader too.
+      - alert: TidewaterShardMissing
+        expr: max(tidewater_cluster_shards) + 1 - sum(tidewater_replicas_leading) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards are led by no node that answers; `tidewater status` names them"
+          runbook: docs/runbooks.md#tidewatershardmissing
+
       - alert: TidewaterCertificateExpiring
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         for: 10m

@@ -25,7 +25,8 @@ A process takes the number after the one on its disk. Peers heed the highest tha
 - Word of a later run voids the earlier one's votes and answers.
 
 A higher number alone does not prove a successor. Runs that reached only one peer and died can outnumber a later one on an empty disk. So a run names its last four forerunners, in 16 bits each. A process that is named stops. One that is not takes the next number and recovers, which is always safe.
-More than four behind, it stops if it has taken part and runs are stored. If that is a mistake, a restart mends it.
+More than four behind, it stops if it has taken part, runs are stored, and the other run [began later](bugs/emptied-node-takes-itself-for-replaced.md).
+A run's start is its clock's time, but later than that of the run that it follows. So no wrong clock hides a successor. One can still make a dead run look like a successor, which a restart mends.
 
 ## A wrong guess
 

@@ -12,3 +12,6 @@
 **Cost.** Beside a dead node or link the answer takes 1.5 s.
 
 **Test.** `OkToStopTest.followersThatCannotReachEachOtherAreNotCountedOn`.
+
+**With five copies** a wrong "ok" was suspected, and none was found. In 40 simulated clusters with up to four cut links it allowed 42 stops, and 30 enqueues were saved after each.
+In 11 of them it let none of the four nodes stop that it was asked about. Whether that was too careful was not traced. `withFiveCopiesAndCutLinksWhatItAllowsStopsNoShard` keeps two of the seeds in which it allows a stop.

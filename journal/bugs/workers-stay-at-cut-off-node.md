@@ -21,6 +21,8 @@ Readiness and the control group's majority would both be the wrong test: the fir
 **A later fix.** A minority that held one shard's majority was not cut off, and still told its workers that the queue was empty. Refusing everything there would also stop the healthy shards where the others are really down.
 So a node that reaches neither the control group nor some shard (`Isolation`) goes on giving out the jobs that it has, but ends a poll without any by a redirect. `nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty` failed without that.
 
-**What it leaves.** The side with the control group still answers "empty" beside a shard that it cannot reach.
+**What it leaves.** The side with the control group still answers "empty" beside a shard that it cannot reach (K49). `CutOffTest.norDoesTheSideWithTheControlGroup` is expected to fail.
+That side cannot tell a shard that is cut off from one that is dead, and only an error moves a released HTTP client or an SQS SDK. So the same rule there would fail every idle poll at every node while one shard is dead.
+A hint in an empty reply, on which a client tries its next node, would avoid that. It needs a change to each client, and was not built.
 
 **Tests.** `CutOffTest` and `CutOffGatewayTest`.

@@ -180,6 +180,15 @@ public final class Consensus implements Component {
         Stream.of(host.self(), node).map(host.runs()::of).filter(Objects::nonNull).toList());
   }
 
+  public Run ownRun() {
+    return host.runs().own();
+  }
+
+  /** Whether a peer has admitted this process in place of that one. */
+  public boolean hasReplaced(Run other) {
+    return host.runs().hasReplaced(other);
+  }
+
   /** Whether another process has taken over from the one that sent this. */
   public boolean isFromReplacedRun(int from, ConsensusMessage batch) {
     List<Run> runs = batch.runs();

@@ -129,6 +129,26 @@ class ReplacedRunTest {
     cluster.awaitHealthy(5_000);
   }
 
+  @Seeds
+  void norForFarHigherOnesThatItHearsOfAfterItHasTakenPart(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 5, WAL_BYTES);
+    var oldDisk = cluster.host(5).drive().snapshot();
+    cluster.world.network().partition(List.of(4, 5), List.of(1, 2, 3));
+    for (int run = 0; run < 8; run++) {
+      cluster.restart(5, _ -> {});
+      cluster.world.runFor(500);
+    }
+    cluster.world.network().heal();
+    cluster.world.network().partition(List.of(4), cluster.nodes());
+    cluster.reboot(5, seed % 2 == 0 ? Drive::wipe : drive -> drive.rollBackTo(oldDisk));
+    cluster.await("it has caught up", () -> cluster.replica(5).trouble().isEmpty(), 5_000);
+    cluster.world.network().heal();
+    cluster.commit(1, 5, 100);
+    cluster.world.runFor(1_000);
+    assertThat(cluster.host(5).isUp()).isTrue();
+    cluster.awaitHealthy(5_000);
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
   }

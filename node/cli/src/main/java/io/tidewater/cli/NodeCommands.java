@@ -4,6 +4,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.NodeView;
 import java.util.ArrayList;
@@ -216,6 +217,8 @@ final class NodeCommands {
       description =
           "Saved jobs that only that replica has are lost, and finished ones may run again.")
   static final class AcceptRisk extends ClientCommand {
+    private static final long ELECTION_NANOS = 3_000_000_000L;
+
     @Parameters(
         arity = "1..*",
         split = ",",
@@ -227,14 +230,31 @@ final class NodeCommands {
     boolean confirmed;
 
     @Override
-    boolean run(Tidewater client) {
+    boolean run(Tidewater client) throws InterruptedException {
+      shards.forEach(client.admin()::acceptRisk);
+      ClusterStats stats = awaitLeaders(client);
       for (int shard : shards) {
-        client.admin().acceptRisk(shard);
         output.print(
             json -> json.writeNumberProperty("shard", shard),
-            "Shard " + shard + " no longer waits.");
+            "Shard "
+                + shard
+                + (StatusCommand.hasLeader(shard, stats)
+                    ? " no longer waits."
+                    : " has no leader yet. Most of its nodes must run, if need be on empty disks; see `tidewater status`."));
       }
       return true;
+    }
+
+    private ClusterStats awaitLeaders(Tidewater client) throws InterruptedException {
+      long startNanos = System.nanoTime();
+      while (true) {
+        ClusterStats stats = client.admin().stats(false);
+        if (shards.stream().allMatch(shard -> StatusCommand.hasLeader(shard, stats))
+            || System.nanoTime() - startNanos >= ELECTION_NANOS) {
+          return stats;
+        }
+        Thread.sleep(200);
+      }
     }
   }
 

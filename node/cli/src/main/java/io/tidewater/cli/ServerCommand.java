@@ -105,13 +105,17 @@ final class ServerCommand implements Callable<Integer> {
     Runtime.getRuntime().halt(explain(failure));
   }
 
-  /** Returns the exit code. A removed node's is 0, so that its supervisor leaves it stopped. */
-  private static int explain(Throwable failure) {
+  /** Returns the exit code. A supervisor must leave a removed or replaced node stopped. */
+  static int explain(Throwable failure) {
     if (failure instanceof CannotServeException || failure instanceof ReplacedException) {
       System.err.println("tidewater: " + failure.getMessage());
     } else {
       LoggerFactory.getLogger(Server.class).error("The node stops", failure);
     }
-    return failure instanceof CannotServeException.Removed ? 0 : 1;
+    return switch (failure) {
+      case CannotServeException.Removed _ -> ExitCode.OK;
+      case ReplacedException _ -> ExitCode.USAGE;
+      default -> ExitCode.SOFTWARE;
+    };
   }
 }

@@ -106,7 +106,7 @@ final class StatusCommand extends ClientCommand {
                 .allMatch(replica -> replica.leader() != node.id() || replica.trouble().isEmpty()));
   }
 
-  private static boolean hasLeader(int shard, ClusterStats stats) {
+  static boolean hasLeader(int shard, ClusterStats stats) {
     return stats.nodes().stream()
         .anyMatch(node ->
             node.replicas().stream()

@@ -21,6 +21,8 @@ class LeaderlessStatusTest {
       } while (!status.contains("no leader"));
 
       assertThat(status).contains("The types leave out shards", "the totals go by a follower");
+      assertThat(Run.on(cluster, "", "node", "accept-risk", "1", "--yes").ok())
+          .contains("Shard 1 has no leader yet");
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.Run;
 import io.tidewater.control.ControlMessage.Errand;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.control.ControlMessage.StillHere;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +68,7 @@ final class AddressClaims {
     String address = introduction.address();
     ClusterMap.Member listed = cache.topology().member(node);
     if (node == platform.self()) {
-      turnAway(node, address, introduction.boot(), book.ownAddress());
+      turnAway(node, address, introduction.boot(), book.ownAddress(), consensus.ownRun());
     } else if (listed != null && listed.address().equals(address)) {
       book.learn(node, address);
     } else if (!address.equals(book.addressOf(node))) {
@@ -98,7 +100,7 @@ final class AddressClaims {
     } else {
       send(
           book.aliasOf(question.replyTo()),
-          new StillHere(question.nonce(), book.ownAddress(), errand));
+          new StillHere(question.nonce(), book.ownAddress(), errand, consensus.ownRun()));
     }
   }
 
@@ -115,7 +117,7 @@ final class AddressClaims {
     }
     if (!claim.address.equals(answer.address())) {
       claims.remove(node);
-      turnAway(node, claim.address, claim.boot, answer.address());
+      turnAway(node, claim.address, claim.boot, answer.address(), answer.run());
     } else if (errand == null) {
       // The old address and the new are two names for one process.
       claims.remove(node);
@@ -186,12 +188,15 @@ final class AddressClaims {
     }
   }
 
-  private void turnAway(int node, String address, long boot, String ownersAddress) {
+  private void turnAway(
+      int node, String address, long boot, String ownersAddress, @Nullable Run owner) {
     if (boot != 0) {
       String reason = "ID " + node + " is in use by the node at " + ownersAddress;
       ClusterMap.Member listed = cache.topology().member(node);
       boolean isListed = listed != null && listed.address().equals(ownersAddress);
-      send(book.aliasOf(address), new Unwelcome(boot, reason, isListed ? cache.version() : null));
+      send(
+          book.aliasOf(address),
+          new Unwelcome(boot, reason, isListed ? cache.version() : null, owner));
     }
   }
 

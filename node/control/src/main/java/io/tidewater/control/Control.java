@@ -3,6 +3,7 @@ package io.tidewater.control;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.ReplacedException;
 import io.tidewater.control.ControlMessage.Beat;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Unwelcome;
@@ -31,6 +32,7 @@ public final class Control implements Component {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
 
   private final Platform platform;
+  private final Consensus consensus;
   private final AddressBook book;
   private final Pacing pacing;
   private final long boot;
@@ -65,6 +67,7 @@ public final class Control implements Component {
       Tiers tiers)
       throws IOException {
     this.platform = platform;
+    this.consensus = consensus;
     this.book = book;
     this.pacing = pacing;
     boot = platform.random().nextLong(1, Long.MAX_VALUE);
@@ -157,14 +160,7 @@ public final class Control implements Component {
       case Via via when via.destination() == platform.self() ->
           receive(via.origin(), from, via.beat());
       case Via via -> platform.network().send(via.destination(), via);
-      case Unwelcome unwelcome -> {
-        // A node without replicas has no run that its peers know, and learns of it only here.
-        Long version = unwelcome.replacedInVersion();
-        boolean isReplaced = version != null && version > cache.version();
-        if (unwelcome.boot() == boot && (isReplaced || !heartbeats.everLed())) {
-          throw new CannotServeException(unwelcome.reason());
-        }
-      }
+      case Unwelcome unwelcome -> receive(unwelcome);
       case ControlMessage.Introduction introduction -> {
         cache.heard(from, introduction.address());
         addressClaims.receive(from, introduction);
@@ -203,6 +199,20 @@ public final class Control implements Component {
       case ControlMessage.Recall recall -> historian.receive(from, recall);
       case ControlMessage.Recalled news -> historian.receive(from, news);
       case ControlMessage.RiskAccepted accepted -> replicas.acceptRisk(accepted.group());
+    }
+  }
+
+  private void receive(Unwelcome unwelcome) {
+    if (unwelcome.boot() != boot
+        || (unwelcome.owner() != null && consensus.hasReplaced(unwelcome.owner()))) {
+      return;
+    }
+    if (!heartbeats.everLed()) {
+      throw new CannotServeException(unwelcome.reason());
+    }
+    // A node without replicas has no run that its peers know, and learns of it only here.
+    if (unwelcome.replacedInVersion() != null && unwelcome.replacedInVersion() > cache.version()) {
+      throw new ReplacedException(platform.self(), unwelcome.reason());
     }
   }
 

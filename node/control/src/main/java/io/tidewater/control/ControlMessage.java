@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Run;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.History;
@@ -134,12 +135,14 @@ public sealed interface ControlMessage extends Message {
    * That life of the receiver has no place in the sender's cluster.
    *
    * @param replacedInVersion of a map that gives its ID to another process, which has just answered
+   * @param owner the process that has answered under its ID
    */
   @Tag(77)
   record Unwelcome(
       long boot,
       String reason,
-      @Extension(value = 1112, advisory = true) @Nullable Long replacedInVersion)
+      @Extension(value = 1112, advisory = true) @Nullable Long replacedInVersion,
+      @Extension(value = 1171, advisory = true) @Nullable Run owner)
       implements ControlMessage {}
 
   /**
@@ -164,7 +167,10 @@ public sealed interface ControlMessage extends Message {
 
   @Tag(142)
   record StillHere(
-      long nonce, String address, @Extension(value = 143, advisory = true) @Nullable Errand errand)
+      long nonce,
+      String address,
+      @Extension(value = 143, advisory = true) @Nullable Errand errand,
+      @Extension(value = 1172, advisory = true) @Nullable Run run)
       implements ControlMessage {}
 
   /** Node {@code asker} wants to know whether node {@code about} is still at its old address. */

@@ -85,7 +85,7 @@ final class Reception {
         .network()
         .send(
             book.aliasOf(stranger.member().address()),
-            new Unwelcome(stranger.boot(), reason, null));
+            new Unwelcome(stranger.boot(), reason, null, null));
   }
 
   private int knownLeader(@Nullable Controller leading) {

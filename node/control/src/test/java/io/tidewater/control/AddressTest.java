@@ -256,6 +256,31 @@ class AddressTest {
     assertThat(cluster.running()).hasSize(3).allMatch(TestNode::ready);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void replacedNodesThatThawTogetherDoNotTurnTheirSuccessorsAway(long seed) {
+    TestCluster cluster = TestCluster.founded(seed, 3);
+    List<Integer> frozen = List.of(2, 3);
+    frozen.forEach(node -> cluster.machine(node).pause());
+    cluster.world.runFor(3_000);
+    for (int node : frozen) {
+      cluster.configuredIds.put(node + 10, node);
+      cluster.start(node + 10, 1, 2, 3);
+    }
+    cluster.world.runFor(10_000);
+    if (seed % 2 == 0) {
+      cluster.world.network().partition(List.of(1), frozen);
+    }
+    frozen.forEach(node -> cluster.machine(node).resume());
+    cluster.world.runFor(2_000);
+    cluster.world.network().heal();
+    cluster.world.runFor(5_000);
+    for (int node : frozen) {
+      assertThat(cluster.node(node).stoppedBecause).contains("has been replaced");
+      assertThat(cluster.node(node + 10).stoppedBecause).isNullOrEmpty();
+    }
+  }
+
   private static TestCluster replacedWhileFrozen(int node) {
     TestCluster cluster = TestCluster.founded(node, 3);
     cluster.machine(node).pause();

@@ -38,6 +38,10 @@ public final class Runs {
 
   private final Platform platform;
   private final Map<Integer, Run> latest = new TreeMap<>();
+
+  /** The last run of this process that a peer has named as the node's latest. */
+  private @Nullable Run admitted;
+
   private boolean mayStore;
   private boolean hasTakenPart;
   private boolean changed;
@@ -52,7 +56,9 @@ public final class Runs {
       mayStore = true;
       latest.merge(run.node(), run, (one, other) -> one.number() < other.number() ? other : one);
     }
-    latest.put(platform.self(), own().followedBy(platform.random().nextLong()));
+    latest.put(
+        platform.self(),
+        own().followedBy(platform.random().nextLong(), platform.clock().wallMillis()));
     try {
       if (mayStore) {
         RunFiles.write(platform.disk(), toStore());
@@ -62,7 +68,7 @@ public final class Runs {
     }
   }
 
-  Run own() {
+  public Run own() {
     return Objects.requireNonNull(of(platform.self()));
   }
 
@@ -91,8 +97,16 @@ public final class Runs {
     return !mayStore || (!changed && !writing);
   }
 
+  /** Whether that run of this node will stop once it reaches a peer that has admitted this one. */
+  public boolean hasReplaced(Run other) {
+    return admitted != null && (admitted.follows(other) || admitted.mayFollowFromAfar(other));
+  }
+
   /** Throws {@link ReplacedException} if the run has taken over from this process. */
   public News learn(Run run) {
+    if (run.equals(own())) {
+      admitted = run;
+    }
     Run known = of(run.node());
     if (run.equals(known) || (known != null && run.number() < known.number())) {
       return News.NONE;
@@ -113,10 +127,10 @@ public final class Runs {
   /** A process that started on an old or empty disk has too low a number. */
   private void outbid(Run rival) {
     // Numbers that are not stored start again, so a far higher one may be of an earlier run.
-    if (rival.follows(own()) || (mayStore && hasTakenPart && rival.isTooFarAheadToName(own()))) {
+    if (rival.follows(own()) || (mayStore && hasTakenPart && rival.mayFollowFromAfar(own()))) {
       throw new ReplacedException(platform.self());
     }
-    latest.put(platform.self(), rival.followedBy(own().process()));
+    latest.put(platform.self(), rival.followedBy(own().process(), own().startMillis()));
     changed = true;
   }
 

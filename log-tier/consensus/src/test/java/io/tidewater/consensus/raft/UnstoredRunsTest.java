@@ -24,7 +24,7 @@ class UnstoredRunsTest {
     Runs runs = made.getFirst();
     runs.tookPart();
 
-    assertThat(runs.learn(new Run(1, 9, 7, 0))).isEqualTo(Runs.News.RENUMBERED);
+    assertThat(runs.learn(new Run(1, 9, 7, 0, Long.MAX_VALUE / 2))).isEqualTo(Runs.News.RENUMBERED);
     assertThat(runs.own().number()).isEqualTo(10);
   }
 }

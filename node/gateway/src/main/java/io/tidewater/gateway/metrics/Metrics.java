@@ -74,6 +74,10 @@ public final class Metrics {
           "tidewater_cluster_nodes",
           "The cluster's nodes, up or down",
           topology.resultNow().map().members().size());
+      families.gauge(
+          "tidewater_cluster_shards",
+          "The cluster's shards, with or without a leader",
+          topology.resultNow().map().shards().size());
     }
     List<TypeSummary> types = TypeSummary.of(stats);
     labels.choose(types, held, counters.activeAmong(types));

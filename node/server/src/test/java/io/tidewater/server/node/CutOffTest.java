@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that lose some or all of their peers, while clients still reach them. */
 class CutOffTest {
@@ -59,6 +60,34 @@ class CutOffTest {
     cluster.world.network().partition(minority, others);
     cluster.world.runFor(5_000);
     assertThat(pollAt(cluster, minority.getFirst())).isInstanceOf(Refusal.Redirect.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "workers-stay-at-cut-off-node", withExceptions = AssertionError.class)
+  void norDoesTheSideWithTheControlGroup() {
+    SmallCluster cluster = new SmallCluster(1, 1, HostedNode::on);
+    List.of(2, 3).forEach(cluster::start);
+    cluster.world.runFor(20_000);
+    cluster.world.network().partition(List.of(3), List.of(1, 2));
+    cluster.world.runFor(5_000);
+    assertThat(pollAt(cluster, 1)).isNotEqualTo(new WorkerReply.Deliveries(1, List.of()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leaderless-shard-stops-bulk-changes",
+      withExceptions = AssertionError.class)
+  void aBulkChangeGetsItsBoundBesideAShardWithNoLeader() {
+    SmallCluster cluster = new SmallCluster(1, 1, HostedNode::on);
+    List.of(2, 3).forEach(cluster::start);
+    cluster.world.runFor(20_000);
+    cluster.host(3).crash();
+    Host<Poller> client = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
+    client.start();
+    List<CompletableFuture<Long>> bounds = new ArrayList<>();
+    client.execute(poller -> bounds.add(poller.core.bound(QUEUE)));
+    cluster.world.runFor(20_000);
+    assertThat(bounds.getFirst()).isCompleted();
   }
 
   @Test

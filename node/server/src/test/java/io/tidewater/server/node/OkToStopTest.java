@@ -7,8 +7,10 @@ import io.tidewater.log.copy.LogMessage;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Drive;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +85,32 @@ class OkToStopTest {
       cluster.world.network().heal();
       cluster.world.runFor(10_000);
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {10, 11})
+  void withFiveCopiesAndCutLinksWhatItAllowsStopsNoShard(long seed) {
+    SmallCluster five = new SmallCluster(seed, 5, HostedNode::on);
+    var random = new SplittableRandom(seed);
+    five.world.runFor(10_000);
+    for (int cuts = random.nextInt(5); cuts > 0; cuts--) {
+      int one = random.nextInt(5);
+      five.world.network().cut(one + 1, (one + random.nextInt(1, 5)) % 5 + 1);
+    }
+    five.world.runFor(5_000);
+    int stopped = 0;
+    for (int node = 5; node > 1; node--) {
+      var verdict = five.ask(1, new ControlRequest.OkToStop(1, List.of(node)));
+      if (((ControlReply.StopVerdict) verdict).objections().isEmpty()) {
+        stopped++;
+        five.host(node).crash();
+        five.world.runFor(3_000);
+        for (int job = 0; job < 30; job++) {
+          assertThat(five.enqueue(node + "-" + job)).isEqualTo(EnqueueResult.Status.SAVED);
+        }
+      }
+    }
+    assertThat(stopped).isBetween(1, 2);
   }
 
   @Test

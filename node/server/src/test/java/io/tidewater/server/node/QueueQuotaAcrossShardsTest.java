@@ -17,6 +17,7 @@ import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes with one copy, so that a dead node is a silent shard. */
 class QueueQuotaAcrossShardsTest {
@@ -37,6 +38,19 @@ class QueueQuotaAcrossShardsTest {
   @Test
   void oneShardCanFillTheWholeQuota() {
     assertThat(fill(on(2), 10_000)).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(value = "quota-set-beside-silent-shard", withExceptions = AssertionError.class)
+  void aQuotaThatIsLoweredBesideASilentShardStopsNoOther() {
+    cluster
+        .world
+        .network()
+        .tap((from, to, each) -> !(each instanceof QuotaMessage) || (from != 3 && to != 3));
+    user.setQuota(QUOTA_BYTES / 2);
+    user.send(on(2), 100);
+    cluster.world.runFor(3_000);
+    assertThat(user.answers).containsOnly(SAVED);
   }
 
   @Test
