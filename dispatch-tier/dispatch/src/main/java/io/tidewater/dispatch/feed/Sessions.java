@@ -211,7 +211,9 @@ public final class Sessions {
 
   private void open(int from, @Nullable Session known, Open open, long now) {
     if (known != null && open.round() <= known.round()) {
-      if (open.round() == known.round() && !known.inRound() && !known.closed()) {
+      if (open.round() == known.round() && known.inRound()) {
+        known.takeRepeatedOpen(now);
+      } else if (open.round() == known.round() && !known.closed()) {
         askForRound(from, open);
       }
       return;

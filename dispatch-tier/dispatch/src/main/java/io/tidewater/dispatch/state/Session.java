@@ -193,6 +193,13 @@ public final class Session {
     closed = true;
   }
 
+  /** A relay has no other heartbeat until it has read the answer to its opening. */
+  public void takeRepeatedOpen(long now) {
+    if (feedNumber == 0) {
+      heardAt = now;
+    }
+  }
+
   /** Counts a feed, and tells whether it is the next one. */
   public boolean takeFeed(long number, long now) {
     heardAt = now;
