@@ -33,6 +33,11 @@ public final class DrainMeter {
 
   /** Runs the pull in its turn. It is charged for all that it may take, until {@link #took}. */
   void admit(int jobsMax, long ageMillis, Runnable pull) {
+    if (waiting.isEmpty()) {
+      // Only idle time lapses. A thread that is short of CPU serves the line seldom.
+      earn();
+      allowance = Math.min(allowance, jobsPerSecond * BURST_SECONDS);
+    }
     waiting.add(new Waiting(jobsMax, ageMillis, pull));
     serve();
   }
@@ -46,14 +51,17 @@ public final class DrainMeter {
     if (waiting.isEmpty()) {
       return;
     }
-    long now = clock.monotonicNanos();
-    double earned = jobsPerSecond * ((now - filledAtNanos) / 1e9);
-    allowance = Math.min(allowance + earned, jobsPerSecond * BURST_SECONDS);
-    filledAtNanos = now;
+    earn();
     while (!waiting.isEmpty() && (allowance > 0 || jobsPerSecond == UNLIMITED)) {
       Waiting next = waiting.remove();
       allowance -= next.jobsMax();
       next.pull().run();
     }
+  }
+
+  private void earn() {
+    long now = clock.monotonicNanos();
+    allowance += jobsPerSecond * ((now - filledAtNanos) / 1e9);
+    filledAtNanos = now;
   }
 }
