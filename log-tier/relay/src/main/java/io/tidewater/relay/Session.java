@@ -45,6 +45,7 @@ final class Session {
   private final DispatcherMap map;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
+  private boolean neverLeft;
   private List<ForeignLeases> foreignTold = List.of();
   private boolean busy;
   private int jobs;
@@ -147,6 +148,7 @@ final class Session {
         outbox.drop(held.sequence());
       }
     }
+    neverLeft |= hasUnknownJobs && !kept.isEmpty();
     holdsOnly(kept);
     drops.opened(kept.size() < opened.held().size() ? sent + 1 : 0, now());
 
@@ -434,6 +436,11 @@ final class Session {
 
   Drops drops() {
     return drops;
+  }
+
+  /** Whether its dispatcher still had jobs from the last leader, and so has its workers too. */
+  boolean neverLeft() {
+    return neverLeft;
   }
 
   long firstOpenedAtMillis() {

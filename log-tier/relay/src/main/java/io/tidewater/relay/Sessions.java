@@ -242,7 +242,7 @@ final class Sessions {
 
   private Standing standingOf(Session session) {
     if (session.isOpen()) {
-      return now() - session.firstOpenedAtMillis() < FAILBACK_MILLIS
+      return !session.neverLeft() && now() - session.firstOpenedAtMillis() < FAILBACK_MILLIS
           ? Standing.NEWLY_OPEN
           : Standing.OPEN;
     }

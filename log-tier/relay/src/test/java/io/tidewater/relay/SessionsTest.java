@@ -165,6 +165,24 @@ class SessionsTest {
     assertThat(first.jobIds).hasSize(20).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aDispatcherThatAnswersANewLeaderLateIsNotTakenToHaveLostItsWorkers() {
+    enqueue(0, 10);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    enqueue(10, 20);
+
+    rig.first.pause();
+    rig.restartNode();
+    rig.world.await("the standby stands in", standby::hasOpenRound, 500);
+    rig.world.runFor(50);
+    rig.first.resume();
+    rig.world.runFor(200);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+
+    assertThat(first.jobIds).hasSize(20).doesNotHaveDuplicates();
+  }
+
   private void enqueue(int from, int to) {
     IntStream.range(from, to).forEach(i -> rig.enqueue("job" + i, MAIL, 0));
   }
