@@ -321,6 +321,15 @@ public final class JobType implements Throttle.Owner {
     return all;
   }
 
+  /** A job is also passed over while it waits in the log. */
+  private int waitingPriorities() {
+    int all = bufferedPriorities();
+    for (Lane lane : lanes) {
+      all |= lane.backlog().isEmpty() ? 0 : PriorityShares.bitOf(lane.priority());
+    }
+    return all;
+  }
+
   /**
    * Retries keep to their schedule, and no job is held for longer than all its retries would take.
    */
@@ -425,7 +434,7 @@ public final class JobType implements Throttle.Owner {
   /** Like {@link #remove}, for a job that has started. */
   public void started(BufferedJob job, long now) {
     if (shares != null) {
-      shares.served(job.lane().priority(), bufferedPriorities());
+      shares.served(job.lane().priority(), waitingPriorities());
     }
     remove(job);
     job.lane().backlog().started(job, now);

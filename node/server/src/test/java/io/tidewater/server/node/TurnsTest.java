@@ -61,6 +61,23 @@ class TurnsTest {
     runTheRest();
   }
 
+  @ParameterizedTest(name = "{0}, {1} at once")
+  @CsvSource({"MEMORY,1", "MEMORY,50", "DISK,1"})
+  void aLowerPriorityIsPassedNoMoreOftenThanPromised(Place place, int atOnce) {
+    enqueue(30, "t", null, LOW, 0);
+    enqueue(30, "t", null, NORMAL, 0);
+    moveTo(place);
+    cluster.world.runFor(3_000);
+    enqueue(150, "t", null, HIGH, 0);
+
+    String starts =
+        run(150, atOnce).stream()
+            .map(job -> job.priority().name().substring(0, 1))
+            .collect(Collectors.joining());
+    assertThat(starts.replace("L", "")).as(starts).doesNotContain("H".repeat(11));
+    assertThat(starts).doesNotContainPattern("[HN]{21}");
+  }
+
   @ParameterizedTest(name = "concurrency {0}, rate {1}")
   @CsvSource({"1,0", "4,0", "0,200"})
   void higherPrioritiesGoFirstWithinASharedLimit(int concurrency, double rate) {

@@ -1,0 +1,13 @@
+# A lower priority's first turn came after more higher jobs than promised
+
+**Found by** a model-run check of `docs/jobs.md` with one poller.
+
+**How it showed.** The first normal job started after 11 to 15 high ones, and the first low one after 21 or more others. The promise is 10 and 20.
+
+**Cause.** A start counted against a lower priority only if the dispatcher held one of its jobs. The first pull of the high ones was answered first, so its jobs started uncounted.
+
+**Fix.** Jobs that are known to wait in the log count as passed over too.
+
+**Left.** High jobs do not wait for a lower one whose turn has come while it is still being read. It starts when it arrives. Waiting would tie their pace to the lower one's pulls.
+
+**Test.** `TurnsTest.aLowerPriorityIsPassedNoMoreOftenThanPromised`, which failed before.
