@@ -74,3 +74,31 @@ The first 2,800 scripts found three bugs: [a rerun](bugs/merge-reruns-earlier-jo
 - Seed 3000000013 failed as a listing lacked an ordered job, while a worker subscribed and stopped with nothing. The trace shows its lease being sent, recorded and given back meanwhile. The model now allows that, only for an ordered or limited job beside such a worker.
 - **K161.** `QueueQuotaFaultsTest` passed seeds 101 to 145, among them 125.
 - **K159, K160, K162** were not run again.
+
+## Changes from f3db0b48 to eac23ce0
+
+These verdicts are from an independent, model-run review, by reading alone.
+
+| Test or check | Verdict |
+|---|---|
+| `BackupTest`'s owed ticks | **Weaker,** and the old one was not shown to be wrong. Its timeout of 180 s was not traced, and the backup's look-ups, 32 at a time, may be the cause. A node makes up to 512 ticks each 10 ms, so all 7,200 may be made before the backup, and nothing asserts that any is owed. Put 24,000 back, and add a case that a quota holds back |
+| `Slots.mayBeLeasedInVain` | **Wider than it need be.** The old rule was wrong: the manual already said that such leases are recorded first, and that listings omit leased jobs. But it also excuses a job that is delayed, blocked, paused or not of the worker's type. It should require that this worker could have been offered the job |
+| The model's look-up rule | As exact, and the old one copied a bug |
+| `TokensTest`'s resend | Stricter. The old one sent no token |
+| `theUsualCompletionAlwaysHasTheSameDecision` | Rightly narrower. The only caller of `tryComplete` passes jobs that the reporter holds |
+| `ResentEndingTest` | As strict. The wait is in the set-up, before the fault |
+| `aProcessThatOutlivesAKilledWorkerReadsTheWholePayload` | As strict. The old survivor is now rightly killed, and the new one still reads only after the kill |
+| K132 | Stricter. It still excuses a stall of a running type in a pool that takes every type |
+| The model's rate check | It skips the second after a salvage, which the manual does not allow. No old script has one |
+| `SpillDuringLookUpTest`, `UnstoredRunsTest`, `StaleCountsTest`, `SalvagedStateTest`, `NativeLibrariesTest`, scripts' worker names | As strict |
+| The checks of cancels, order, limits and SQS calls | Stricter |
+
+| Promise | How it is weaker |
+|---|---|
+| A backlog drains at 95% of its rate | Now "less where a commit takes over 100 ms". That was so before, but [a fix](bugs/overtaken-issuer-forgets-starts.md) made it worse, and it is no known issue |
+| A merge runs no job again that is known to have completed | It now may, if the job has an order key. That is the recorded cost of [two](bugs/merge-leaves-gap-in-order-key.md) [fixes](bugs/merge-beside-workers-leaves-gap.md) |
+| A look-up finds nothing once the ID's last job has gone | A queue that keeps no records is now excepted. `http.md` already said "the latest dead" |
+| Each type's counts are exact | Four of them start again with each leader. Only the text changed |
+| A sender is remembered for five minutes | It can now also be forgotten for want of bytes, and its resends get `unknown` |
+| SQS without the control group | Queues cannot be listed |
+| A block that stays unreadable is given up | Now one that is unreadable at a compaction, move or salvage |
