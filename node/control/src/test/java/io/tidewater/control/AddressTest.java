@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AddressTest {
   /** As in a restore drill. The copies know the live nodes' addresses, and one another's. */
@@ -85,7 +84,6 @@ class AddressTest {
   }
 
   @Test
-  @ExpectedToFail(value = "node-and-its-copy-both-stop", withExceptions = AssertionError.class)
   void ofANodeAndACopyThatOutlastsThePartitionOneGoesOn() {
     TestCluster cluster = TestCluster.founded(1, 3);
     int cutOff = cluster.node(3).leadsControl() ? 2 : 3;
