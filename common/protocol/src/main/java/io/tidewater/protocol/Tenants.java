@@ -2,9 +2,6 @@ package io.tidewater.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +20,7 @@ public final class Tenants {
     if (tenant == null) {
       return NONE;
     }
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(tenant.getBytes(UTF_8));
-      return Math.max(1, ByteBuffer.wrap(digest).getLong() >>> (Long.SIZE - BITS));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return Math.max(1, Sha256.firstLongOf(tenant.getBytes(UTF_8)) >>> (Long.SIZE - BITS));
   }
 
   /** As an extension stores it. */

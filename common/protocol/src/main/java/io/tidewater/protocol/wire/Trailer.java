@@ -17,6 +17,7 @@ final class Trailer {
   private static final int TAKEN = -1;
 
   private final byte[] bytes;
+  private final int valueStart;
   private final boolean skipsAdvisory;
   private int[] rows = new int[COLUMNS];
   private int end;
@@ -26,14 +27,15 @@ final class Trailer {
 
   Trailer(byte[] bytes, int valueStart, boolean skipsAdvisory) {
     this.bytes = bytes;
+    this.valueStart = valueStart;
     this.skipsAdvisory = skipsAdvisory;
     Input in = new Input(bytes, 0, bytes.length);
-    for (int least = valueStart; in.remaining() > 0; end += COLUMNS) {
+    for (int least = 0; in.remaining() > 0; end += COLUMNS) {
       if (end == rows.length) {
         rows = Arrays.copyOf(rows, 4 * end);
       }
       rows[end + NUMBER] = in.readInt();
-      int position = Math.addExact(valueStart, in.readInt());
+      int position = in.readInt();
       if (position < least) {
         throw new MalformedException("extensions are out of order");
       }
@@ -47,7 +49,8 @@ final class Trailer {
   }
 
   /** Positions must be asked for in order. */
-  @Nullable Object take(int position, int number, Layout layout) {
+  @Nullable Object take(int inputPosition, int number, Layout layout) {
+    int position = inputPosition - valueStart;
     while (next < end && rows[next + POSITION] < position) {
       next += COLUMNS;
     }

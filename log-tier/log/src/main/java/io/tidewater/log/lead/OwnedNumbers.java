@@ -1,8 +1,7 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.protocol.Sha256;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -58,10 +57,6 @@ final class OwnedNumbers {
 
   private static long digestOf(long owner, long number) {
     byte[] both = ByteBuffer.allocate(2 * Long.BYTES).putLong(owner).putLong(number).array();
-    try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(both)).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    return Sha256.firstLongOf(both);
   }
 }
