@@ -14,4 +14,6 @@
 
 **Cost.** Two requests for each shard, and a look-up for each tick made during the backup. The request needs cluster format 6, so below that the ticks are still dropped.
 
-**Test.** `BackupTest.aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem`.
+**Tests.** `BackupTest.aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem` and `soIsOneWhoseQuotaKeepsItFromMakingAny`.
+
+The first had 24,000 ticks, so that the node would still be behind. It twice passed its 180 s on a starved machine. The second time its stack showed the backup among the look-ups of the ticks that had been made meanwhile. It now has 7,200. A model-run review objected that a node might make those before the backup, and asked for the second test, in which it can make none.

@@ -9,3 +9,5 @@
 **Fix.** Results and errors count toward that bound. The reader takes the large parts of existing files if they fit in an eighth of its heap, and else says how much it needs.
 
 **Tests.** `BackupTest.largeResultsAreBackedUpInSmallParts` and `LargePartTest`.
+
+This entry also covers the find `http-backup-with-results-exhausts-node`.

@@ -22,3 +22,5 @@ A bundler may drop the thread's file, and the worker then warns and goes on with
 **Until then,** give such types a lease of three times the longest block, or do the work in a child process.
 
 **Tests.** `ConformanceTest.nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases`, and `.aPythonHandlerInALongNativeCallKeepsItsLease`, which is expected to fail.
+
+This entry also covers the find `python-native-call-loses-lease`.

@@ -11,3 +11,5 @@ Hashing the time of the enqueue into the ID needs no header. It was rejected, as
 **Cost.** About 60 bytes for each message with a deduplication ID, which HTTP and Java workers see as a header. A duplicate takes a read and a second commit. It needs cluster format 6.
 
 **Test.** `SqsLivesTest.aLaterMessageUnderOneDeduplicationIdHasAnIdOfItsOwn` and `aDuplicateIsAnsweredWithTheIdAndNumberOfItsMessage`.
+
+This entry also covers the find `moved-message-loses-its-id`.

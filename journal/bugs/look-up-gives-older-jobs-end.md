@@ -15,3 +15,5 @@
 **Cost.** While a queue has records, its jobs that keep none are read once more as they finish, like those that do. After a restart every queue's are, until the shard has read through its tables. Neither was timed. A backup includes the expired records that hide another.
 
 **Test.** `LatestJobTest`.
+
+This entry also covers the find `look-up-gives-earlier-jobs-result`.

@@ -14,3 +14,5 @@ A new leader makes such a pass too. A sweep by `SetQueueAttributes` was rejected
 **A race.** The first test failed in one run of four. A delay that changed and changed back between two passes was missed. Noting changes at each tick still missed those between two ticks, so a map that no tick has seen now counts as a change too.
 
 **Tests.** `SqsLivesTest.loweringAFifoQueuesDelayFreesTheMessagesThatWait` and `delayedMessagesOfOneGroupAllCountAsDelayed`; `SqsCallsTest.aFifoDelayThatIsSetOnlyBrieflyHoldsNoMessage`.
+
+This entry also covers the find `delayed-fifo-messages-count-as-visible`.

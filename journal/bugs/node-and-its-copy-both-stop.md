@@ -6,6 +6,6 @@
 
 **Cause.** Two rules choose differently. [The fence](../fencing-by-run.md) keeps the later run, and stops the original as replaced. `AddressClaims` keeps whoever answers at the listed address, and turns the copy away.
 
-**Open.** No fix was tried. `StillHere` would have to name its run, and the claim its own, so that a peer which has met neither chooses as the fence does.
+**Fix.** That of [replaced-process-stops-its-successor](replaced-process-stops-its-successor.md), in c25b58c0: a newcomer that has been admitted does not yield to the run that it replaced.
 
-**Test.** `AddressTest.ofANodeAndACopyThatOutlastsThePartitionOneGoesOn`, expected to fail.
+**Test.** `AddressTest.ofANodeAndACopyThatOutlastsThePartitionOneGoesOn`, which failed before.

@@ -16,3 +16,5 @@ So `DeleteQueue` now ends with a sweep, `FORGET_IDS`, which discards those stand
 **During an upgrade** a shard that 0.3.0 leads has the old bug. It has no request that frees a finished job's ID. A gateway could only refuse to create the queue for five minutes, which would stop programs that work on 0.3.0.
 
 **Tests.** `SqsLivesTest.aQueueThatIsCreatedAgainRemembersNoId` and `norDoesOneWhoseLabelsAreGone`.
+
+This entry also covers the find `recreated-standard-queue-drops-messages`.

@@ -5,12 +5,14 @@ import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UsedQueues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +35,22 @@ final class PolicyMerge {
           added = without(field, added);
         }
       }
-      merged.put(name, cluster.getOrDefault(name, Policy.EMPTY).over(added));
+      Policy own = cluster.getOrDefault(name, Policy.EMPTY);
+      merged.put(name, withMissingLabels(own, each.getValue()).over(added));
     }
+  }
+
+  /** Each label is a setting of its own. A deleted queue's are no part of a live one's. */
+  private static Policy withMissingLabels(Policy own, Policy theirs) {
+    if (own.labels() == null
+        || theirs.labels() == null
+        || UsedQueues.deletedAtMillis(own) > 0
+        || UsedQueues.deletedAtMillis(theirs) > 0) {
+      return own;
+    }
+    Map<String, String> labels = new TreeMap<>(theirs.labels());
+    labels.putAll(own.labels());
+    return own.withLabels(labels);
   }
 
   private boolean admits(TypeName name, PolicyChange.Field field, Predicate<TypeName> hasJobs) {
@@ -66,8 +82,9 @@ final class PolicyMerge {
     List<String> names = new ArrayList<>();
     backup.forEach((name, theirs) -> {
       Policy kept = inForce(merged, name);
+      Policy wanted = withMissingLabels(theirs, kept);
       for (PolicyChange.Field field : PolicyChange.Field.values()) {
-        if (has(field, theirs) && !agree(field, kept, theirs)) {
+        if (has(field, theirs) && !agree(field, kept, wanted)) {
           names.add(
               "%s of %s/%s"
                   .formatted(field.name().toLowerCase(Locale.ROOT), name.queue(), name.type()));

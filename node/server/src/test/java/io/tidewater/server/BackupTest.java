@@ -36,12 +36,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
@@ -892,6 +894,49 @@ class BackupTest {
       }
       assertThat(missing.size()).as("ticks with no job").isZero();
       assertThat(after.stats(false).dead()).isZero();
+    }
+  }
+
+  @Test
+  void soIsOneWhoseQuotaKeepsItFromMakingAny() throws Exception {
+    NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
+    Instant later = Sample.WRITTEN_AT.plus(Duration.ofHours(5));
+    var config = ServerConfig.alone(folder.resolve("old"), 128 << 20);
+    byte[] filler = new byte[500_000];
+    new Random(1).nextBytes(filler);
+    try (DatedNode old = DatedNode.start(config, "", Sample.WRITTEN_AT)) {
+      old.client().admin().putSchedule("s", new Schedule("", "UTC", 3_600_000, tick));
+      Receipt last;
+      do {
+        last = old.client().submit(new NewJob("", "q", "t", 0, 0, Map.of(), filler)).join();
+      } while (last.status() == Receipt.Status.SAVED);
+    }
+    var roomier = ServerConfig.alone(folder.resolve("fresh"), 256 << 20);
+    try (DatedNode fresh = DatedNode.start(roomier, "", later);
+        DatedNode old = DatedNode.start(config, "", later)) {
+      restore(fresh, backUp(old), false);
+
+      for (int hours = 0; hours < 4; hours++) {
+        Instant at = later.truncatedTo(ChronoUnit.HOURS).minus(Duration.ofHours(hours));
+        String id = Schedule.jobIdOf("s", at.toEpochMilli());
+        assertThat(old.client().admin().lookUp(id)).isEmpty();
+        assertThat(fresh.client().admin().lookUp(id)).isPresent();
+      }
+    }
+  }
+
+  @Test
+  void aMergeSuppliesTheLabelsThatAQueueLacks() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      set(old, "mail", "*", Policy.EMPTY.withLabels(Map.of("sqs:DelaySeconds", "600", "a", "1")));
+      set(fresh, "mail", "*", Policy.EMPTY.withLabels(Map.of("sqs:Used", "true", "a", "2")));
+
+      restore(fresh, backUp(old), true);
+
+      assertThat(fresh.client().admin().policies().values())
+          .extracting(Policy::labels)
+          .containsExactly(Map.of("sqs:DelaySeconds", "600", "sqs:Used", "true", "a", "2"));
     }
   }
 
