@@ -235,6 +235,11 @@ public final class Leases {
         doubtWorker(lease, Worker.Standing.SILENT);
       }
       lease.type().acquittals().expired(lease, now);
+      PendingReport extension = lease.extension();
+      if (extension != null && extension.isAwaited()) {
+        // Its verdict may yet tell the worker to start.
+        lease.setMayHaveStarted(true);
+      }
       abandon(lease, now);
       lease.taker().removeLease(lease);
       if (lease.token().epoch() != null && !lease.recorded() && lease.extension() != null) {

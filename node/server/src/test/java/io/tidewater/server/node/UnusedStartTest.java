@@ -10,10 +10,12 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -99,6 +101,34 @@ final class UnusedStartTest {
 
     cluster.tellDispatcher(Outcome.of(startWithin(10_000).getFirst(), Outcome.Action.RELEASE));
 
+    assertThat(startWithin(10_000)).isEmpty();
+  }
+
+  @Test
+  void soHasOneWhoseLeaseRanOutWhileItWasBeingRecorded() {
+    rules.setPolicy("report", HOURLY);
+    cluster.enqueue("first0", "report", 1);
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    cluster.world.runFor(100);
+    Host<?> leader =
+        cluster.host(
+            Objects.requireNonNull(cluster.node(1).topology().shardOf(lease.key().hash()))
+                .preferredLeader());
+    var check = new Outcome(lease, Outcome.Action.EXTEND, "", 10, true);
+    List<Message> replies = new ArrayList<>();
+
+    leader.pause();
+    cluster
+        .host(lease.dispatcher())
+        .connect(replies::add)
+        .send(new WorkerRequest.Report(1, List.of(check)));
+    cluster.world.runFor(100);
+    leader.resume();
+    cluster.world.await("the check is answered", () -> !replies.isEmpty(), 10_000);
+
+    assertThat(((WorkerReply.Settled) replies.getFirst()).results())
+        .containsExactly(Outcome.Status.OK);
+    cluster.enqueue("second", "report", 1);
     assertThat(startWithin(10_000)).isEmpty();
   }
 
