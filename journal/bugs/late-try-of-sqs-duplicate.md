@@ -6,6 +6,6 @@
 
 **Fix.** A call that is a duplicate is recorded too.
 
-**Cost.** It is filed under the latest job's number. A replica that had that job, and then catches up by copying state, does not get it.
+**Cost.** It was at first filed under the latest job's number, which broke [catch-up](caught-up-node-forgets-sqs-duplicates.md) and [splits](split-after-sqs-duplicates-kills-node.md).
 
 **Test.** `SqsCallsTest.aLateTryOfACallThatWasADuplicateMakesNoJob`.

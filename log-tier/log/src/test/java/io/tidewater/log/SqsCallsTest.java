@@ -13,6 +13,7 @@ import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,6 +90,64 @@ class SqsCallsTest {
     sendAsCall(cluster, ShardUser.job("job0", "x", 0), 99);
 
     assertThat(cluster.lookUp("job0")).isEmpty();
+  }
+
+  @Test
+  void aSplitTakesMoreDuplicatesThanFitInAnEntry() {
+    LogCluster cluster = new LogCluster(1, 16_000_000);
+    NewJob message = message("q", "m", "an ID as long as those that SQS gives");
+    sendAsCall(cluster, message, 0);
+    for (int call = 1; call < 40_000; call += 500) {
+      send(cluster, call, Collections.nCopies(500, message));
+    }
+    cluster.complete("m");
+
+    cluster.startSplit();
+    cluster.world.runFor(10_000);
+
+    for (int call = 1; call < 40_000; call += 997) {
+      sendAsCall(cluster, message, call);
+    }
+    assertThat(cluster.lookUp("m")).isEmpty();
+  }
+
+  @Test
+  void aReplicaThatCatchesUpKnowsTheDuplicatesOfAJobThatItHad() {
+    LogCluster cluster = new LogCluster(1, 16_000_000);
+    send(cluster, 0);
+    cluster.world.runFor(5_000);
+    List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 3));
+    sendAsCall(cluster, ShardUser.job("job0", "x", 0), 1);
+    cluster.complete("job0");
+    sendAndPurge(cluster, 2, 70_000);
+    cluster.world.runFor(30_000);
+    cluster.world.network().heal();
+    cluster.lead(3);
+
+    sendAsCall(cluster, ShardUser.job("job0", "x", 0), 1);
+
+    assertThat(cluster.lookUp("job0")).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the first has finished: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRestartedLeaderGivesNoJobTheNumberOfADuplicate(boolean finished) {
+    LogCluster cluster = new LogCluster(1, 16_000_000);
+    for (int call = 0; call < 20_000; call += 500) {
+      send(cluster, call, Collections.nCopies(500, ShardUser.job("job0", "x", 0)));
+    }
+    if (finished) {
+      cluster.complete("job0");
+    }
+    cluster.world.runFor(60_000);
+    cluster.host(2).powerLoss();
+    cluster.host(2).start();
+    cluster.lead(2);
+
+    send(cluster, 20_000);
+    cluster.lead(3);
+
+    assertThat(cluster.lookUp("job20000")).hasSize(1);
   }
 
   @Test
@@ -222,20 +281,30 @@ class SqsCallsTest {
     return ((ShardReply.Enqueued) reply).results().getFirst();
   }
 
-  /** All go to the shard of the first. */
   private void send(LogCluster cluster, int firstCall, int count) {
+    send(
+        cluster,
+        firstCall,
+        IntStream.range(firstCall, firstCall + count)
+            .mapToObj(call -> ShardUser.job("job" + call, "x", 0))
+            .toList());
+  }
+
+  /** All go to the shard of the first. */
+  private void send(LogCluster cluster, int firstCall, List<NewJob> jobs) {
     long gateway = ++gateways;
-    List<Integer> calls = IntStream.range(firstCall, firstCall + count).boxed().toList();
     cluster.ask(
-        "job" + firstCall,
+        jobs.getFirst().id(),
         shard ->
             new ShardRequest.Enqueue(
                 1,
                 shard,
                 gateway,
                 1,
-                LongStream.rangeClosed(1, count).toArray(),
-                calls.stream().map(call -> ShardUser.job("job" + call, "x", 0)).toList(),
-                calls.stream().map(call -> Origin.ofCall(2L * call)).toList()));
+                LongStream.rangeClosed(1, jobs.size()).toArray(),
+                jobs,
+                IntStream.range(firstCall, firstCall + jobs.size())
+                    .mapToObj(call -> Origin.ofCall(2L * call))
+                    .toList()));
   }
 }

@@ -5,8 +5,10 @@ import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -14,6 +16,8 @@ import java.util.List;
  * job stays with its status and its SQS send, since a later leader goes on from any part.
  */
 final class PageInParts {
+  private static final Codec<Note> NOTE = Codec.of(Note.class);
+
   record Part(List<byte[]> records, Changes changes) {}
 
   private final int partBytes;
@@ -34,12 +38,22 @@ final class PageInParts {
 
   private List<Part> divide(List<byte[]> allRecords, Changes whole) {
     var statusesLeft = new ArrayDeque<>(whole.statuses());
-    var notesLeft = new ArrayDeque<>(whole.notesOrNone());
+    var sendsLeft =
+        new ArrayDeque<>(
+            whole.notesOrNone().stream()
+                .filter(Note.SqsSend.class::isInstance)
+                .map(Note.SqsSend.class::cast)
+                .sorted(Comparator.comparingLong(Note.SqsSend::sequence))
+                .toList());
     for (byte[] record : allRecords) {
       long sequence = JobRecords.sequenceAt(record, 0);
       while (!statusesLeft.isEmpty() && statusesLeft.element().sequence() < sequence) {
         endPartIfFull();
         add(statusesLeft.remove());
+      }
+      while (!sendsLeft.isEmpty() && sendsLeft.element().sequence() < sequence) {
+        endPartIfFull();
+        add(sendsLeft.remove());
       }
       endPartIfFull();
       records.add(record);
@@ -47,19 +61,23 @@ final class PageInParts {
       if (!statusesLeft.isEmpty() && statusesLeft.element().sequence() == sequence) {
         add(statusesLeft.remove());
       }
-      while (notesLeft.peek() instanceof Note.SqsSend send && send.sequence() <= sequence) {
-        notes.add(notesLeft.remove());
+      while (!sendsLeft.isEmpty() && sendsLeft.element().sequence() == sequence) {
+        add(sendsLeft.remove());
       }
     }
     for (JobRef job : statusesLeft) {
       endPartIfFull();
       add(job);
     }
+    for (Note.SqsSend send : sendsLeft) {
+      endPartIfFull();
+      add(send);
+    }
     List<Note> last = new ArrayList<>();
-    for (Note note : notesLeft) {
+    for (Note note : whole.notesOrNone()) {
       if (note instanceof Note.Ended ended) {
         add(ended);
-      } else {
+      } else if (!(note instanceof Note.SqsSend)) {
         last.add(note);
       }
     }
@@ -85,6 +103,11 @@ final class PageInParts {
   private void add(JobRef job) {
     statuses.add(job);
     bytes += job.encodedBytes();
+  }
+
+  private void add(Note.SqsSend send) {
+    notes.add(send);
+    bytes += NOTE.encode(send).length;
   }
 
   private void add(Note.Ended ended) {

@@ -89,7 +89,9 @@ public final class Proposals {
   }
 
   private static final class Proposal {
-    final List<Job> jobs = new ArrayList<>();
+    /** One for each number from {@code firstSequence}: null if it was skipped. */
+    final List<@Nullable Job> jobs = new ArrayList<>();
+
     final List<Added> added = new ArrayList<>();
     final List<JobRef> statuses = new ArrayList<>();
     final LongArrayList finished = new LongArrayList();
@@ -102,6 +104,7 @@ public final class Proposals {
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
     long firstSequence;
+    long skippedBelow;
     boolean metBeat;
     long proposedAtNanos;
     int statusBytes;
@@ -267,6 +270,14 @@ public final class Proposals {
     } else {
       builder.add(nextSequence, seal, job);
     }
+    return nextSequence++;
+  }
+
+  /** Uses up a number that no job will have. It commits with the change before it. */
+  long skipSequence() {
+    Proposal proposal = open();
+    proposal.jobs.add(null);
+    proposal.skippedBelow = nextSequence + 1;
     return nextSequence++;
   }
 
@@ -711,7 +722,7 @@ public final class Proposals {
                       open.marks,
                       open.holders,
                       open.range,
-                      0)
+                      open.skippedBelow)
                   .withNotes(open.notes)
                   .with(open.outcomes)
                   .withFences(open.fences));

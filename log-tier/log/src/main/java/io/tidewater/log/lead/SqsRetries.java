@@ -76,17 +76,25 @@ final class SqsRetries {
     } else if (job.sqs() != null && job.headers().containsKey(SqsMessage.ID_HEADER)) {
       name = Name.AS_SENT;
     }
-    answered(request, i, name);
+    if (request.originOf(i).isOfCall()) {
+      file(proposals.nextSequence() - 1, callOf(request, i).written(), name);
+    }
   }
 
-  /** A duplicate counts as saved too. */
+  /**
+   * A duplicate counts as saved too. It takes a number of its own, as pages go by numbers both to
+   * bound their calls and to tell which a peer lacks.
+   */
   void answered(Enqueue request, int i, @Nullable Name name) {
     if (request.originOf(i).isOfCall()) {
-      long call = callOf(request, i).written();
-      var send = new Note.SqsSend(proposals.nextSequence() - 1, call, name);
-      proposals.note(send);
-      unapplied.put(call, send);
-      proposals.afterCommit(() -> unapplied.remove(call));
+      file(proposals.skipSequence(), callOf(request, i).written(), name);
     }
+  }
+
+  private void file(long sequence, long call, @Nullable Name name) {
+    var send = new Note.SqsSend(sequence, call, name);
+    proposals.note(send);
+    unapplied.put(call, send);
+    proposals.afterCommit(() -> unapplied.remove(call));
   }
 }

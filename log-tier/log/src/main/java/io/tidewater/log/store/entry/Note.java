@@ -84,7 +84,8 @@ public sealed interface Note
   record CancelsDropped(long belowRound) implements Note {}
 
   /**
-   * The SQS call with this random number saved the job with this sequence number.
+   * The SQS call with this random number saved the job with this sequence number. A duplicate has a
+   * number that no job has.
    *
    * @param answer for a message with a deduplication ID. From cluster format 6
    */
