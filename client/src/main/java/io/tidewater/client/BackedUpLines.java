@@ -34,7 +34,7 @@ final class BackedUpLines implements Closeable {
     List<JobView> readAgain(List<JobKey> keys);
 
     /** Traces what carries on for jobs that have gone, and returns those whose copies must stay. */
-    List<JobView> trace(List<JobView> gone);
+    List<JobView> trace(List<JobView> gone) throws IOException;
   }
 
   private final Path folder;
@@ -67,7 +67,7 @@ final class BackedUpLines implements Closeable {
   }
 
   /** A job stays only if it is seen after each one behind it that has gone was seen to be gone. */
-  private static List<JobView> withoutHoles(List<JobView> page, Source source) {
+  private static List<JobView> withoutHoles(List<JobView> page, Source source) throws IOException {
     Map<JobKey, JobView> kept = new LinkedHashMap<>();
     page.forEach(view -> kept.put(view.key(), view));
     Map<JobKey, JobView> inLine = new LinkedHashMap<>(kept);

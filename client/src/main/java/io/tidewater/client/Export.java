@@ -7,6 +7,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Selection;
@@ -16,13 +17,13 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
 /** Reads a cluster's jobs into one backup. Blocking. */
@@ -39,9 +40,12 @@ final class Export implements BackedUpLines.Source, Closeable {
   /** The keys of the ordered jobs that have been read. */
   private final FiledSet copied;
 
+  /** The ordered jobs that were read, and have since left their places. */
+  private final FiledSet departed;
+
   private final MoveTargets targets = new MoveTargets();
   private final Set<String> queuesLeft = new HashSet<>();
-  private final List<Found> successors = new ArrayList<>();
+  private final Set<String> loopsLeft = new HashSet<>();
   private long written;
   private long damaged;
 
@@ -58,6 +62,7 @@ final class Export implements BackedUpLines.Source, Closeable {
         });
     lines = new BackedUpLines(folder);
     copied = new FiledSet(folder);
+    departed = new FiledSet(folder);
   }
 
   Backups.Summary run(ClusterMap map) throws IOException {
@@ -95,18 +100,40 @@ final class Export implements BackedUpLines.Source, Closeable {
     return FiledSet.hashOf(key.hash(), key.sequence());
   }
 
+  /** The same through redrives and salvages, but not for a later job with its ID. */
+  private static long hashOf(Job job) {
+    return FiledSet.hashOf(
+        JobKey.hashOf("/" + job.queue() + "/" + job.id()), Lineage.of(job).first());
+  }
+
   /** What carries on for an ordered job stands at the end of a line. */
   private void copySuccessors() throws IOException {
-    successors.sort(Comparator.comparingLong(job -> job.key().sequence()));
-    copy(successors);
-    for (String queue : targets.inOrderFrom(queuesLeft)) {
+    List<String> onward = targets.inOrderFrom(queuesLeft);
+    Set<String> sources = new TreeSet<>(queuesLeft);
+    sources.addAll(loopsLeft);
+    onward.forEach(sources::remove);
+    for (String queue : sources) {
       forEachPage(
-          Operation.EXPORT,
-          Selections.queue(queue),
-          page ->
-              writeUncopied(
-                  page.stream().filter(view -> OrderedId.isOne(view.job().id())).toList()));
+          Operation.EXPORT, Selections.queue(queue), page -> writeUncopied(departedAmong(page)));
     }
+    for (String queue : onward) {
+      forEachPage(
+          Operation.EXPORT, Selections.queue(queue), page -> writeUncopied(orderedAmong(page)));
+    }
+  }
+
+  private List<JobView> departedAmong(List<JobView> page) throws IOException {
+    List<JobView> found = new ArrayList<>();
+    for (JobView view : orderedAmong(page)) {
+      if (departed.contains(hashOf(view.job()))) {
+        found.add(view);
+      }
+    }
+    return found;
+  }
+
+  private static List<JobView> orderedAmong(List<JobView> page) {
+    return page.stream().filter(view -> OrderedId.isOne(view.job().id())).toList();
   }
 
   private void copyTicks(List<Job> made, List<Job> owed) throws IOException {
@@ -183,9 +210,11 @@ final class Export implements BackedUpLines.Source, Closeable {
     return jobs;
   }
 
-  /** A redriven or salvaged job is found by its ID. A message that SQS has moved has another. */
+  /**
+   * A salvaged job has its old ID and time, and keeps its place. The rest are sought at the end.
+   */
   @Override
-  public List<JobView> trace(List<JobView> gone) {
+  public List<JobView> trace(List<JobView> gone) throws IOException {
     if (gone.isEmpty()) {
       return List.of();
     }
@@ -195,25 +224,30 @@ final class Export implements BackedUpLines.Source, Closeable {
     for (Found job : finder.find(List.copyOf(times.keySet()))) {
       if (Objects.equals(times.get(job.name()), job.enqueuedAtMillis())) {
         inPlace.add(job.name());
-      } else {
-        successors.add(job);
       }
     }
     targets.note(admin.policies());
-    Set<String> looping = new HashSet<>();
     gone.stream()
         .map(view -> view.job().queue())
         .distinct()
-        .forEach(queue -> (targets.leadsIntoLoop(queue) ? looping : queuesLeft).add(queue));
-    return gone.stream()
-        .filter(view ->
-            inPlace.contains(JobName.of(view.job())) || looping.contains(view.job().queue()))
-        .toList();
+        .forEach(queue -> (targets.leadsIntoLoop(queue) ? loopsLeft : queuesLeft).add(queue));
+    List<JobView> staying = new ArrayList<>();
+    for (JobView view : gone) {
+      boolean isInPlace = inPlace.contains(JobName.of(view.job()));
+      if (!isInPlace) {
+        departed.add(hashOf(view.job()));
+      }
+      if (isInPlace || loopsLeft.contains(view.job().queue())) {
+        staying.add(view);
+      }
+    }
+    return staying;
   }
 
   @Override
   public void close() throws IOException {
-    try (lines) {
+    try (lines;
+        departed) {
       copied.close();
     }
   }
