@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.lead.Reporter;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -37,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Three simulated log nodes, and a client that retries until it has an answer. */
 final class LogCluster {
@@ -51,6 +53,7 @@ final class LogCluster {
   private Map<TypeName, Policy> policies = Map.of();
   private List<ClusterMap.Member> members = List.of();
   private int preferredLeader = 1;
+  private @Nullable Definitions definitions;
   private long clusterId = 1;
   private int format = ClusterMap.FORMAT_MAX;
   private long serials;
@@ -100,23 +103,29 @@ final class LogCluster {
     topology =
         new Topology(
             new ClusterMap(
-                clusterId,
-                topology.map().version() + 1,
-                format,
-                nodes.size(),
-                members,
-                nodes,
-                shards,
-                policies,
-                Map.of(),
-                forming,
-                splits,
-                List.of(),
-                0,
-                List.of(),
-                null,
-                null));
+                    clusterId,
+                    topology.map().version() + 1,
+                    format,
+                    nodes.size(),
+                    members,
+                    nodes,
+                    shards,
+                    policies,
+                    Map.of(),
+                    forming,
+                    splits,
+                    List.of(),
+                    0,
+                    List.of(),
+                    null,
+                    null)
+                .with(definitions));
     onEach(node -> node.log.topologyChanged(topology));
+  }
+
+  void define(Definitions all) {
+    definitions = all;
+    publish(topology.map().shards(), List.of());
   }
 
   void rememberRareIdsFor(long millis) {

@@ -4,6 +4,7 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
@@ -13,6 +14,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
@@ -606,6 +608,116 @@ class MergeTest {
 
     assertThat(source.contents()).containsExactly("waits DEAD");
     assertThat(target.contents()).containsExactly("waits WAITING");
+  }
+
+  @ParameterizedTest(name = "edited, and not redriven: {0}")
+  @ValueSource(booleans = {false, true})
+  void norIfItHadChangedThere(boolean edited) {
+    source.cluster.setRarePolicy(Policy.EMPTY.withExpiry(5_000L));
+    source.enqueue("doc", "first");
+    target.restore(allOf(source));
+    if (edited) {
+      source.edit("doc", "second", 0);
+    } else {
+      killAndRedrive(source);
+    }
+    List.of(source, target).forEach(user -> user.cluster.world.runFor(10_000));
+
+    target.restore(allOf(source));
+    target.restore(allOf(source));
+
+    String payload = edited ? "second" : "first";
+    assertThat(source.contents()).containsExactly(payload + " DEAD");
+    assertThat(target.contents()).containsExactly(payload + " WAITING");
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-expires-edited-jobs", withExceptions = AssertionError.class)
+  void norIfItHasAnOrderKey() {
+    source.cluster.setRarePolicy(Policy.EMPTY.withExpiry(5_000L));
+    source.enqueue(edit(1), "1");
+    source.enqueue(edit(2), "2");
+    target.restore(allOf(source));
+    source.edit(edit(1), "edited", 0);
+    List.of(source, target).forEach(user -> user.cluster.world.runFor(10_000));
+
+    target.restore(allOf(source));
+    waitASecond(target);
+
+    assertThat(target.contents()).containsExactlyInAnyOrder("edited WAITING", "2 WAITING");
+    assertThat(target.show(edit(1)).behind()).isNull();
+  }
+
+  /** Both clusters make the tick whose ID this gives. */
+  private String makeTick() {
+    source.enqueue("clock", "");
+    long now = source.show("clock").job().enqueuedAtMillis();
+    source.run("clock", Action.COMPLETE);
+    var schedule = new Schedule("", "UTC", 60_000, ShardUser.job("", "sales", 0));
+    var all = new Definitions(Map.of(), Map.of("report", new Definitions.Scheduled(schedule, now)));
+    for (ShardUser user : List.of(source, target)) {
+      user.cluster.world.runFor(user.equals(source) ? 61_000 : 63_000);
+      user.cluster.define(all);
+      waitASecond(user);
+      assertThat(user.contents()).containsExactly("sales WAITING");
+    }
+    return backUp()[0].job().id();
+  }
+
+  @ParameterizedTest(name = "by a record: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTickThatCompletedElsewhereDoesNotRun(boolean byRecord) {
+    String id = makeTick();
+    keepEnds(byRecord);
+    source.run(id, Action.COMPLETE);
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  private void repeatTick(boolean byRecord, String payload, boolean isHere) {
+    String id = makeTick();
+    keepEnds(byRecord);
+    source.run(id, Action.COMPLETE);
+    target.run(id, Action.COMPLETE);
+    List.of(source, target).forEach(user -> user.cluster.world.runFor(5_000));
+    (isHere ? target : source).edit(id, payload, 0);
+
+    target.restore(allOf(source));
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).containsExactly(payload + " WAITING");
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, with {1}, here: {2}")
+  @CsvSource({
+    "true, sales, true",
+    "false, sales, true",
+    "false, corrected, true",
+    "false, corrected, false"
+  })
+  void aJobWithTheIdOfACompletedTickIsKept(boolean byRecord, String payload, boolean isHere) {
+    repeatTick(byRecord, payload, isHere);
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-drops-repeated-tick", withExceptions = AssertionError.class)
+  void alsoIfItIsInTheBackupWithTheSchedulesPayload() {
+    repeatTick(true, "sales", false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-drops-repeated-tick", withExceptions = AssertionError.class)
+  void aTickThatFailedHereAndCompletedElsewhereDoesNotRun() {
+    String id = makeTick();
+    keepEnds(true);
+    source.run(id, Action.COMPLETE);
+    target.run(id, Action.FAIL);
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).isEmpty();
   }
 
   private void finishMergeOfTwoEdits(boolean firstRunsMeanwhile) {

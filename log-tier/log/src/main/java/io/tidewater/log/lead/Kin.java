@@ -1,8 +1,10 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Remembered.After;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Job;
@@ -141,8 +143,9 @@ final class Kin {
   boolean isCompletedBy(CurrentJob here, JobView arrived) {
     Known newest = known(here.newest());
     Lineage present = lineageOf(here);
+    boolean isTick = waitsAsTick(here.job().state(), arrived.job());
     if (arrived.end() != null) {
-      var job = new Known(present, newest.redriven, newest.isAsScheduled);
+      var job = new Known(present, newest.redriven, isTick && newest.isAsScheduled);
       return here.newest() != null
           && completes(arrived, job, here.job().name().type(), here.enqueuedAtMillis());
     }
@@ -151,8 +154,27 @@ final class Kin {
     return done != null
         && !done.equals(StandIns.OF_REMOVAL)
         && (newest.hasPayloadOf(done)
-            || (here.job().version() == null && isSameTick(here, arrived.job()))
+            || (isTick && here.job().version() == null && isSameTick(here, arrived.job()))
             || (present != null && done.replaces(present)));
+  }
+
+  /**
+   * A producer may use a tick's ID again, but only a schedule has a job fall due in the past. That
+   * shows until the job begins.
+   */
+  private boolean waitsAsTick(JobState state, Job withId) {
+    Schedule schedule = scheduleOf(withId);
+    Schedule.Tick tick = Schedule.tickOf(withId.id());
+    JobState.Waiting waiting = state.asWaiting();
+    return schedule != null
+        && tick != null
+        && waiting != null
+        && waiting.fellDueAtMillis() == tick.atMillis() + schedule.job().delayMillis();
+  }
+
+  private boolean seemsScheduled(JobView arrived) {
+    return knownOf(arrived.job()).isAsScheduled
+        || waitsAsTick(JobViews.imported(arrived, arrived.atMillis()), arrived.job());
   }
 
   /** Two clusters with one schedule each make a tick's job, at times of their own. */
@@ -196,6 +218,7 @@ final class Kin {
     }
     if (!own.hasPayloadOf(lineage)
         && isSameTick(here, job)
+        && seemsScheduled(arrived)
         && !isRemoval(here.job())
         && !here.job().isDead()) {
       return Relation.SAME_OR_LATER_STAGE;

@@ -17,6 +17,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.OrderedId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -86,9 +87,23 @@ final class Merger {
       }
     }
 
-    fitIn(view, others);
+    boolean livesHere = !salvaged && earlierStages.stream().anyMatch(JobRef::isUnfinished);
+    fitIn(livesHere ? unexpired(view) : view, others);
     earlierStages.forEach(this::supersede);
     idHolders.forgetStandIns(completions);
+  }
+
+  /**
+   * An expiry goes by this cluster's policy alone. A payload that was replaced stays dead, and so
+   * does an ordered job, which would come back out of turn.
+   */
+  private static JobView unexpired(JobView view) {
+    Job job = view.job();
+    return view.cause() == Cause.EXPIRED
+            && view.sequel() != Sequel.REPLACEMENT
+            && !OrderedId.isOne(job.id())
+        ? new JobView(view.key(), job, JobView.State.WAITING, 0, job.dueAtMillis(), "")
+        : view;
   }
 
   /** Gives the job here whatever else its copy knows. */
