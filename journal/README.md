@@ -206,3 +206,4 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 ## Bugs
 
 [bugs/](bugs/README.md) has an entry for each. [One table](known-bugs-account.md) accounts for every bug and weak promise that was known of 5226a23d.
+[Another](fates.md) gives the fate of each that was known of e3d323c4, or found since. See also [the review of loosened checks](checks-reviewed.md), and [what each operation does with each kind of state](kinds-of-state.md).

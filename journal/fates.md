@@ -19,6 +19,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `cut-off-node-gives-stale-policy` | Fixed | [A node that had just been cut off gave a stale policy](bugs/cut-off-node-gives-stale-policy.md) |
 | `damaged-job-holds-its-key` | Fixed | [A damaged job stopped its order key](bugs/damaged-job-holds-its-key.md) |
 | `damaged-results-stop-cluster` | Fixed | [Damaged results stopped the whole cluster](bugs/damaged-results-stop-cluster.md) |
+| `delayed-fifo-messages-count-as-visible` | Fixed | [A FIFO queue's delay was miscounted, and outlasted its change](bugs/lowered-fifo-delay-holds-group.md) |
 | `dry-restore-passes-then-fails` | Fixed | [A restore passed its check, and was then refused halfway](bugs/dry-restore-passes-then-fails.md) |
 | `empty-voter-says-ready` | Fixed | [An empty node said that it was ready while its replicas were being repaired](bugs/empty-voter-says-ready.md) |
 | `expiring-authority-goes-unreported` | Fixed | [The expiry metric went by the wrong authority](bugs/expiring-authority-goes-unreported.md) |
@@ -30,6 +31,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
 | `leader-that-cannot-commit-keeps-leading` | Fixed | [A leader whose entries reached nobody kept its shard](bugs/leader-that-cannot-commit-keeps-leading.md) |
 | `long-tracestate-stops-every-worker` | Fixed | [One job with a long `tracestate` ended every `work` that got it](bugs/long-tracestate-stops-every-worker.md) |
+| `look-up-gives-earlier-jobs-result` | Fixed | [A look-up gave an older job's end](bugs/look-up-gives-older-jobs-end.md) |
 | `look-up-gives-older-jobs-end` | Fixed | [A look-up gave an older job's end](bugs/look-up-gives-older-jobs-end.md) |
 | `lost-index-reruns-remembered-jobs` | Fixed | [A lost index ran completed, remembered jobs again](bugs/lost-index-reruns-remembered-jobs.md) |
 | `lowered-fifo-delay-holds-group` | Fixed | [A FIFO queue's delay was miscounted, and outlasted its change](bugs/lowered-fifo-delay-holds-group.md) |
@@ -52,6 +54,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `paused-machine-runs-jobs-early` | Fixed in part | [A paused machine made delayed jobs run early](bugs/paused-machine-runs-jobs-early.md) |
 | `pipelined-enqueues-change-order` | Fixed | [Pipelined enqueues changed order](bugs/pipelined-enqueues-change-order.md) |
 | `purged-fifo-group-stays-blocked` | Fixed | [A purged FIFO message still blocked its group](bugs/purged-fifo-group-stays-blocked.md) |
+| `python-native-call-loses-lease` | Open | [Open in Python: handlers that keep the interpreter busy lose their leases](bugs/busy-interpreter-loses-leases.md) |
 | `python-stalls-after-a-restart` | Fixed | [After a rolling restart, a Python enqueue took most of a minute](bugs/python-stalls-after-a-restart.md) |
 | `python-worker-stops-renewing` | Fixed | [A Python worker stopped renewing leases for good](bugs/python-worker-stops-renewing.md) |
 | `recreated-fifo-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
@@ -67,7 +70,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `shared-limit-doubles-across-queues` | Fixed | [A shared limit was multiplied by the queues that named it](bugs/shared-limit-doubles-across-queues.md) |
 | `slow-clock-at-restart-runs-jobs-early` | Fixed | [One slow clock at a restart made jobs run and expire early](bugs/slow-clock-at-restart-runs-jobs-early.md) |
 | `split-after-many-batches-kills-nodes` | Fixed | [Adding a node killed the others, after many producers had sent large batches](bugs/split-after-many-batches-kills-nodes.md) |
-| `sqs-differs-in-unlisted-ways` | Fixed | [Five differences from SQS were not listed](bugs/sqs-differs-in-unlisted-ways.md) |
+| `sqs-differs-in-unlisted-ways` | Fixed, but for one listed difference | [Five differences from SQS were not listed](bugs/sqs-differs-in-unlisted-ways.md) |
 | `sqs-url-behind-proxy` | Fixed | [Behind a proxy that ends TLS, a queue's URL started with http](bugs/sqs-url-behind-proxy.md) |
 | `survivors-edited-jobs-never-run` | Fixed | [After `accept-risk`, a survivor's edited jobs never ran](bugs/survivors-edited-jobs-never-run.md) |
 | `thin-link-catch-up-resends-pages` | Fixed | [A catch-up over a thin link sent everything five times](bugs/thin-link-catch-up-resends-pages.md) |
@@ -76,11 +79,13 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `backup-drops-owed-ticks` | Fixed in part | [A backup of a cluster at its quota dropped the ticks that it owed](bugs/backup-drops-owed-ticks.md) |
 | `backup-drops-salvaged-ordered-jobs` | Fixed | [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](bugs/backup-drops-salvaged-ordered-jobs.md) |
 | `backup-fails-when-ordered-jobs-finish` | Fixed | [A backup could time out if thousands of ordered jobs completed meanwhile](bugs/backup-fails-when-ordered-jobs-finish.md) |
+| `backup-follows-reused-id` | Fixed | [A backup took a later job with the same ID for an ordered job's successor](bugs/backup-follows-reused-id.md) |
 | `backup-with-results-cannot-be-restored` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
 | `bullmq-export-merges-queues-ids` | Fixed | [The BullMQ export dropped jobs when two queues became one](bugs/bullmq-export-merges-queues-ids.md) |
 | `burst-stalls-client-behind-nginx` | Fixed | [Behind nginx, a burst of small jobs stalled the client for a minute](bugs/burst-stalls-client-behind-nginx.md) |
 | `busy-deleted-queue-still-holds-ids` | Fixed | [A FIFO queue that is deleted while in use still holds IDs](bugs/busy-deleted-queue-still-holds-ids.md) |
 | `cancel-behind-nginx-denies-its-removal` | Fixed | [Behind nginx, `cancel` denied a removal that it had made](bugs/cancel-behind-nginx-denies-its-removal.md) |
+| `caught-up-node-forgets-sqs-duplicates` | Fixed | [A node that caught up by pages lacked the calls of SQS duplicates](bugs/caught-up-node-forgets-sqs-duplicates.md) |
 | `delete-confirmed-but-message-stays` | Fixed | [SQS confirmed a deletion that had been refused](bugs/delete-confirmed-but-message-stays.md) |
 | `deleted-letters-cannot-be-brought-back` | Fixed | [The manual's way to undo a purge ran snoozed jobs early](bugs/undone-purge-runs-snoozed-jobs-early.md) |
 | `deleted-queue-comes-back-and-drops-messages` | Fixed | [A FIFO queue that was deleted while producers sent came back](bugs/deleted-queue-comes-back-and-drops-messages.md) |
@@ -88,26 +93,34 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `emptied-node-takes-itself-for-replaced` | Fixed | [A node on an empty disk stopped as "replaced" by its own dead run](bugs/emptied-node-takes-itself-for-replaced.md) |
 | `finished-restore-drops-type-policies` | Fixed | [Finishing an interrupted restore dropped the types' own policies](bugs/finished-restore-drops-type-policies.md) |
 | `hook-order-key-merges-different-ids` | Fixed | [An order key that a hook set still merged different IDs](bugs/hook-order-key-merges-different-ids.md) |
+| `http-backup-with-results-exhausts-node` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
 | `late-delete-queue-deletes-new-queue` | Fixed | [A late copy of DeleteQueue deleted the queue that was created since](bugs/late-delete-queue-deletes-new-queue.md) |
 | `lone-process-stops-as-replaced` | Fixed | [With one copy, a node stopped as "replaced" long after it got a new disk](bugs/lone-process-stops-as-replaced.md) |
 | `look-up-falls-back-to-other-types-letter` | Fixed | [A completed ID can read `dead` again](bugs/look-up-falls-back-to-other-types-letter.md) |
 | `mend-of-results-drops-intact-ones` | Fixed | [Mending one sector dropped most of a table's results](bugs/mend-of-results-drops-intact-ones.md) |
 | `merge-by-the-manual-deletes-letters` | Fixed | [Following a refused merge's advice deleted the backup's dead letters](bugs/merge-by-the-manual-deletes-letters.md) |
+| `merge-drops-repeated-tick` | Fixed in part | [A merge deleted a saved job that had the ID of a completed tick](bugs/merge-drops-repeated-tick.md) |
+| `merge-drops-sqs-attributes` | Fixed | [One SQS call before a merge cost the queue its attributes](bugs/merge-drops-sqs-attributes.md) |
+| `merge-expires-edited-jobs` | Fixed in part | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
 | `merge-expires-live-jobs` | Fixed | [A merge expired the cluster's jobs by the backup's policy](bugs/merge-expires-live-jobs.md) |
 | `merge-forgets-replaced-letter` | Fixed | [A merge dropped the mark of a replaced dead letter](bugs/merge-forgets-replaced-letter.md) |
 | `merge-leaves-gap-in-order-key` | Fixed in part | [A merge ran a key's older job again, and left out the newer](bugs/merge-leaves-gap-in-order-key.md) |
 | `merge-lifts-backups-pause` | Fixed | [A merge into a paused queue dropped the backup's paused types](bugs/merge-lifts-backups-pause.md) |
 | `merge-reruns-recorded-ticks` | Fixed | [A merge ran jobs twice where only a record showed their completion](bugs/merge-reruns-recorded-ticks.md) |
 | `merge-reruns-remembered-ticks` | Fixed | [A merge ran a schedule's ticks a second time](bugs/merge-reruns-remembered-ticks.md) |
+| `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
 | `node-worker-outruns-its-results` | Fixed | [A Node.js worker took jobs faster than it reported their results](bugs/node-worker-outruns-its-results.md) |
 | `paused-node-sends-by-old-settings` | Fixed in part | [A node that had been paused sent SQS messages by old settings](bugs/paused-node-sends-by-old-settings.md) |
 | `pipelined-fifo-sends-change-order` | Fixed | [Pipelined sends to a new FIFO queue changed order](bugs/pipelined-fifo-sends-change-order.md) |
 | `purged-record-has-first-payloads-times` | Fixed | [A purged job's record had the times of its first payload](bugs/purged-record-has-first-payloads-times.md) |
+| `recreated-standard-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `removal-ignores-damaged-record` | Fixed | [A removal did not wait for a damaged record](bugs/removal-ignores-damaged-record.md) |
 | `replaced-process-stops-its-successor` | Fixed | [A frozen node that woke stopped its successor, and then stopped too](bugs/replaced-process-stops-its-successor.md) |
 | `restore-breaks-held-format` | Fixed | [A restore stored a field of format 6 in a cluster held at 5](bugs/restore-breaks-held-format.md) |
+| `short-lease-passes-slow-rate` | Fixed | [A lease that ran out while it was being recorded passed a slow rate](bugs/short-lease-passes-slow-rate.md) |
 | `slewing-clock-drags-its-peer` | Fixed in part | [With a peer down, one slewing clock took the sound node along](bugs/slewing-clock-drags-its-peer.md) |
+| `split-after-sqs-duplicates-kills-node` | Fixed | [After many duplicate SQS sends, a split killed the new shard's leader](bugs/split-after-sqs-duplicates-kills-node.md) |
 | `split-kills-node-with-smaller-quota` | Fixed | [A split killed a node with a smaller quota than its peers](bugs/split-kills-node-with-smaller-quota.md) |
 | `sqs-retry-gets-another-messages-id` | Fixed | [An SDK's retry can get another message's `MessageId`](bugs/sqs-retry-gets-another-messages-id.md) |
 | `token-edit-locks-node-out` | Fixed | [An edit of the tokens locked the node out of their file](bugs/token-edit-locks-node-out.md) |

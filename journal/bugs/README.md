@@ -5,16 +5,20 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A purge that was hung up on ran later, and deleted newer jobs](abandoned-purge-deletes-later-jobs.md)
 - [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
 - [A request with a whole URL got 404](absolute-url-is-not-found.md)
+- [`accept-risk` said "no longer waits" of a shard that still did](accept-risk-claims-too-much.md)
 - [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
-- [A backup of a cluster at its quota drops the ticks that it owes](backup-drops-owed-ticks.md)
-- [A backup can time out if thousands of ordered jobs complete meanwhile](backup-fails-when-ordered-jobs-finish.md)
+- [A backup of a cluster at its quota dropped the ticks that it owed](backup-drops-owed-ticks.md)
+- [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](backup-drops-salvaged-ordered-jobs.md)
+- [A backup could time out if thousands of ordered jobs completed meanwhile](backup-fails-when-ordered-jobs-finish.md)
+- [A backup took a later job with the same ID for an ordered job's successor](backup-follows-reused-id.md)
 - [A backup forgot the ID of a dead letter that was deleted meanwhile](backup-forgets-deleted-letters-id.md)
 - [A backup under load left a hole in an order key's line](backup-leaves-gap-in-order-key.md)
 - [A backup missed messages that moved to their dead-letter queue](backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](backup-of-replaced-payloads.md)
 - [A backup took its policies from a cut-off node](backup-takes-stale-policies.md)
 - [A backup with large results could not be restored, or killed its node](backup-with-results-cannot-be-restored.md)
+- [A block that could be read again still cost its jobs (K113)](bad-block-is-never-read-again.md)
 - [An unreadable sector in a control file kept a node down](bad-control-sector-keeps-node-down.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bad-settings-restart-for-ever.md)
 - [The ballast grew into the room of an oversized log](ballast-beside-oversized-log.md)
@@ -25,9 +29,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A broken worker's failures pass for an overload](broken-worker-passes-for-overload.md)
 - [The BullMQ export dropped a past tick that awaited its retry](bullmq-export-drops-jobs.md)
 - [The BullMQ export dropped jobs when two queues became one](bullmq-export-merges-queues-ids.md)
+- [Behind nginx, a burst of small jobs stalled the client for a minute](burst-stalls-client-behind-nginx.md)
 - [A FIFO queue that is deleted while in use still holds IDs](busy-deleted-queue-still-holds-ids.md)
-- [Open: handlers that keep the interpreter busy lose their leases](busy-interpreter-loses-leases.md)
+- [Open in Python: handlers that keep the interpreter busy lose their leases](busy-interpreter-loses-leases.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
+- [Behind nginx, `cancel` denied a removal that it had made](cancel-behind-nginx-denies-its-removal.md)
 - [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)
 - [A right to inspect one queue broke cancels in another](cancel-searches-inspected-queues.md)
 - [A good job was charged for a crash that a cancelled job caused](cancelled-culprit-kills-good-job.md)
@@ -39,6 +45,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A replica that was catching up as a loss was accepted lacked later jobs](catch-up-misses-jobs-after-loss.md)
 - [A returning node ran out of heap as it caught up](catch-up-out-of-memory.md)
 - [A returning node fetched every status when a few had changed](catch-up-with-retries.md)
+- [A node that caught up by pages lacked the calls of SQS duplicates](caught-up-node-forgets-sqs-duplicates.md)
 - [`certs` used only the first authority in `ca.pem`](certs-drops-second-authority.md)
 - [`chaos` did not know that another queue's lease can spare a job](chaos-counts-company-by-queue.md)
 - [`chaos` expected a long lease to spare a job again and again](chaos-expects-every-loss-spared.md)
@@ -47,6 +54,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a failed sync and a power cut, a whole log passed for damaged](cleared-segment-returns.md)
 - [A thread of a worker could die and leave the rest running](client-thread-dies-alone.md)
 - [The Node.js and Python clients hid why an enqueue timed out](client-timeout-hides-cause.md)
+- [The HTTP clients dropped the path of an address](clients-drop-path-prefix.md)
 - [A Java bulk operation with a rate never ended if its client was closed](closed-client-hangs-bulk-operation.md)
 - [A closed Python client ran jobs and dropped their outcomes](closed-python-client-runs-jobs.md)
 - [Two collapsing downstreams share one limit](collapses-share-a-limit.md)
@@ -56,19 +64,21 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Concurrent listings ran the node out of heap](concurrent-listings.md)
 - [Hundreds of different writes of one policy at once timed out](contended-policy-writes-time-out.md)
 - [A copy of a data directory could take its node's place](copy-takes-its-nodes-place.md)
+- [A queue with 25,000 types gave no counts on a starved node](counts-of-many-types-time-out.md)
 - [Counts by type could be just over a second old](counts-over-a-second-old.md)
 - [A job was charged, and died, for another job's crash](crash-kills-innocent-job.md)
 - [A step beside a weekday ticks on days that Vixie cron would not](cron-unlike-unix.md)
 - [A range of days could not start with `SUN`](cron-week-from-sunday.md)
 - [After a crowd of new clients, an older payload overwrote a newer one](crowd-reorders-one-id.md)
 - [A crowd at the HTTP port used up the descriptors, and the node exited](crowd-uses-up-descriptors.md)
+- [A crowded dispatcher left a worker idle beside a due job](crowded-dispatcher-leaves-worker-idle.md)
 - [Ctrl-C gave the commands of `work` no grace, and completed jobs half done](ctrl-c-cuts-running-commands-short.md)
 - [Over HTTP/1.0, a backup that was cut short looked whole](cut-backup-looks-whole.md)
 - [One cut link in a split's last pass stopped the child's range](cut-link-in-split-stops-range.md)
 - [One cut link left outcomes unanswered](cut-link-leaves-outcomes-unanswered.md)
 - [One cut link kept jobs from the pollers at both its ends](cut-link-starves-pollers.md)
 - [One cut link stopped limited jobs, and failed the statistics](cut-link-stops-limited-jobs.md)
-- [Open: a cut link uses up the start of a slow rate](cut-link-uses-up-slow-start.md)
+- [A cut link used up the start of a slow rate](cut-link-uses-up-slow-start.md)
 - [A cut-off dispatcher handed out cancelled jobs](cut-off-dispatcher-runs-finished-job.md)
 - [Renewals waited 15 s at a cut-off node](cut-off-node-ends-leases.md)
 - [A node that had just been cut off gave a stale policy](cut-off-node-gives-stale-policy.md)
@@ -89,6 +99,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Saving a rate in the dashboard undid another operator's concurrency](dashboard-limits-undo-other-change.md)
 - [The dashboard's forecasts were wrong, and parts of it could not be used](dashboard-misleads.md)
 - [After a restore, a move to a dead-letter queue dropped the message](dead-letter-move-drops-message.md)
+- [A shard whose every copy was down raised no critical alert](dead-only-copy-raises-no-alert.md)
 - [An HTTP request that is delayed on its way looks like a new one](delayed-http-copy-looks-new.md)
 - [Healthy delayed jobs waited seconds while a mass of others fell due](delayed-jobs-wait-among-pulls.md)
 - [SQS confirmed a deletion that had been refused](delete-confirmed-but-message-stays.md)
@@ -100,9 +111,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A clock that went wrong in small steps was followed for good](drifting-clock.md)
 - [A dry redrive counts an ID twice beside a deletion](dry-redrive-beside-deletion.md)
 - [A restore passed its check, and was then refused halfway](dry-restore-passes-then-fails.md)
+- [A node that started before its peers gave up on damaged results](early-start-gives-up-on-results.md)
 - [An old payload ran long after it was replaced](edit-between-rounds.md)
 - [A job that was edited often never started](edited-job-starves.md)
 - [An embedded node outlived `close()` on an interrupted thread](embedded-node-outlives-close.md)
+- [A node on an empty disk stopped as "replaced" by its own dead run](emptied-node-takes-itself-for-replaced.md)
 - [With `remember_ms`, an empty queue stayed at its quota](empty-queue-at-quota.md)
 - [An empty node said that it was ready while its replicas were being repaired](empty-voter-says-ready.md)
 - [`enqueue` of one job did not say that it might be saved, nor under which ID](enqueue-hides-unknown-id.md)
@@ -117,11 +130,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](fifo-message-id-repeats.md)
 - [Finishing an interrupted restore dropped the types' own policies](finished-restore-drops-type-policies.md)
 - [A quiet queue's dead letters raised no alert](first-dead-letters-raise-no-alert.md)
+- [An idle shard's first jobs waited for a second commit](first-job-waits-for-second-commit.md)
+- [A lower priority's first turn came after more higher jobs than promised](first-lower-priority-turn-is-late.md)
 - [Java's `flush()` returned before the last enqueue had its result](flush-returns-before-last-result.md)
 - [Requests that were answered 403 had taken effect](forbidden-yet-done.md)
 - [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
 - [A cluster at format 4 kept eight known faults](format-4-still-served.md)
 - [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)
+- [Four jobs ran under a concurrency of three](four-jobs-under-a-limit-of-three.md)
 - [A replica on a full disk applied its log without any bound on memory](full-disk-fills-memory.md)
 - [On a disk that another program had filled, jobs that failed again and again stopped all calls](full-index-keeps-old-rows.md)
 - [A shard waits when its majority needs a full replica that lacks jobs](full-majority-lacks-jobs.md)
@@ -153,16 +169,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Some order keys resumed 8 s after others](keys-resume-late.md)
 - [A killed node waits for a peer that is down](killed-node-waits-for-peer.md)
 - [A killed `work` left its command a cut payload that looked whole](killed-work-cuts-payload.md)
+- [A command under `timeout` outlived a killed `work`](killed-work-leaves-timeout-command.md)
 - [A standing lag held senders back where only some types are slow](lag-holds-slow-types-senders.md)
-- [The only survivor's jobs become dead letters if it led while its disk lagged](lagging-survivor-is-salvaged.md)
+- [The only survivor's jobs become dead letters if its disk lagged](lagging-survivor-is-salvaged.md)
 - [Open: large workers take every node's connections, and keep later ones out](large-workers-take-every-seat.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
+- [A new leader kept queues from a dispatcher that had only answered late](late-answer-moves-queues-twice.md)
 - [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)
 - [A concurrency that was set later counted running jobs twice](late-concurrency-counts-jobs-twice.md)
 - [A late copy of DeleteQueue deleted the queue that was created since](late-delete-queue-deletes-new-queue.md)
 - [An expiry that was set after an outage did not count from the missed ticks](late-expiry-spares-stale-ticks.md)
 - [Jobs that were only late drained one to a poll](late-jobs-drain-singly.md)
+- [On nodes that are short of CPU, some healthy jobs start 10 to 20 s late](late-jobs-on-starved-nodes.md)
 - [A concurrency that was set later missed running jobs](late-limit-misses-leases.md)
 - [A concurrency that was set after a purge missed a job that still ran](late-limit-misses-purged-job.md)
 - [A late edit undid a pause, and brought back a schedule](late-policy-undoes-newer.md)
@@ -173,14 +192,17 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The autoscaling query gave 0 for a queue with a backlog](later-queue-scales-to-zero.md)
 - [The launcher changed variables of the commands that `work` ran](launcher-changes-variables.md)
 - [A leader whose entries reached nobody kept its shard](leader-that-cannot-commit-keeps-leading.md)
+- [One shard with no leader stops every bulk change (K53, open)](leaderless-shard-stops-bulk-changes.md)
 - [A concurrency that is set while a shard is silent did not count that shard's leases](limit-set-while-a-shard-is-silent.md)
-- [Thousands of leases under a concurrency stop other queues](limited-leases-fill-dispatcher.md)
+- [Thousands of leases under a concurrency stopped other queues](limited-leases-fill-dispatcher.md)
 - [Limited jobs stop while half of the hashes have no majority](limits-need-most-shards.md)
 - [Past 50,000 types, a listed type could count too few jobs](listed-type-counts-too-few.md)
 - [Listings that ran at the same time ran the node out of heap](listings-kill-node.md)
 - [Listings each waited 15 s, one after another](listings-wait-in-turn.md)
 - [Damage in the only log undid every later completion](log-damage-undoes-completions.md)
 - [A graceful restart of a lone node started its running jobs again](lone-node-restart-reruns-jobs.md)
+- [The slot policy refused a job to an idle worker, on too little evidence](lone-poller-is-refused.md)
+- [With one copy, a node stopped as "replaced" long after it got a new disk](lone-process-stops-as-replaced.md)
 - [A long job was charged for the crashes of another dispatcher's job](long-job-beside-other-dispatchers-culprit.md)
 - [One shard's long lease made limited jobs wait for another shard](long-lease-holds-up-silent-shard.md)
 - [An open receive moved messages by a `RedrivePolicy` that had been removed](long-poll-keeps-old-redrive-policy.md)
@@ -199,26 +221,35 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Huge batches still ran the smallest node out of heap](many-large-batches-kill-node.md)
 - [Many jobs that expired together ran a small node out of heap](mass-expiry-fills-memory.md)
 - [A purge of 10,000 running limited jobs ran a node out of heap](mass-purge-of-limited-jobs.md)
+- [Mending one sector dropped most of a table's results](mend-of-results-drops-intact-ones.md)
+- [A merge beside workers left a hole in an order key's line](merge-beside-workers-leaves-gap.md)
 - [Following a refused merge's advice deleted the backup's dead letters](merge-by-the-manual-deletes-letters.md)
 - [A merge overwrote live policies, and so deleted dead letters](merge-deletes-dead-letters.md)
 - [A merge doubled finished records, and pushed out newer results](merge-doubles-finished-records.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](merge-drops-earlier-job.md)
-- [A merge drops the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
+- [A merge deleted a saved job that had the ID of a completed tick](merge-drops-repeated-tick.md)
+- [One SQS call before a merge cost the queue its attributes](merge-drops-sqs-attributes.md)
+- [A merge expired jobs by the backup's policy, if they were edited there](merge-expires-edited-jobs.md)
+- [A merge expired the cluster's jobs by the backup's policy](merge-expires-live-jobs.md)
+- [A merge dropped the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
 - [A merge kept a job's earlier stage](merge-keeps-earlier-stage.md)
-- [A merge can run a key's older job again, and leave out the newer](merge-leaves-gap-in-order-key.md)
+- [A merge ran a key's older job again, and left out the newer](merge-leaves-gap-in-order-key.md)
 - [A merge into a paused queue dropped the backup's paused types](merge-lifts-backups-pause.md)
 - [A merge lifted a queue's pause for one of its types](merge-lifts-queue-pause.md)
 - [A merge stopped halfway through its policies](merge-refused-halfway.md)
 - [A merge deleted a waiting job for a remembered ID](merge-remembered-id-drops-job.md)
+- [A merge ran a completed job again, once a later job with its ID had finished too](merge-reruns-earlier-job-of-id.md)
 - [Finishing a restore that was cut short ran finished jobs again](merge-reruns-finished-jobs.md)
-- [A merge runs ticks twice where only a record shows their completion](merge-reruns-recorded-ticks.md)
+- [A merge ran jobs twice where only a record showed their completion](merge-reruns-recorded-ticks.md)
 - [A merge ran a schedule's ticks a second time](merge-reruns-remembered-ticks.md)
 - [A merge ran a finished job again if its payload had been replaced](merge-reruns-replaced-job.md)
 - [A merge brings back a redriven job that has finished](merge-returns-redriven-job.md)
 - [A merge skipped jobs that were purged before the format was raised](merge-skips-jobs-purged-before-format-4.md)
 - [A merge left out purged jobs that had been redriven or moved](merge-skips-moved-then-purged.md)
 - [A merge skipped jobs that had been purged after a partial restore](merge-skips-purged-jobs.md)
+- [A merge made a job wait for a lease that had ended](merge-takes-old-lease-for-progress.md)
 - [A merge undid a pause](merge-undoes-pause.md)
+- [The drain's meter fell far below its rate on a starved node](meter-loses-its-allowance.md)
 - [`/metrics` said `no_workers` for every healthy queue that had a job](metrics-false-no-workers.md)
 - [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](metrics-forget-running-jobs.md)
 - [A downstream that is mildly overloaded from the start passes for normal](mild-overload-passes-for-normal.md)
@@ -230,6 +261,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A new concurrency can miss a removed job that still runs](new-limit-misses-removed-job.md)
 - [A file system with no inodes left stopped enqueues and completions](no-inodes-stops-draining.md)
 - [The metrics gave `no_workers` for only 64 queues a node](no-workers-metric-misses-queues.md)
+- [A node and its copy both stop when a partition heals](node-and-its-copy-both-stop.md)
 - [The Node.js client's batches could be three times their limit](node-batch-counts-characters.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](node-batch-starves-renewals.md)
 - [A job whose handler blocked or crashed from its start expired half done](node-blocking-handler-expires.md)
@@ -239,6 +271,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A Node.js job with `id: null` was made anew by each try](node-null-id.md)
 - [A node could outlive one of its threads or repeated tasks](node-outlives-its-threads.md)
 - [A snooze of NaN ran its job again at once, without end](node-snooze-of-nan-spins.md)
+- [A Node.js worker took jobs faster than it reported their results](node-worker-outruns-its-results.md)
 - [A null in one Java admin call kept that client's workers from all jobs](null-in-admin-call-stops-workers.md)
 - [A tokens file that held `null` stopped every node](null-tokens-file-kills-nodes.md)
 - [`ok-to-stop` counted on a peer whose disk was hung or full](ok-to-stop-hung-disk.md)
@@ -289,6 +322,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A Python worker stopped renewing leases for good](python-worker-stops-renewing.md)
 - [One batch passed a queue's quota several times over](queue-quota-passed-by-batch.md)
 - [A queue was refused for its quota while it held a quarter of it](queue-quota-refuses-early.md)
+- [A quota that is set beside a silent shard stops the queue's enqueues (K52, open)](quota-set-beside-silent-shard.md)
 - [Under a rate and a concurrency, a short stall let too many jobs start in a second](rate-bunches-behind-concurrency.md)
 - [More jobs started in a second than their rate](rate-is-passed.md)
 - [Types with low rates filled the dispatcher, and other queues stopped](rate-limit-pins-types.md)
@@ -297,10 +331,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
 - [Two recipes could give different jobs one ID](recipe-ids-collide.md)
 - [A downstream's recovery passed for overload](recovery-passes-for-overload.md)
-- [A FIFO queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
+- [A queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
 - [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
 - [A redrive made the recipe for ordered edits write the older text](redrive-restores-older-edit.md)
 - [A redrive ran an ID's older payload, and left the newest dead](redrive-starts-replaced-payload.md)
+- [Damaged bytes were refused for different reasons, by their place in an array](refusal-depends-on-offset.md)
 - [An enqueue was refused for its token, and saved](refused-after-token-change.md)
 - [Jobs were refused while a compaction was making room for them](refused-amid-a-compaction.md)
 - [On a file system smaller than the quota, jobs were refused before the log had shrunk](refused-before-the-log-shrinks.md)
@@ -319,6 +354,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A replaced payload started, if it had been waiting for credit](replaced-payload-awaits-credit.md)
 - [An old payload started after its replacement was confirmed](replaced-payload-still-starts.md)
 - [Replaced payloads filled a queue's quota](replaced-payloads-fill-queue-quota.md)
+- [A frozen node that woke stopped its successor, and then stopped too](replaced-process-stops-its-successor.md)
 - [A replica that was replaying its log said that it lacked records in it](replaying-peer-disowns-records.md)
 - [A job ran again some milliseconds before the end of its recorded lease](rerun-just-before-recorded-end.md)
 - [The end of an older run restarted a new payload's expiry](rerun-restarts-expiry.md)
@@ -335,6 +371,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A node could not start on a full disk that also held its temporary folder](restart-on-full-disk.md)
 - [A restart ran out of heap as it replayed many failures](restart-replays-errors.md)
 - [A restore at the quota answered `unknown`](restore-at-quota-is-unknown.md)
+- [A restore stored a field of format 6 in a cluster held at 5](restore-breaks-held-format.md)
 - [A restore buried a replaced job under an old dead letter](restore-buries-replaced-job.md)
 - [A restore confused a snooze with a delay](restore-confuses-snooze-and-delay.md)
 - [A restore stored expiries in a cluster of format 2](restore-ignores-format.md)
@@ -359,6 +396,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](returning-disk-rolls-back-map.md)
 - [A returning node gave an empty or old history](returning-node-gives-old-history.md)
+- [A dispatcher ended a round while its relay was still opening it](round-ends-while-opening.md)
 - [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
 - [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
@@ -367,6 +405,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A salvage dropped the last whole copy of a job whose damage the leader had forgotten](salvage-drops-whole-copy.md)
 - [A moment of failed reads made a salvage give up an intact index](salvage-gives-up-on-index.md)
 - [Salvage could make a job out of a payload's bytes](salvage-invents-jobs.md)
+- [After a salvage, a replaced payload's delay still held its job](salvage-keeps-replaced-delay.md)
 - [A salvage runs a finished job again if every record of its finish is lost](salvage-lacks-every-finish.md)
 - [After a loss in a split's child, its old disk brought back finished jobs](salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](salvage-reruns-below-format-4.md)
@@ -375,9 +414,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [One failed read in a salvage destroyed intact jobs](salvage-skips-failed-read.md)
 - [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
 - [The second lost disk salvaged the same jobs again, though they had finished since](second-disk-reruns-salvaged-jobs.md)
+- [An ID got two unfinished jobs when the first was spilled during a search](second-read-misses-spilled-job.md)
 - [A producer could write a shard's own records](sender-passes-for-shards-record.md)
+- [Senders' remembered serials had no bound in bytes](serials-fill-the-heap.md)
 - [A shared limit was multiplied by the queues that named it](shared-limit-doubles-across-queues.md)
 - [The locale changed the IDs and payloads that `enqueue` saved](shell-changes-non-ascii.md)
+- [A lease that ran out while it was being recorded passed a slow rate](short-lease-passes-slow-rate.md)
 - [Short-lived Node.js or Python clients ran the nodes out of heap](short-lived-clients-kill-nodes.md)
 - [A log that had shrunk for a full disk waited for ever for a commit](shrunken-log-keeps-its-tail.md)
 - [A good job was charged when its worker died with its connection open](silent-crash-kills-good-job.md)
@@ -385,6 +427,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [With a peer down, one slewing clock took the sound node along](slewing-clock-drags-its-peer.md)
 - [A slot was lost if its job ended while the subscription was connecting](slot-leaks-while-connecting.md)
 - [A slow answer set a right clock back, and a retry ran early](slow-answer-sets-clock-back.md)
+- [One token's slow senders or readers held up the others](slow-callers-hold-up-other-tokens.md)
 - [One slow clock at a restart made jobs run and expire early](slow-clock-at-restart-runs-jobs-early.md)
 - [One slow HTTP producer stopped every other enqueue at its node](slow-producer-stops-http.md)
 - [A slow rate charged a start that no job used](slow-rate-counts-unused-start.md)
@@ -401,6 +444,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A few snoozes backed a healthy type off](snoozes-back-off-type.md)
 - [Spilled leases beyond the relay's budget showed as leased after their end](spilled-leases-past-budget-never-end.md)
 - [Adding a node killed the others, after many producers had sent large batches](split-after-many-batches-kills-nodes.md)
+- [After many duplicate SQS sends, a split killed the new shard's leader](split-after-sqs-duplicates-kills-node.md)
 - [Two new nodes that died during a split could not be removed](split-child-lost-blocks-removal.md)
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](split-defeats-survival.md)
 - [A split put two of three copies in one zone](split-ignores-zones.md)
@@ -450,6 +494,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A crash suspect stopped its worker's other queues](suspect-stops-other-queues.md)
 - [A dispatcher that held only crash suspects called for no worker](suspects-call-no-worker.md)
 - [Two suspects were both charged when their queue changed dispatcher](suspects-charged-across-a-drain.md)
+- [The sample systemd unit restarted a replaced node](systemd-restarts-replaced-node.md)
 - [Some flipped bits of the index's tables were not mended](table-bit-not-mended.md)
 - [A follower's shrunken log can be too small for what a new leader must commit](tail-outgrows-shrunken-log.md)
 - [A catch-up over a thin link sent everything five times](thin-link-catch-up-resends-pages.md)
@@ -486,13 +531,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Wide damage to the index could be "mended" as one flipped bit](wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](work-cannot-kill-large-payload.md)
 - [`work` completed the job of a failing command that used `setsid`](work-completes-failed-setsid-command.md)
+- [`work` dropped exported shell options, so a failing script's job was completed](work-drops-exported-shell-options.md)
 - [`work` failed a job whose command had exited 0](work-fails-command-that-exited-0.md)
+- [`work` failed every job once its output had no reader](work-fails-jobs-for-closed-output.md)
 - [`work --json` failed good jobs once it could not write its report](work-json-fails-good-jobs.md)
 - [`work` exited on `wrong_cluster` and left its commands running](work-leaves-commands-running.md)
 - [`work --result` saved part of a result](work-saves-part-of-a-result.md)
 - [Closing one Python or Node.js worker waited for the client's other workers](worker-close-waits-for-other-worker.md)
 - [A worker that fails only one of its types keeps getting that type](worker-fails-one-type.md)
 - [After the authority was replaced, a running worker stopped for good in silence](worker-keeps-old-authority.md)
+- [A Java worker whose token was removed idled in silence](worker-with-removed-token-idles.md)
 - [Workers that do not fit in dispatch memory take turns of seconds](workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](workers-stay-at-cut-off-node.md)
 - [An interrupted Java handler completed its job behind a plain `Executor`](wrapped-executor-completes-interrupted-job.md)
