@@ -11,3 +11,5 @@
 **Test.** `BackupTest.aMergeSuppliesTheLabelsThatAQueueLacks`, which failed before the fix.
 
 A bare `CreateQueue` sets a delay of 0. The cluster keeps that, and the merge says so.
+
+The find's script now stops at the merge, which is refused as the manual says: the backup's retention would apply to the cluster's new message, so the operator must set it first.
