@@ -101,7 +101,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `mend-of-results-drops-intact-ones` | Fixed | [Mending one sector dropped most of a table's results](bugs/mend-of-results-drops-intact-ones.md) |
 | `merge-by-the-manual-deletes-letters` | Fixed | [Following a refused merge's advice deleted the backup's dead letters](bugs/merge-by-the-manual-deletes-letters.md) |
 | `merge-drops-repeated-tick` | Fixed in part | [A merge deleted a saved job that had the ID of a completed tick](bugs/merge-drops-repeated-tick.md) |
-| `merge-drops-sqs-attributes` | Fixed | [One SQS call before a merge cost the queue its attributes](bugs/merge-drops-sqs-attributes.md) |
+| `merge-drops-sqs-attributes` | Fixed in part | [One SQS call before a merge cost the queue its attributes](bugs/merge-drops-sqs-attributes.md) |
 | `merge-expires-edited-jobs` | Fixed in part | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
 | `merge-expires-live-jobs` | Fixed | [A merge expired the cluster's jobs by the backup's policy](bugs/merge-expires-live-jobs.md) |
 | `merge-forgets-replaced-letter` | Fixed | [A merge dropped the mark of a replaced dead letter](bugs/merge-forgets-replaced-letter.md) |
