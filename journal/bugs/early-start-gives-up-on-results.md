@@ -10,4 +10,13 @@
 
 **Test.** `FinishedJobsTest.aNodeThatMeetsDamageWhileItsPeersAreDownMendsItOnceTheyAreBack`, which failed before the fix.
 
-**Left.** A split still does without a record that is damaged on a majority while the only whole copy is down, or on its leader while the cluster is held at format 5. Those are counted in `finished_dropped`.
+## The rest: a split did not wait
+
+A split still did without a record that was damaged on a majority while the only whole copy was down, or on its leader at format 5. In the simulated world 3 and 7 of 100 results were lost.
+
+**Fix.** A parent sends its child no such page, and keeps its range, until every voter has failed to supply the record. The questions of a mend are now advisory, so they are asked at format 5 too. A node of 0.3.0 counts as silent.
+A catch-up still does not wait, since the shard may need that replica, and it takes nothing from the whole copy.
+
+**Cost.** The split waits until that node is back, upgraded or replaced. The parent serves meanwhile, unless the damage first shows in the last walk, when it has already stopped serving that half.
+
+**Test.** `FinishedJobsTest.aSplitWaitsForTheOnlyWholeCopy`, at both formats.

@@ -32,6 +32,7 @@ import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -264,7 +265,11 @@ final class Replica implements StateMachine {
     if (leader == null && request.asker() != shard) {
       return;
     }
-    if (request.giveAway() && leader != null && leader.isOpen()) {
+    long lacksFrom = Objects.requireNonNullElse(request.finishedBelow(), 0L);
+    if (request.giveAway()
+        && leader != null
+        && leader.isOpen()
+        && !store.finished().mayRegainFrom(lacksFrom)) {
       leader.hashRange().giveAway(request.firstHash());
     }
     if (request.asker() == shard) {

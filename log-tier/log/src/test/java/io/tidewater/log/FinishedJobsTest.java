@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.copy.LogMessage.FinishedFetched;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
@@ -16,12 +17,17 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * More records than the log holds, or than their budget. The reference model has the rules for a
@@ -227,6 +233,85 @@ class FinishedJobsTest {
 
     assertThat(kept("job", 100)).hasSize(100);
     assertThat(statsOn(1).dropped()).isZero();
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {5, 6})
+  void aSplitWaitsForTheOnlyWholeCopy(int format) {
+    cluster.setFormat(format);
+    finishAndStore();
+    AtomicBoolean answers = new AtomicBoolean();
+    cluster
+        .world
+        .network()
+        .tap((from, _, sent) -> answers.get() || from != 3 || !(sent instanceof FinishedFetched));
+    List.of(1, 2).forEach(node -> damageTables(node, 5_000));
+    cluster.startSplit();
+    cluster.world.runFor(20_000);
+    IntStream.range(0, 10).forEach(i -> cluster.enqueue("meanwhile" + i));
+
+    answers.set(true);
+    cluster.world.runFor(30_000);
+
+    assertThat(cluster.host(1).program().log.finishedSplits()).containsExactly(2);
+    assertThat(kept("job", 100)).hasSize(100);
+  }
+
+  @Test
+  void aMendGoesOnPastAPeerThatDroppedThemAndHasRestarted() {
+    finishAndStore();
+    dropAllOn(2);
+    List.of(2, 3).forEach(node -> cluster.host(node).crash());
+    cluster.host(2).start();
+    damageTables(1, 5_000);
+    cluster.world.runFor(20_000);
+
+    cluster.host(3).start();
+    cluster.lead(1);
+    cluster.world.runFor(20_000);
+
+    assertThat(kept("job", 100)).hasSize(100);
+  }
+
+  @Test
+  void ifEveryPeerHasTheLossIsCountedAndShowsNoEarlierRecord() {
+    cluster.enqueue("job4");
+    complete("job4", 0);
+    finishAndStore();
+    for (int node : List.of(2, 3)) {
+      dropAllOn(node);
+      cluster.host(node).crash();
+      cluster.host(node).start();
+      cluster.world.runFor(3_000);
+    }
+    damageTables(1, 4_800);
+
+    List<Integer> kept = kept("job", 100);
+    assertThat(kept).hasSizeGreaterThan(90).doesNotContain(4);
+    assertThat(statsOn(1).dropped()).isEqualTo(100 - kept.size());
+  }
+
+  @Test
+  @ExpectedToFail(value = "dropped-record-comes-back", withExceptions = AssertionError.class)
+  void aFailoverDoesNotChangeWhichAreShown() {
+    finishAndStore();
+    dropAllOn(1);
+    cluster.lead(1);
+    List<Integer> before = kept("job", 100);
+
+    cluster.lead(2);
+
+    assertThat(kept("job", 100)).isEqualTo(before);
+  }
+
+  /** Another program fills the disk for a while. */
+  private void dropAllOn(int node) {
+    Drive drive = cluster.host(node).drive();
+    drive.setCapacityBytes(drive.usedBytes());
+    cluster.world.runFor(5_000);
+    drive.setCapacityBytes(Long.MAX_VALUE / 2);
+    cluster.world.runFor(5_000);
+    assertThat(statsOn(node).records()).isZero();
   }
 
   private void finishAndStore() {

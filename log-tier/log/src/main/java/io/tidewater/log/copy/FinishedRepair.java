@@ -3,6 +3,7 @@ package io.tidewater.log.copy;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage.FetchFinished;
 import io.tidewater.log.copy.LogMessage.FinishedFetched;
+import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.finished.FinishedJobs;
 import io.tidewater.log.store.finished.TableMend;
 import io.tidewater.platform.Platform;
@@ -21,8 +22,8 @@ public final class FinishedRepair {
   private static final long RETRY_MILLIS = 60_000;
   private static final Logger LOG = LoggerFactory.getLogger(FinishedRepair.class);
 
-  /** How far a peer has answered. */
-  private record Progress(long from, boolean hasGaps) {}
+  /** How far a peer has answered, and the number of the oldest record that it has sent. */
+  private record Progress(long from, long oldest, boolean hasGaps) {}
 
   private final int shard;
   private final FinishedJobs finished;
@@ -32,6 +33,7 @@ public final class FinishedRepair {
   private final Map<Integer, Progress> awaited = new TreeMap<>();
   private @Nullable TableMend mend;
   private boolean busy;
+  private boolean metWholePeer;
   private long askAtMillis;
   private long giveUpAtMillis;
   private long retryAtMillis = Long.MIN_VALUE;
@@ -45,15 +47,15 @@ public final class FinishedRepair {
     this.replyBytes = replyBytes;
   }
 
-  public void tick(boolean peersCanAnswer) {
+  /** {@code allCanAnswer}: no peer runs a release that ignores the question. */
+  public void tick(boolean allCanAnswer) {
     if (mend == null) {
-      busy =
-          busy || finished.beginMend(now() >= retryAtMillis, read -> begin(read, peersCanAnswer));
+      busy = busy || finished.beginMend(now() >= retryAtMillis, this::begin);
     } else if (!finished.needs(mend)) {
       end();
     } else if (now() >= giveUpAtMillis) {
-      if (hasHeardMost()) {
-        finished.giveUp(mend);
+      if (hasHeardMost() || !allCanAnswer) {
+        finished.giveUp(mend, awaited.isEmpty());
         retryAtMillis = now() + (awaited.isEmpty() ? RETRY_MILLIS : PATIENCE_MILLIS);
       }
       end();
@@ -68,15 +70,17 @@ public final class FinishedRepair {
     return awaited.isEmpty() || 2 * awaited.size() < group.voters().size();
   }
 
-  private void begin(TableMend read, boolean peersCanAnswer) {
+  private void begin(TableMend read) {
     LOG.warn("Shard {}: a table of finished jobs is damaged on this disk", shard);
     mend = read;
     askAtMillis = now();
     giveUpAtMillis = now() + PATIENCE_MILLIS;
     if (read.hasAll()) {
       finished.rewrite(read);
-    } else if (peersCanAnswer) {
-      group.voters().forEach(voter -> awaited.put(voter, new Progress(read.from(), false)));
+    } else {
+      group
+          .voters()
+          .forEach(voter -> awaited.put(voter, new Progress(read.from(), Long.MAX_VALUE, false)));
       awaited.remove(platform.self());
     }
   }
@@ -84,6 +88,7 @@ public final class FinishedRepair {
   private void end() {
     mend = null;
     busy = false;
+    metWholePeer = false;
     awaited.clear();
   }
 
@@ -118,15 +123,21 @@ public final class FinishedRepair {
     }
     giveUpAtMillis = now() + PATIENCE_MILLIS;
     boolean hasGaps = before.hasGaps || reply.hasGaps();
+    long oldest =
+        reply.records().stream().mapToLong(Finished::number).reduce(before.oldest, Math::min);
     boolean isThrough = reply.below() > mend.through();
     if (!isThrough && reply.below() > reply.from()) {
-      awaited.put(peer, new Progress(reply.below(), hasGaps));
+      awaited.put(peer, new Progress(reply.below(), oldest, hasGaps));
       ask(peer, reply.below());
       return;
     }
     awaited.remove(peer);
-    // What a peer with no gaps lacks has expired.
-    if ((isThrough && !hasGaps) || (awaited.isEmpty() && mend.hasAll())) {
+    metWholePeer |= isThrough && !hasGaps && mend.needsNoneBelow(oldest);
+    // A peer does not know of gaps from before its start, or that it copied in a catch-up. So a
+    // record counts as expired only if none has it.
+    if (mend.hasAll()
+        ? metWholePeer || awaited.isEmpty()
+        : metWholePeer && awaited.isEmpty() && mend.hasExpiredBy(platform.clock().passedMillis())) {
       awaited.clear();
       finished.rewrite(mend);
     }

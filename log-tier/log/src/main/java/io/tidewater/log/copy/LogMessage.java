@@ -148,14 +148,24 @@ public sealed interface LogMessage extends Message {
       @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
       implements LogMessage {}
 
-  /** Asks any replica for its records of finished jobs from a number on. From cluster format 6. */
+  /** Asks any replica for its records of finished jobs from a number on. 0.3.0 ignores it. */
   @Tag(164)
-  record FetchFinished(int shard, long from) implements LogMessage {}
+  record FetchFinished(int shard, long from) implements LogMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
 
-  /** Answers that. With {@code hasGaps}, the sender may have lost or dropped some of them. */
+  /** Answers that. With {@code hasGaps}, the sender has lost or dropped some since it started. */
   @Tag(165)
   record FinishedFetched(int shard, long from, List<Finished> records, long below, boolean hasGaps)
-      implements LogMessage {}
+      implements LogMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
 
   /**
    * Asks a shard's leader whether a loss was accepted since the last term of a replica that is set

@@ -136,7 +136,10 @@ public final class PageSource {
               hash -> hash >= request.firstHash(),
               read -> {
                 finished = read;
-                done.run();
+                // After a split, every replica of the parent discards what the child should have.
+                if (request.asker() == request.shard() || !store.finished().mayRegainFrom(from)) {
+                  done.run();
+                }
               });
     }
 

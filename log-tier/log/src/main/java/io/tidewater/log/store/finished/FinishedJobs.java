@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,9 @@ public final class FinishedJobs {
 
   /** Damaged tables that no read waits for any more. The next to be tried again comes first. */
   private final SequencedSet<FinishedTable> unmended = new LinkedHashSet<>();
+
+  /** Those of them that every peer has failed to mend. */
+  private final Set<FinishedTable> ruined = new HashSet<>();
 
   /** Each came in one entry. */
   private final ArrayDeque<List<Finished>> unwritten = new ArrayDeque<>();
@@ -372,7 +376,10 @@ public final class FinishedJobs {
   }
 
   /** The table stays, and reads do without what it has lost. */
-  public void giveUp(TableMend mend) {
+  public void giveUp(TableMend mend, boolean allHaveAnswered) {
+    if (allHaveAnswered && !mend.table().isMended()) {
+      ruined.add(mend.table());
+    }
     mend.table().setMended(null);
     if (!unmended.contains(mend.table())) {
       LOG.error(
@@ -382,6 +389,13 @@ public final class FinishedJobs {
       dropped += mend.unreadable();
     }
     unmended.addLast(mend.table());
+  }
+
+  /** Whether a read from this number on does without records that a peer may yet supply. */
+  public boolean mayRegainFrom(long number) {
+    return tables.stream()
+        .anyMatch(
+            table -> table.isDamaged() && table.lastNumber() >= number && !ruined.contains(table));
   }
 
   /** Each write then waits until the executor runs it. */
@@ -511,6 +525,7 @@ public final class FinishedJobs {
     setTables(next);
     unsurveyed.removeAll(going);
     going.forEach(unmended::remove);
+    going.forEach(ruined::remove);
     garbageBytes += bytesOf(going);
   }
 

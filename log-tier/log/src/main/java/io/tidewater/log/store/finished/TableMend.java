@@ -13,6 +13,7 @@ public final class TableMend {
   private final TreeMap<Long, Finished> records = new TreeMap<>();
   private final int unreadable;
   private final long firstReadable;
+  private long firstNeeded = Long.MAX_VALUE;
 
   /** The table has no record below {@code from}. Blocks. */
   TableMend(FinishedTable table, long from) throws IOException {
@@ -44,7 +45,10 @@ public final class TableMend {
    * count are older ones, which this replica has dropped for room.
    */
   void add(List<Finished> needed) {
-    needed.forEach(record -> records.putIfAbsent(record.number(), record));
+    for (Finished record : needed) {
+      records.putIfAbsent(record.number(), record);
+      firstNeeded = Math.min(firstNeeded, record.number());
+    }
     while (records.size() > 2 * table.row().records() && records.firstKey() < firstReadable) {
       records.pollFirstEntry();
     }
@@ -52,6 +56,16 @@ public final class TableMend {
 
   public boolean hasAll() {
     return records.size() >= table.row().records();
+  }
+
+  /** If not, a peer whose records start there has dropped some for room. */
+  public boolean needsNoneBelow(long number) {
+    return number <= firstNeeded;
+  }
+
+  /** Whether any of the table's records has. */
+  public boolean hasExpiredBy(long nowMillis) {
+    return table.row().expiry().firstMillis() <= nowMillis;
   }
 
   FinishedTable table() {
