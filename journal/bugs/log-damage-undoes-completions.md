@@ -13,15 +13,33 @@ The node now recalls the term from the old log, and the shard [starts at new num
 
 **Cost.** The salvage copies the node's whole backlog, and takes no requests meanwhile. Each of the node's shards needs `accept-risk`.
 
-**Still open** where most of several copies are lost. The shard then goes on from the best copy, and finishes that only other disks record are undone.
+**Test.** `DamagedLogTest.whatHappenedToJobsAfterTheDamageStands`.
 
-| Where the finish is | What was tried |
+## With several copies (K109)
+
+Where most of several copies were lost, the shard went on from the best copy, and finishes that only other disks recorded were undone.
+
+**Tried first.** Setting each cut replica aside whole, as an only copy is, passed one of the two tests. But any wide damage to one log would cost that node a whole catch-up, and it did not help a survivor that is behind.
+
+**Fix.** The first leader after a loss asks for the finishes before it serves, and before any salvage may start (`LostFinishes`). It sends the numbers of its own jobs, so nothing new is stored. The messages are advisory, and so work at format 5.
+
+A wrong removal would lose a job, so each doubt has a rule.
+
+| Doubt | Rule |
 |---|---|
-| On a disk that is away | No fix is possible. The survivor's disk is the same whether the job finished or not, and an unfinished job must run |
-| Behind the damage in every log | Setting each cut replica aside whole, as an only copy is, was built, and passed the test below. But a salvage with a hole [proves nothing for the next](second-disk-reruns-salvaged-jobs.md), so a job that was completed between two of them ran again. Any wide damage to one log would also cost that node a whole catch-up. It was not kept |
-| In set-aside files, with a survivor that is behind | That did not help. A salvage would have to send its finishes, which was not built |
+| A producer has been told `duplicate` since the loss | It asks only if no entry has changed the store since |
+| The old log is a deposed leader's | Only the logs that end in the latest term count, and not if the survivor's ends later. An acceptance would have chosen such a log, had it been whole |
+| A hole hides that earlier entries were replaced | Only the entries behind the last hole count |
+| A later leader reused the numbers of the survivor's tail | Unless both logs end in one term, it asks only about jobs that were committed before the loss |
+| A redrive or a move finishes a record whose job lives on | One entry has both, and the salvage brings the new one. An index counts only beside a whole log that it is not ahead of |
+| A replaced payload is finished too, and so are a split's strays | Only whole jobs go, and only within both ranges |
+| An earlier salvage has deleted some of the files | The survivor's history must be that of just before this loss |
 
-Sending finishes could lose jobs. A split, a redrive and a repair each finish a record whose job lives on in another, which may be the damaged one. A producer may also have been told `duplicate` for the job since the loss.
-So it is safe only for finishes in whole entries, and only if the shard answers nobody until every salvager has sent them. That misses the finishes that only an index records.
+**Not taken.** Making dead letters of them needs fewer rules, but `dead redrive --salvaged` would run jobs that are known to have finished. Having the salvage send its finishes comes too late, as workers get the jobs at once.
 
-**Tests.** `DamagedLogTest.whatHappenedToJobsAfterTheDamageStands`; for the open part `SalvageTest.withEveryLogDamagedWhatHappenedAfterTheDamageStands` and `LostDisksTest.aFinishThatOnlySetAsideFilesRecordStands`, which are expected to fail.
+**Cost.** After `accept-risk` a shard serves only once the old logs have been read, or 2 s later if one of its nodes is down. If a redriven job's new record is damaged in every old copy, its earlier one no longer stands in for it.
+
+**What stays.** A finish on a disk that is away [cannot be known](salvage-lacks-every-finish.md). Nor is one used that the rules leave out.
+
+**Tests.** `SalvageTest.withEveryLogDamagedWhatHappenedAfterTheDamageStands`, `LostDisksTest.aFinishThatOnlySetAsideFilesRecordStands` and `LostFinishesTest`, of whose five cases four failed before.
+`SalvageTest.theFilesOfTwoDamagedReplicasAreKeptAndBringBackEveryJobOnce` had expected a cancelled job to come back. It now expects only the later job with that ID.

@@ -286,7 +286,9 @@ public final class LogTier implements Component {
     }
 
     Replica replica = replicas.get(message.shard());
-    if (message instanceof LogMessage.ToSalvage answer) {
+    if (message instanceof LogMessage.FinishQuery query) {
+      platform.network().send(from, salvage.answer(query));
+    } else if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);
       departures.receive(answer);
       if (answer instanceof LogMessage.Restored restored) {

@@ -14,6 +14,7 @@ import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.salvage.LostFinishes;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
@@ -34,6 +35,8 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -71,6 +74,7 @@ final class Replica implements StateMachine {
   private final Predecessors predecessors = new Predecessors();
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
+  private @Nullable LostFinishes lostFinishes;
   private long appliedAtMillis;
 
   Replica(int shard, Group group, ShardStore store, Provenance provenance, Context context) {
@@ -117,7 +121,7 @@ final class Replica implements StateMachine {
     }
     store.apply(index, data, walPosition);
     if (leader != null) {
-      leader.attachIfOpen(context.relays());
+      attachIfOpen(leader);
       leader.applied(index);
     }
     context.quota().update();
@@ -178,7 +182,9 @@ final class Replica implements StateMachine {
             context.sizes().senders(),
             context.enqueueTimes(),
             predecessors.take());
-    leader.attachIfOpen(context.relays());
+    Provenance.OldHistory ended = provenance.historyJustEnded();
+    lostFinishes = ended == null ? null : new LostFinishes(leader, ended, platform);
+    attachIfOpen(leader);
   }
 
   @Override
@@ -189,6 +195,7 @@ final class Replica implements StateMachine {
     }
     leader = null;
     splitImport = null;
+    lostFinishes = null;
   }
 
   @Override
@@ -236,7 +243,12 @@ final class Replica implements StateMachine {
       case LogMessage.SalvageEnded ended ->
           platform.network().send(from, new LogMessage.Restored(shard, ended.id(), 1, 0));
       case LogMessage.LossQuery query -> answer(from, query);
-      case LogMessage.LossAnswer _, LogMessage.Restored _ -> {}
+      case LogMessage.FinishAnswer answer -> {
+        if (lostFinishes != null) {
+          lostFinishes.receive(from, answer);
+        }
+      }
+      case LogMessage.LossAnswer _, LogMessage.Restored _, LogMessage.FinishQuery _ -> {}
     }
   }
 
@@ -248,7 +260,9 @@ final class Replica implements StateMachine {
 
   /** After a commit, a majority has every job that the leader has. */
   private void answer(int asker, LogMessage.LossQuery query) {
-    if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
+    if (leader != null
+        && lostFinishes == null
+        && (query.leaving() == null || !group.voters().contains(asker))) {
       var answer =
           new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
       leader.afterCommit(() -> platform.network().send(asker, answer));
@@ -296,12 +310,8 @@ final class Replica implements StateMachine {
     if (group.leader() != 0 && group.leader() != platform.self()) {
       predecessors.follow(group.leader(), platform.clock().monotonicMillis());
     }
-    if (leader != null) {
-      leader.attachIfOpen(context.relays());
-    }
     if (leader != null && !leader.lacksMap()) {
-      leader.tick();
-      importIfChild(leader);
+      lead(leader);
     } else if ((checkpointer.isOutOfSpace() || group.waitsForSpace())
         && group.leader() != 0
         && !group.hasDiverged()
@@ -310,6 +320,28 @@ final class Replica implements StateMachine {
       catchUp.from(group.leader());
     }
     catchUp.tick();
+  }
+
+  private void lead(ShardLeader own) {
+    if (lostFinishes == null || lostFinishes.tick(nodesWithFiles())) {
+      lostFinishes = null;
+      attachIfOpen(own);
+      own.tick();
+      importIfChild(own);
+    }
+  }
+
+  private Set<Integer> nodesWithFiles() {
+    Set<Integer> nodes = new TreeSet<>(group.voters());
+    Optional.ofNullable(topology().shard(shard))
+        .ifPresent(listed -> nodes.addAll(listed.replicas()));
+    return nodes;
+  }
+
+  private void attachIfOpen(ShardLeader own) {
+    if (lostFinishes == null) {
+      own.attachIfOpen(context.relays());
+    }
   }
 
   private void importIfChild(ShardLeader child) {

@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Disks that turn up after an accepted loss bring back all that is lacking, and run nothing twice.
@@ -414,7 +413,6 @@ class LostDisksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "log-damage-undoes-completions", withExceptions = AssertionError.class)
   void aFinishThatOnlySetAsideFilesRecordStands() {
     save("a", 20);
     cluster.host(3).crash();

@@ -132,10 +132,9 @@ class SalvageTest {
     // The third copy still has the first job of this ID.
     cluster.cancel("a41");
     cluster.enqueue("a41");
+    expected.put("a41", lookUp(cluster, "a41"));
     if (salvages) {
-      expectLettersFor("b.*");
-    } else {
-      expected.put("a41", lookUp(cluster, "a41"));
+      expectLettersFor("b.*|a41");
     }
     loseIndex(cluster.host(1));
     loseIndex(cluster.host(2));
@@ -801,7 +800,6 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "log-damage-undoes-completions", withExceptions = AssertionError.class)
   void withEveryLogDamagedWhatHappenedAfterTheDamageStands() throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
     cluster.enqueueAtOnce("a", 20);

@@ -16,10 +16,15 @@ public final class OldLog {
   public record Stretch(String file, long from, long to) {}
 
   private record GroupLog(
-      long lastTerm, long base, long unvouchedBase, List<Stretch> proposals, long wholeAfter) {}
+      long lastTerm,
+      long base,
+      long unvouchedBase,
+      List<Stretch> proposals,
+      List<Stretch> lastProposals,
+      long wholeAfter) {}
 
   private static final GroupLog UNKNOWN =
-      new GroupLog(0, Long.MAX_VALUE, 0, List.of(), Long.MAX_VALUE);
+      new GroupLog(0, Long.MAX_VALUE, 0, List.of(), List.of(), Long.MAX_VALUE);
 
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final List<Stretch> damaged = new ArrayList<>();
@@ -36,22 +41,16 @@ public final class OldLog {
     scan.closeFiles();
 
     scan.replays()
-        .forEach((group, replay) -> {
-          List<Stretch> proposals = new ArrayList<>();
-          replay.forEachProposal((position, length) -> {
-            long from = (long) Segment.offsetOf(position) + WalRecord.HEADER_BYTES;
-            String file = Objects.requireNonNull(files.get(Segment.sequenceOf(position)));
-            proposals.add(new Stretch(file, from, from + length));
-          });
-          groups.put(
-              group,
-              new GroupLog(
-                  replay.lastTerm(),
-                  replay.base(),
-                  replay.unvouchedBase(),
-                  proposals,
-                  scan.gaps().isEmpty() ? replay.wholeAfter() : Long.MAX_VALUE));
-        });
+        .forEach((group, replay) ->
+            groups.put(
+                group,
+                new GroupLog(
+                    replay.lastTerm(),
+                    replay.base(),
+                    replay.unvouchedBase(),
+                    proposalsOf(replay, 0, files),
+                    proposalsOf(replay, replay.wholeAfter(), files),
+                    scan.gaps().isEmpty() ? replay.wholeAfter() : Long.MAX_VALUE)));
     for (LogScan.Gap gap : scan.gaps()) {
       addOverlaps(gap, scan.extents(), damaged);
       addOverlaps(gap, scan.damagedData(), damagedProposals);
@@ -60,6 +59,18 @@ public final class OldLog {
       long start = Segment.startOf(scan.segments().getFirst().sequence());
       addOverlaps(new LogScan.Gap(0, start), scan.extents(), headless);
     }
+  }
+
+  private static List<Stretch> proposalsOf(Replay replay, long after, Map<Long, String> files) {
+    List<Stretch> proposals = new ArrayList<>();
+    replay.forEachProposal(
+        after,
+        (position, length) -> {
+          long from = (long) Segment.offsetOf(position) + WalRecord.HEADER_BYTES;
+          String file = Objects.requireNonNull(files.get(Segment.sequenceOf(position)));
+          proposals.add(new Stretch(file, from, from + length));
+        });
+    return proposals;
   }
 
   private static void addOverlaps(LogScan.Gap gap, List<LogScan.Extent> extents, List<Stretch> to) {
@@ -89,6 +100,11 @@ public final class OldLog {
   /** In order. Damage may have left holes among them, and the last may never have committed. */
   public List<Stretch> proposals(int group) {
     return groups.getOrDefault(group, UNKNOWN).proposals();
+  }
+
+  /** Those behind the last hole. Only they are sure to be in the log of the last term's leader. */
+  public List<Stretch> lastProposals(int group) {
+    return groups.getOrDefault(group, UNKNOWN).lastProposals();
   }
 
   /** No entry after this index is missing. */

@@ -121,10 +121,10 @@ final class Replay {
     return end.term();
   }
 
-  /** Visits the position of each proposal's record, and the length of its data. */
-  void forEachProposal(BiConsumer<Long, Integer> visitor) {
+  /** Visits the position of each proposal's record after an index, and the length of its data. */
+  void forEachProposal(long after, BiConsumer<Long, Integer> visitor) {
     slots.stream()
-        .filter(slot -> slot.kind == Entry.Kind.PROPOSAL)
+        .filter(slot -> slot.index > after && slot.kind == Entry.Kind.PROPOSAL)
         .forEach(slot -> visitor.accept(slot.position, slot.length));
   }
 

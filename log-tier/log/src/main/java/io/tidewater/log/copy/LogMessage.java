@@ -181,6 +181,34 @@ public sealed interface LogMessage extends Message {
       @Extension(value = 140, advisory = true) @Nullable Boolean leaving)
       implements LogMessage {}
 
+  /**
+   * Asks a node which of these records had finished, by those of its set-aside files whose log ends
+   * in this term. With no records, it asks only for the last such term of that epoch.
+   */
+  @Tag(225)
+  record FinishQuery(int shard, long id, long term, long[] sequences) implements LogMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
+  /**
+   * Answers that.
+   *
+   * @param lastTerm 0 if it has no files
+   * @param lastHash a split had taken the jobs with higher hashes
+   * @param finished null while it is reading the files
+   */
+  @Tag(226)
+  record FinishAnswer(int shard, long id, long lastTerm, long lastHash, long @Nullable [] finished)
+      implements LogMessage {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
   /** Jobs out of a set-aside replica. */
   @Tag(222)
   record Salvaged(int shard, ShardRequest.Restore request) implements LogMessage {}

@@ -34,12 +34,23 @@ public final class Provenance {
     }
   }
 
+  /**
+   * Where a replica's history ended at a loss.
+   *
+   * @param committedBelow the jobs with lower numbers had been committed by then
+   */
+  public record OldHistory(long lastTerm, long committedBelow) {}
+
   private final ShardStore store;
   private final Group group;
   private final int self;
   private final long recoveredEpoch;
   private final long recoveredBelow;
   private @Nullable Lead lead;
+  private long changedAtIndex;
+  private long seenEpoch;
+  private long seenBelow;
+  private long committedBelow;
 
   // These hold for one term in which the replica leads a split's child.
   private long importTerm;
@@ -60,6 +71,7 @@ public final class Provenance {
 
   /** Stops the node before its store takes a new job for one that it had before the restart. */
   public void checkBeforeApplying(byte[] entry) {
+    changedAtIndex = group.applied().index();
     if (JobRecords.anyIn(entry)
         && JobRecords.sequenceAt(entry, EntryBuilder.RECORDS_AT) < recoveredBelow
         && Epochs.of(group.applied().term()) > recoveredEpoch) {
@@ -68,6 +80,28 @@ public final class Provenance {
               "shard " + store.shard() + " has given the numbers of this node's jobs to others",
               Set.of(store.shard())));
     }
+  }
+
+  /** Null unless a loss has just been accepted, and no entry has changed the store since. */
+  public @Nullable OldHistory historyJustEnded() {
+    noteCommitted();
+    long index = group.applied().index();
+    long first = Math.max(changedAtIndex, store.checkpoint().index());
+    while (index > first && !group.acceptedLossSince(group.checkpointAt(index).term())) {
+      index--;
+    }
+    long term = group.checkpointAt(index).term();
+    return store.range() != null && Epochs.of(term) == group.epoch() - 1
+        ? new OldHistory(term, committedBelow)
+        : null;
+  }
+
+  private void noteCommitted() {
+    if (seenEpoch != group.epoch()) {
+      seenEpoch = group.epoch();
+      committedBelow = seenBelow;
+    }
+    seenBelow = store.nextSequence();
   }
 
   /** Whether the replica may see the page. */
@@ -138,6 +172,7 @@ public final class Provenance {
    * a follower that is filled from its log would lack what it has fetched.
    */
   public void check() {
+    noteCommitted();
     Lead ahead = lead;
     if (ahead == null) {
       return;

@@ -97,6 +97,10 @@ final class OldFiles {
     return remains;
   }
 
+  OldFinishes readFinishes(int shard, Topology topology) throws IOException {
+    return OldFinishes.read(aside, log, hasEveryJob() ? index() : null, shard, topology);
+  }
+
   boolean wasMoving(int shard) {
     return movingAtStart.contains(shard);
   }

@@ -132,7 +132,13 @@ final class OldStates {
             && shardRow.checkpoint().index() >= logBase);
   }
 
-  private boolean hasFinished(long sequence) {
+  /** If so, the index may have heard of a finish and not of the record that came with it. */
+  boolean mayBeAheadOfLog() {
+    return shardRow == null || shardRow.lead() != null;
+  }
+
+  /** Does not block. */
+  boolean hasFinished(long sequence) {
     SpillFile file = fileCovering(sequence);
     return finishedInLog.contains(sequence)
         || (file != null ? !file.live().contains(file.bit(sequence)) : sequence < listedBelow);

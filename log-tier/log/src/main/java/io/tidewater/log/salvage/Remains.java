@@ -217,7 +217,7 @@ public final class Remains {
     return log.damaged().isEmpty();
   }
 
-  private static byte[] read(SetAside aside, Stretch stretch) throws IOException {
+  static byte[] read(SetAside aside, Stretch stretch) throws IOException {
     return aside
         .read(stretch.file(), stretch.from(), (int) (stretch.to() - stretch.from()))
         .array();

@@ -2,9 +2,11 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill;
+import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
@@ -14,11 +16,13 @@ import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +225,30 @@ public final class Salvage implements Refill {
     for (ShardSalvage each : pending) {
       each.step(topology.get(), isOnlyCopy(each.shard()));
     }
+  }
+
+  public LogMessage.FinishAnswer answer(LogMessage.FinishQuery query) {
+    long lastTerm = 0;
+    long lastHash = Long.MAX_VALUE;
+    LongPredicate hasFinished = _ -> false;
+    boolean isReading = false;
+    for (ShardSalvage each : pending) {
+      long term = each.shard() == query.shard() ? each.intactTerm() : 0;
+      if (Epochs.of(term) == Epochs.of(query.term())) {
+        lastTerm = Math.max(lastTerm, term);
+      }
+      if (term == query.term() && query.sequences().length > 0) {
+        OldFinishes read = each.finishes(topology.get());
+        isReading |= read == null;
+        if (read != null) {
+          hasFinished = hasFinished.or(read.hasFinished());
+          lastHash = Math.min(lastHash, read.lastHash());
+        }
+      }
+    }
+    long[] finished =
+        isReading ? null : Arrays.stream(query.sequences()).filter(hasFinished).toArray();
+    return new LogMessage.FinishAnswer(query.shard(), query.id(), lastTerm, lastHash, finished);
   }
 
   public void receive(LogMessage.ToSalvage answer) {

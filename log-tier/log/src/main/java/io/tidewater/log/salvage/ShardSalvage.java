@@ -38,6 +38,7 @@ final class ShardSalvage {
   private final Delivery delivery;
   private Stage stage = Stage.ASKING;
   private @Nullable Remains remains;
+  private @Nullable OldFinishes finishes;
   private boolean busy;
   private boolean moving;
   private long lostEnds;
@@ -121,6 +122,21 @@ final class ShardSalvage {
     }
   }
 
+  /** That of the old log, or 0 once any of the files may have been deleted. */
+  long intactTerm() {
+    return stage == Stage.ASKING && !moving ? files.lastTerm(shard) : 0;
+  }
+
+  /** Null until they have been read, which this begins. */
+  @Nullable OldFinishes finishes(Topology topology) {
+    if (finishes == null && !busy) {
+      // A shard waits for this, so a read that a full disk stops is not repeated.
+      finishes = OldFinishes.NONE;
+      inBackground(() -> files.readFinishes(shard, topology), read -> finishes = read);
+    }
+    return busy ? null : finishes;
+  }
+
   void step(Topology topology, boolean onlyCopy) {
     if (busy || platform.clock().monotonicMillis() < notBeforeMillis) {
       return;
@@ -164,6 +180,7 @@ final class ShardSalvage {
   private void salvage(Topology topology, boolean onlyCopy) {
     Remains reading = remains;
     if (reading == null) {
+      finishes = null;
       inBackground(() -> files.read(shard, topology), opened -> remains = opened);
     } else if (reading.opening().isDiscarded(shard, topology)) {
       // It never had a job, but would claim those of every shard in a damaged batch.
