@@ -8,8 +8,10 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ final class ControlCalls implements Part {
     private final LongFunction<ControlRequest> question;
     private final long mapVersionMin;
     private final CompletableFuture<ControlReply> result = new CompletableFuture<>();
+    private final Map<Peer, Try> passedOver = new LinkedHashMap<>();
     private int tries;
 
     Pending(LongFunction<ControlRequest> question, long mapVersionMin) {
@@ -33,7 +36,12 @@ final class ControlCalls implements Part {
 
     @Override
     void failed(Failure failure) {
+      stopListening();
       cluster.scheduler.fail(result, failure);
+    }
+
+    void stopListening() {
+      List.copyOf(passedOver.values()).forEach(Try::drop);
     }
   }
 
@@ -100,12 +108,13 @@ final class ControlCalls implements Part {
   @Override
   public void reconsider() {
     for (Try open : List.copyOf(tries)) {
-      if (open.pending.isDone()
-          || (open.peer.health() == Peer.Health.SILENT
-              && open.repeatable
-              && cluster.anyPeer() != null)) {
-        open.forget();
-        open.lost(true);
+      if (open.pending.isDone()) {
+        open.drop();
+      } else if (open.peer.health() == Peer.Health.SILENT
+          && open.repeatable
+          && !open.isPassedOver
+          && cluster.anyPeer() != null) {
+        open.passOver();
       }
     }
   }
@@ -125,9 +134,14 @@ final class ControlCalls implements Part {
           return;
         }
         next.tries++;
-        Try attempt = new Try(next, peer);
-        tries.add(attempt);
-        peer.start(attempt);
+        Try earlier = next.passedOver.remove(peer);
+        if (earlier != null) {
+          earlier.isPassedOver = false;
+        } else {
+          Try attempt = new Try(next, peer);
+          tries.add(attempt);
+          peer.start(attempt);
+        }
       }
       waiting.remove();
     }
@@ -151,6 +165,8 @@ final class ControlCalls implements Part {
     private final Peer peer;
     private final boolean landedBefore;
     private boolean repeatable = true;
+    private boolean gathers;
+    private boolean isPassedOver;
 
     Try(Pending pending, Peer peer) {
       super(Kind.PROMPT);
@@ -163,6 +179,8 @@ final class ControlCalls implements Part {
     Message request(long requestId) {
       ControlRequest request = pending.question.apply(requestId);
       repeatable = !(request instanceof ControlRequest.Init);
+      gathers =
+          request instanceof ControlRequest.GetStats || request instanceof ControlRequest.OkToStop;
       pending.setMayHaveLanded(true);
       return request instanceof ControlRequest.Edit edit
           ? edit.knowing(cluster.topology().map().version())
@@ -203,12 +221,31 @@ final class ControlCalls implements Part {
       end();
     }
 
+    /** A gathering may be what has silenced its node, and a repeat would only begin it again. */
+    void passOver() {
+      if (gathers) {
+        isPassedOver = true;
+        pending.passedOver.put(peer, this);
+        waiting.add(pending);
+      } else {
+        drop();
+      }
+    }
+
+    void drop() {
+      forget();
+      lost(true);
+    }
+
     private void end() {
       tries.remove(this);
+      pending.passedOver.remove(peer);
       if (!repeatable && pending.mayHaveLanded()) {
         inFlight.fail(pending, Failure.UNAVAILABLE, peer.address + " gave no definite answer");
       }
-      if (!pending.isDone()) {
+      if (pending.isDone()) {
+        pending.stopListening();
+      } else if (!isPassedOver) {
         waiting.add(pending);
       }
     }

@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,6 +70,36 @@ final class AdministrationTest {
     cluster.staleMaps.remove(3);
     cluster.run(5_000);
     assertThat(present.getNow(null).map()).isEqualTo(latest.map());
+  }
+
+  @Test
+  void aQuestionIsAnsweredByANodeThatWasSilentWhileItWorkedOnIt() {
+    var verdict = cluster.core.control(id -> new ControlRequest.OkToStop(id, List.of(1)));
+    var first = cluster.expect(ControlRequest.OkToStop.class, 100);
+    cluster.paused.add(first.node());
+    cluster.expect(ControlRequest.OkToStop.class, 3_000);
+
+    cluster.paused.clear();
+    first.answer(new ControlReply.StopVerdict(first.message().requestId(), List.of()));
+    cluster.run(10);
+
+    assertThat(verdict).isCompleted();
+  }
+
+  @Test
+  void nodesThatKeepFallingSilentAreAskedItOnceOnEachConnection() {
+    var verdict = cluster.core.control(id -> new ControlRequest.OkToStop(id, List.of(1)));
+    List<FakeCluster.FakeLink> asked = new ArrayList<>();
+    while (!verdict.isDone()) {
+      cluster.run(1);
+      for (var question : cluster.take(ControlRequest.OkToStop.class)) {
+        asked.add(question.link());
+        cluster.paused.clear();
+        cluster.paused.add(question.node());
+      }
+    }
+
+    assertThat(asked).hasSizeGreaterThan(1).doesNotHaveDuplicates();
   }
 
   @Test
