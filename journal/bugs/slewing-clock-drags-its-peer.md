@@ -10,4 +10,18 @@
 
 **Test.** `ClusterTimeTest.aMachineWhoseClocksBothRunFastDoesNotTakeItsOnlyPeerAlong`, which failed before the fix.
 
-**Still open.** The fast node's own shards run early until a third node is up. Its answers are the same as if its peer ran slow, and following a slow peer makes jobs early too, once time jumps back to right. `norDoesItGoAheadItself` is expected to fail.
+## The fast node's own shards
+
+They still ran early until a third node was up.
+
+**Wrong guess.** That two nodes cannot tell whose clock is slewed. Their messages cannot, but Linux has a clock that no daemon moves, `CLOCK_MONOTONIC_RAW`.
+
+**Fix.** A node's monotonic time is now that clock. A slew then looks like a wall clock that creeps, which was never followed. Nor does it shorten leases or quicken rates any more.
+None of the 100 jobs ran early, in one run.
+
+**Cost.** Each reading is a call into the C library, which we have not timed.
+
+**Test.** `SystemClockTest`, which failed before the fix. It needs a C compiler.
+
+**What cannot be fixed.** If the hardware's own clock runs fast, the two nodes see just what they would if the other's ran slow. Following the slower one makes jobs early in that case, once time jumps to right.
+`ClusterTimeTest.norDoesItGoAheadItself` is expected to fail. Other systems than Linux go by Java's clock, as before.

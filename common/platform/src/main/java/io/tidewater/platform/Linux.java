@@ -17,11 +17,20 @@ public final class Linux {
 
   private Linux() {}
 
-  @SuppressWarnings("restricted")
   public static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
+    return link(name, FunctionDescriptor.of(result, arguments));
+  }
+
+  /** For a function that returns at once. It may be given arrays on the heap. */
+  public static MethodHandle linkBrief(
+      String name, MemoryLayout result, MemoryLayout... arguments) {
+    return link(name, FunctionDescriptor.of(result, arguments), Linker.Option.critical(true));
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle link(String name, FunctionDescriptor form, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), form, options);
   }
 
   /** A function that fails says so in its result, so only a mistake in calling it throws. */

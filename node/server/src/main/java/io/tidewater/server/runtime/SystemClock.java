@@ -1,10 +1,25 @@
 package io.tidewater.server.runtime;
 
-import io.tidewater.protocol.Clock;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-/** The machine's clocks. Monotonic time starts near zero, as it does in the simulator. */
+import io.tidewater.platform.Linux;
+import io.tidewater.protocol.Clock;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The machine's clocks. Monotonic time starts near zero, as it does in the simulator. On Linux it
+ * is the hardware's own, as a time daemon that slews the wall clock moves {@link System#nanoTime}
+ * too.
+ */
 public final class SystemClock implements Clock {
-  private final long originNanos = System.nanoTime();
+  private static final int CLOCK_MONOTONIC_RAW = 4;
+  private static final MethodHandle CLOCK_GETTIME =
+      Linux.linkBrief("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
+  private static final boolean HAS_RAW_CLOCK = Linux.IS_HERE && rawNanos() >= 0;
+
+  private final long originNanos = steadyNanos();
 
   @Override
   public long wallMillis() {
@@ -13,6 +28,20 @@ public final class SystemClock implements Clock {
 
   @Override
   public long monotonicNanos() {
-    return System.nanoTime() - originNanos;
+    return steadyNanos() - originNanos;
+  }
+
+  private static long steadyNanos() {
+    return HAS_RAW_CLOCK ? rawNanos() : System.nanoTime();
+  }
+
+  /** Negative if the kernel has no such clock. */
+  private static long rawNanos() {
+    return Linux.call(() -> {
+      long[] time = new long[2];
+      int status =
+          (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, MemorySegment.ofArray(time));
+      return status == 0 ? time[0] * 1_000_000_000 + time[1] : -1;
+    });
   }
 }
