@@ -32,4 +32,20 @@ The third showed only when the test of the second paused the dispatcher for too 
 
 **Cost.** A culprit can crash one more worker for each such fault, up to the usual eight.
 
-**Open.** If the dispatcher is lost, and the worker dies before its next renewal, a suspect that ran alone is still charged. The shard cannot tell that from a job that killed both, as in an embedded node. `norIfThatWorkerDiesBeforeItsNextRenewal` is expected to fail.
+## The rest of K23
+
+If the dispatcher was lost, and the worker died before its next renewal, a suspect on record as running alone was still charged.
+
+**Wrong guess.** That the shard had to tell this from a job that killed both, as in an embedded node. It need not, as any job is charged from its ninth loss.
+
+**Fix.** A lease that ends with no dispatcher always counts as lost in company. The shard no longer marks company at all.
+
+That mark had lowered the job's count of losses. So a job that killed its dispatcher along with a busy worker was never charged, and ran for ever.
+
+**Cost.** A job that kills an otherwise idle embedded node does so up to nine times before it is charged, where it was three. During an upgrade, a leader of 0.3.0 that takes over a suspect's lease finds no mark of company, and may charge it.
+
+**Tests.** `CrashSuspectsTest.norIfThatWorkerDiesBeforeItsNextRenewal` and `aJobThatKillsItsDispatcherTooIsChargedInTheEnd`, which both failed before.
+Three cases of `WorkerCrashTest` had demanded the charge, in the very history for which the first of those forbids it. They now demand the exact count of free runs.
+
+**A lead that was no bug.** A silent session is kept for 30 s, and seemed to spare every crash for that long after a leader's death. But the successor takes the session over (`aSuspectThatIsLostAloneIsChargedSoonAfterALeaderHasDied`).
+A shard that does stay silent may be feeding another dispatcher, so then the doubt is real.

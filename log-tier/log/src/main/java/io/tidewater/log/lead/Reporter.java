@@ -59,7 +59,6 @@ public record Reporter(
               run,
               asked,
               report == null ? null : report.leaseMillis(),
-              inCompany,
               outcome.onlyLengthens() != null);
       case RELEASE -> new Release(run, millis);
       case EXPIRE -> new Lose(run, inCompany, report == null ? null : report.losses());

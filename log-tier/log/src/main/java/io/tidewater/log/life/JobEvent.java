@@ -29,14 +29,8 @@ public sealed interface JobEvent {
    *
    * @param millis from now; null for the length with which it began
    * @param lengthMillis that length, if the sender knows it
-   * @param inCompany its worker has run other jobs beside it
    */
-  record Extend(
-      Run run,
-      @Nullable Long millis,
-      @Nullable Long lengthMillis,
-      boolean inCompany,
-      boolean onlyLengthens)
+  record Extend(Run run, @Nullable Long millis, @Nullable Long lengthMillis, boolean onlyLengthens)
       implements OfLease {}
 
   /** With no {@code waitMillis}, the policy says when it is retried. */

@@ -111,11 +111,6 @@ final class LeaseRules {
   private Leased extended(Unfinished job, Extend extend) {
     Run run = extend.run();
     Past past = pastDuring(job, run);
-    // A worker that renews here has lost its dispatcher, and takes jobs from the next.
-    if (extend.inCompany() || (!run.fromHolder() && run.begun())) {
-      // Without its dispatcher, a suspect would be taken to have run alone.
-      past = past.withLosses(Math.min(past.losses(), Relayed.LOSSES_OF_A_SUSPECT - 1));
-    }
     Long rerunAt =
         switch (job) {
           case Leased leased -> leased.rerunAtMillis();
@@ -209,7 +204,7 @@ final class LeaseRules {
 
   /**
    * Ends a lease that ran out with no dispatcher watching it. Nobody knows what else its worker
-   * ran, so it is charged only if it is recorded as that of a suspect that ran alone.
+   * ran, so it counts as lost in company.
    */
   Decision lapse(Leased job) {
     long leaseId = job.lease().id();
@@ -217,8 +212,10 @@ final class LeaseRules {
     Decision decision;
     if (job.rerunAtMillis() != null) {
       decision = become(PayloadRules.rerunFrom(job, nowMillis, past.placeMillis()));
-    } else if (past.losses() < Relayed.LOSSES_OF_A_SUSPECT && !isVisibilityTimeout(leaseId)) {
-      int losses = policy.isLast(past.attempts()) ? Relayed.LOSSES_OF_A_SUSPECT : past.losses() + 1;
+    } else if (past.losses() < Relayed.SHARED_LOSSES_MAX && !isVisibilityTimeout(leaseId)) {
+      int losses =
+          Math.max(
+              past.losses() + 1, policy.isLast(past.attempts()) ? Relayed.LOSSES_OF_A_SUSPECT : 0);
       decision = spare(past.withLosses(losses), job.payload());
     } else {
       decision = charge(job, past.withError(LEASE_EXPIRED), leaseId, null);

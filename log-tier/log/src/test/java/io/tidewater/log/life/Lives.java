@@ -119,8 +119,7 @@ final class Lives {
     Run run = run(state);
     boolean either = random.nextBoolean();
     return switch (random.nextInt(random.nextInt(4) == 0 ? 22 : 8)) {
-      case 0, 1 ->
-          new Extend(run, perhaps(1_000L), perhaps(500L), either, !either && !run.fromHolder());
+      case 0, 1 -> new Extend(run, perhaps(1_000L), perhaps(500L), !either && !run.fromHolder());
       // The shard's own words must mean nothing in a worker's mouth.
       case 2 -> {
         String error = oneOf("", "expired", "cancelled", "displaced: x", "salvaged: x");

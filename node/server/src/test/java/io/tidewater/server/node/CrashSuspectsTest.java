@@ -219,13 +219,46 @@ class CrashSuspectsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "suspects-charged-across-a-drain", withExceptions = AssertionError.class)
   void norIfThatWorkerDiesBeforeItsNextRenewal() {
     startSuspect();
 
     pauseDispatcherFor(3_000);
 
     assertSuspectIsSpared();
+  }
+
+  /** As on an embedded node, whose worker is busy. */
+  @Test
+  void aJobThatKillsItsDispatcherTooIsChargedInTheEnd() {
+    cluster.enqueue("poison");
+    int crashes = 0;
+    for (; crashes < 12 && stateOf("poison") != JobView.State.DEAD; crashes++) {
+      Subscriber worker = new Subscriber(true, _ -> 60_000);
+      cluster.world.await("the job is delivered", () -> !worker.arrived.isEmpty(), 20_000);
+      var dispatcher = cluster.host(worker.arrived.getFirst().lease().dispatcher());
+      cluster.world.runFor(1_500);
+      dispatcher.crash();
+      dispatcher.start();
+      cluster.world.runFor(2 * LEASE_MILLIS);
+    }
+
+    assertThat(crashes).isBetween(8, 9);
+  }
+
+  @ParameterizedTest(name = "the node {0} after its dispatcher")
+  @ValueSource(ints = {1, 2})
+  void aSuspectThatIsLostAloneIsChargedSoonAfterALeaderHasDied(int offset) {
+    IntStream.range(0, 20).forEach(i -> cluster.enqueue("earlier-" + i));
+    Subscriber worker = new Subscriber(false, _ -> 0);
+    IntStream.range(0, 10).forEach(_ -> worker.step());
+    worker.link.close();
+    cluster.host((dispatcherOf(SmallCluster.QUEUE) - 1 + offset) % 3 + 1).crash();
+    cluster.world.runFor(3_000);
+
+    startSuspect();
+    cluster.world.runFor(15_000);
+
+    assertThat(stateOf("good")).isEqualTo(JobView.State.DEAD);
   }
 
   private LeaseToken startSuspect() {

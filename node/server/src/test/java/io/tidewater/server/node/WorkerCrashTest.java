@@ -12,6 +12,7 @@ import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Connection;
@@ -34,7 +35,6 @@ class WorkerCrashTest {
   private final SmallCluster cluster = new SmallCluster(1);
   private final Map<String, Integer> completedAtAttempt = new TreeMap<>();
   private final List<Integer> poisonAttempts = new ArrayList<>();
-  private final List<Boolean> poisonRanAlone = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({"false,false,0", "true,false,0", "false,true,0", "true,true,0", "false,true,1"})
@@ -56,29 +56,12 @@ class WorkerCrashTest {
 
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
-    assertThat(poisonAttempts)
-        .isEqualTo(
-            retries > 0
-                ? attemptsUntilChargedTwice()
-                : Collections.nCopies(failovers ? runsUntilAlone() : 3, 1));
+    // With no dispatcher no loss is known to be lone. On a last attempt the first counts as two.
+    int firstRuns = failovers ? Relayed.SHARED_LOSSES_MAX + retries : 3;
+    List<Integer> attempts = new ArrayList<>(Collections.nCopies(firstRuns, 1));
+    attempts.addAll(Collections.nCopies(retries, 2));
+    assertThat(poisonAttempts).isEqualTo(attempts);
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
-  }
-
-  /** A loss that a failover hides is not counted, so the job may have company more than once. */
-  private int runsUntilAlone() {
-    assertThat(poisonRanAlone).hasSizeBetween(2, 3).startsWith(false).containsOnlyOnce(true);
-    return poisonRanAlone.indexOf(true) + 1;
-  }
-
-  /** Two losses are free. After them, just those cost an attempt in which it ran alone. */
-  private List<Integer> attemptsUntilChargedTwice() {
-    List<Integer> attempts = new ArrayList<>(List.of(1, 1));
-    for (int attempt = 1;
-        attempt <= 2;
-        attempt += poisonRanAlone.get(attempts.size() - 1) ? 1 : 0) {
-      attempts.add(attempt);
-    }
-    return attempts;
   }
 
   /** Such a worker polls whenever a slot is free, so its jobs of many polls run together. */
@@ -181,7 +164,6 @@ class WorkerCrashTest {
     replies.clear();
     for (Delivery job : jobs) {
       if (job.job().id().equals(POISON)) {
-        poisonRanAlone.add(jobs.size() == 1);
         poisonAttempts.add(job.lease().attempt());
         link.close();
         return false;

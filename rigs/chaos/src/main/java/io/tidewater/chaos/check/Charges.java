@@ -83,7 +83,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
           } else if (!wasGivenBack(run)) {
             losses = cost == 0 ? new Losses(losses.least + 1, losses.most + 1) : losses;
           } else if (mayHaveBeenRecorded(run)) {
-            // A shard records a suspect that has company as one loss short of a suspect.
+            // A shard of 0.3.0 records a suspect that has company as one loss short of a suspect.
             losses = new Losses(Math.min(losses.least, LOSSES_OF_A_SUSPECT - 1), losses.most);
           }
         } else if (spared && faults.isCalm(until, until + RUNS_AGAIN_WITHIN)) {
