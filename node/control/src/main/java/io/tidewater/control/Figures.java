@@ -171,8 +171,12 @@ public record Figures(
             .thenComparingLong(NodeStats.Replica::unfinished);
     Set<Integer> silent = new TreeSet<>(asked);
     Map<Integer, NodeStats.Replica> best = new HashMap<>();
+    Map<Integer, List<Long>> terms = new HashMap<>();
     for (NodeStats node : nodes) {
       silent.remove(node.id());
+      node.replicas()
+          .forEach(
+              each -> terms.computeIfAbsent(each.shard(), _ -> new ArrayList<>()).add(each.term()));
       node.replicas()
           .forEach(
               replica -> best.merge(replica.shard(), replica, BinaryOperator.maxBy(byAuthority)));
@@ -190,7 +194,10 @@ public record Figures(
     for (ClusterMap.Shard shard : topology.updated(topology.map(), leaders.keySet()).shards()) {
       NodeStats.Replica replica = best.get(shard.id());
       // A leader that has not yet heard of its successor has counted the shard's types again.
-      if (leaders.getOrDefault(shard.id(), 0L) != 1 || !hasRangeOf(replica, shard)) {
+      if (leaders.getOrDefault(shard.id(), 0L) != 1
+          || replica == null
+          || !hasRangeOf(replica, shard)
+          || mayBeDeposed(replica, shard, silent, terms)) {
         missing.add(shard.id());
       }
       if (replica != null) {
@@ -217,8 +224,21 @@ public record Figures(
             countsLag));
   }
 
-  private static boolean hasRangeOf(NodeStats.@Nullable Replica replica, ClusterMap.Shard shard) {
-    return replica != null
-        && (replica.lastHash() == null || replica.lastHash() == shard.lastHash());
+  /** Whether a majority could have elected a successor that has not answered. */
+  private static boolean mayBeDeposed(
+      NodeStats.Replica leader,
+      ClusterMap.Shard shard,
+      Set<Integer> silent,
+      Map<Integer, List<Long>> terms) {
+    long unheard = shard.replicas().stream().filter(silent::contains).count();
+    long later =
+        terms.getOrDefault(shard.id(), List.of()).stream()
+            .filter(term -> term > leader.term())
+            .count();
+    return unheard + later > shard.replicas().size() / 2;
+  }
+
+  private static boolean hasRangeOf(NodeStats.Replica replica, ClusterMap.Shard shard) {
+    return replica.lastHash() == null || replica.lastHash() == shard.lastHash();
   }
 }

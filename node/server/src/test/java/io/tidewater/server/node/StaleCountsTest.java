@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -12,9 +13,11 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.rehearsal.HostedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -90,6 +93,30 @@ class StaleCountsTest {
     ClusterStats fresh = stats();
     assertThat(unfinishedByType(fresh)).isEqualTo(fresh.unfinished());
     assertThat(fresh.countsLag()).isNull();
+  }
+
+  @Test
+  void aLeaderThatWasReplacedInAPauseDoesNotPassOffItsCountsAsWhole() {
+    SmallCluster three = new SmallCluster(1);
+    three.world.runFor(5_000);
+    List<Integer> led =
+        three.node(1).stats(false).replicas().stream()
+            .filter(replica -> replica.leading() && replica.shard() > 0)
+            .map(NodeStats.Replica::shard)
+            .toList();
+    List<Message> replies = new ArrayList<>();
+    var link = three.host(1).connect(replies::add);
+    three.world.runFor(100);
+    three.host(1).pause();
+    three.world.network().partition(List.of(1), List.of(2, 3));
+    three.world.runFor(5_000);
+
+    link.send(new ControlRequest.GetStats(1, true, true));
+    three.world.runFor(100);
+    three.host(1).resume();
+    three.world.await("the reply", () -> !replies.isEmpty(), 5_000);
+
+    assertThat(((ControlReply.Stats) replies.getFirst()).stats().shardsMissing()).containsAll(led);
   }
 
   private static long unfinishedByType(ClusterStats stats) {
