@@ -1,6 +1,6 @@
 # The dashboard misled a new user in a dozen ways
 
-Fixed, but for the last two. **Found by** an independent, model-run test of the page in Chromium.
+Fixed. **Found by** an independent, model-run test of the page in Chromium.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,7 +18,9 @@ Fixed, but for the last two. **Found by** an independent, model-run test of the 
 | A blocked job's next attempt lay in the past | That is only when it fell due | It is not shown |
 | A pasted carriage return was lost; an exact match was not first; the focus was lost; a full disk's meter kept its colour | | Each is mended |
 
-**Open.** A type with a rate limit read "Workers busy" for seconds at a time beside a slow type, while nodes restarted. That was not reproduced. By reading it then has a permit and waits for a slot, so the cause is true.
-A type named `search.*` cannot be paused by itself. That was not attempted.
+**A type with a rate read "Workers busy"** for seconds at a time beside a slow type. We took that for the wrong cause, but it was the other: while every slot was taken, the type read "Rate limit" in 29 of 35 samples, and started nothing.
+Its unused permits lapsed, and each request for more counted as a wait for the limit. Now a type that has had a permit for a second, and has no slot, waits for workers. See `CauseTest.aTypeWithARateWaitsForWorkersOnlyWhileItsRateWouldLetItStart`.
+
+**A type named `search.*` could not be paused**, through any interface, as the name was taken for a pattern. Such a name is now refused only if it has no jobs and no policy. See `HttpMisreadingTest.aTypeThatReallyHasTheNameOfAPatternCanBePausedByItself`.
 
 **Tests.** `dashboard-faults.test.js`, whose 15 cases all fail on 0.3.0, and new cases in `CauseTest`, `CauseAfterRestartTest` and `TypeSummaryTest`. Only Chromium was used. The focus after a cancel or a full redrive has no test.

@@ -9,6 +9,8 @@
 **Cost.** It needs cluster format 6.
 
 **Moves.** A receive could likewise move a message by an old `RedrivePolicy`. A move now names that policy, and the shard refuses it if the queue has another. The message is then given back (`SqsCallsTest.aMoveByARedrivePolicyThatHasChangedIsRefused`).
-Until its map is new, such a gateway still uses the old wait, and may deliver a message that the new policy would have moved.
+
+**Deliveries.** Such a gateway could also deliver a message that the new policy would have moved. A confirmed change has reached every dispatcher, so each repeated receive now comes with the dispatcher's policy (`RedrivePolicyTest`).
+A real node that had been paused through the change moved all of 20 such messages. Only a receive's default wait still goes by the gateway's map.
 
 **Test.** `SqsCallsTest.theShardAppliesTheQueuesPresentAttributes`.

@@ -24,3 +24,6 @@ Found by reading. A resend of a dropped ending was judged by attempts alone, and
 A floor on lease IDs was not built: it would refuse first reports too, for as long as a quiet dispatcher stays in one block.
 
 **Cost.** In that state a young lease that spans two rounds cannot be recorded or failed, so its job may run again at once, and at no cost in attempts.
+
+**That refused too much.** Found by reading. A job that was only buffered in the earlier round got a new lease, whose failure or snooze was refused too. A dispatcher now names its last lease as a round opens, and later ones are not doubted.
+`ForgottenEndingTest.aLeaseOfTheNewRoundStillEndsAsItsWorkerSays` failed before.

@@ -137,6 +137,25 @@ public final class AsyncAdmin {
   public CompletableFuture<PolicyState> changePolicy(
       String queue, String type, PolicyChange change) {
     TypeName name = new TypeName(queue, type);
+    PolicyChange exact = change.forNameInUse();
+    return change.check(name) != null && exact.check(name) == null
+        ? isInUse(name).thenCompose(used -> changePolicy(name, used ? exact : change))
+        : changePolicy(name, change);
+  }
+
+  /** Nothing keeps a job from having a name that looks like a pattern. */
+  private CompletableFuture<Boolean> isInUse(TypeName name) {
+    return statsOf(name.queue())
+        .thenCombine(
+            topology(),
+            (stats, now) ->
+                now.map().policies().containsKey(name)
+                    || stats.logTypes().stream()
+                        .anyMatch(row ->
+                            name.equals(row.name()) || name.equals(row.name().wholeQueue())));
+  }
+
+  private CompletableFuture<PolicyState> changePolicy(TypeName name, PolicyChange change) {
     String problem = change.check(name);
     String setting = change.newSetting();
     if (problem != null || setting == null) {

@@ -333,7 +333,14 @@ final class SubscriptionTest implements Subscription.Listener {
     Delivery plain = FakeCluster.delivery(first, 1);
     var job =
         new Delivery(
-            plain.lease(), plain.job(), plain.leaseMillis(), plain.maxRunMillis(), null, true, 50L);
+            plain.lease(),
+            plain.job(),
+            plain.leaseMillis(),
+            plain.maxRunMillis(),
+            null,
+            true,
+            50L,
+            null);
     var sent =
         new WorkerReply.Deliveries(feed.message().subscription(), List.of(job), 0, cluster.stamp());
     cluster.run(600);
@@ -397,7 +404,7 @@ final class SubscriptionTest implements Subscription.Listener {
     Delivery job = FakeCluster.delivery(dispatcher, ++delivered);
     var suspect =
         new Delivery(
-            job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L, null, null);
+            job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L, null, null, null);
     Arrival<Subscribe> feed = feeds.get(dispatcher);
     feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), List.of(suspect)));
     cluster.run(1);

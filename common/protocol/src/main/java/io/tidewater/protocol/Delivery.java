@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param expires set if the job would expire unless the cluster knows that it has started, which
  *     its worker then says by renewing the lease at once
  * @param startWithinMillis how long after it was sent it expires, if it does
+ * @param redrivePolicy for an SQS receive but a job's first, its queue's; empty if that has none
  */
 public record Delivery(
     LeaseToken lease,
@@ -19,13 +20,21 @@ public record Delivery(
     long maxRunMillis,
     @Extension(value = 213, advisory = true) @Nullable Long turnMillis,
     @Extension(value = 278, advisory = true) @Nullable Boolean expires,
-    @Extension(value = 1730, advisory = true) @Nullable Long startWithinMillis) {
+    @Extension(value = 1730, advisory = true) @Nullable Long startWithinMillis,
+    @Extension(value = 2330, advisory = true) @Nullable String redrivePolicy) {
   public Delivery(LeaseToken lease, Job job, long leaseMillis, long maxRunMillis) {
-    this(lease, job, leaseMillis, maxRunMillis, null, null, null);
+    this(lease, job, leaseMillis, maxRunMillis, null, null, null, null);
   }
 
   public Delivery with(LeaseToken otherLease, Job otherJob) {
     return new Delivery(
-        otherLease, otherJob, leaseMillis, maxRunMillis, turnMillis, expires, startWithinMillis);
+        otherLease,
+        otherJob,
+        leaseMillis,
+        maxRunMillis,
+        turnMillis,
+        expires,
+        startWithinMillis,
+        redrivePolicy);
   }
 }

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param expected if not null, the change is refused with {@link #CONFLICT} unless the policy is
  *     just this
  * @param restored true if the policy comes from a backup
+ * @param nameInUse true if the name has jobs or a policy, and so is not meant as a pattern
  */
 public record PolicyChange(
     Policy set,
     List<Field> clear,
     @Nullable Policy expected,
-    @Extension(value = 121, advisory = true) @Nullable Boolean restored) {
+    @Extension(value = 121, advisory = true) @Nullable Boolean restored,
+    @Extension(value = 2333, advisory = true) @Nullable Boolean nameInUse) {
   public static final String CONFLICT = "conflict";
 
   /** An unfinished restore keeps its place in a policy of this queue. */
@@ -68,6 +70,15 @@ public record PolicyChange(
 
   public PolicyChange(Policy set, List<Field> clear, @Nullable Policy expected) {
     this(set, clear, expected, null);
+  }
+
+  public PolicyChange(
+      Policy set, List<Field> clear, @Nullable Policy expected, @Nullable Boolean restored) {
+    this(set, clear, expected, restored, null);
+  }
+
+  public PolicyChange forNameInUse() {
+    return new PolicyChange(set, clear, expected, restored, true);
   }
 
   /** Sets a policy to just what a backup has. */
@@ -136,7 +147,7 @@ public record PolicyChange(
     List<@Nullable String> problems = new ArrayList<>();
     // A policy that an earlier version took under a pattern can be read, deleted and restored.
     BiFunction<String, String, @Nullable String> checkName =
-        set.equals(Policy.EMPTY) || Boolean.TRUE.equals(restored)
+        set.equals(Policy.EMPTY) || Boolean.TRUE.equals(restored) || nameInUse != null
             ? Limits::checkName
             : Limits::checkExactName;
     problems.add(checkName.apply("queue", name.queue()));

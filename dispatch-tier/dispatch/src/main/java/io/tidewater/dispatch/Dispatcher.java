@@ -118,6 +118,7 @@ public final class Dispatcher implements Component {
 
   public void topologyChanged(Topology topology) {
     leases.mapChanged(topology.map());
+    outbox.mapChanged(topology.map());
     inquests.mapChanged(topology.map(), now());
     balancer.topologyChanged(topology, now());
     catalog.topologyChanged(topology, now());

@@ -57,11 +57,16 @@ final class TypeStats {
       return Cause.NO_WORKERS;
     }
     Cause limit = type.throttle().cause(now);
-    if (limit != Cause.NONE) {
+    // A permit that finds no slot lapses, and is asked for again.
+    boolean lacksOnlyASlot =
+        limit == Cause.RATE_LIMIT
+            && type.throttle().hasLeftAStartUnused(now)
+            && type.claims().stream().allMatch(claim -> claim.pool().freeSlots() == 0);
+    if (limit != Cause.NONE && !lacksOnlyASlot) {
       return limit;
     }
     return type.claims().stream()
-        .filter(claim -> claim.flow().isWaiting())
+        .filter(claim -> lacksOnlyASlot || claim.flow().isWaiting())
         .findFirst()
         .map(claim -> causeOf(claim.pool().controller().reasonOf(claim.flow(), now)))
         .orElse(Cause.NONE);

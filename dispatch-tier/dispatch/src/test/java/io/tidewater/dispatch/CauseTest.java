@@ -30,6 +30,29 @@ class CauseTest {
   }
 
   @Test
+  void aTypeWithARateWaitsForWorkersOnlyWhileItsRateWouldLetItStart() {
+    rig.setPolicy("paced", Policies.rate(2));
+    handlers.put("long", taking(4_000));
+    run(1);
+    enqueue("paced", 200);
+    rig.runMillis(3_000);
+    assertThat(causeOf("paced")).isEqualTo(Cause.RATE_LIMIT);
+
+    enqueue("long", 1);
+    rig.runMillis(1_600);
+    for (int step = 0; step < 20; step++) {
+      rig.runMillis(100);
+      assertThat(causeOf("paced")).isEqualTo(Cause.WORKERS_BUSY);
+    }
+
+    rig.runMillis(2_500);
+    for (int step = 0; step < 100; step++) {
+      rig.runMillis(70);
+      assertThat(causeOf("paced")).isEqualTo(Cause.RATE_LIMIT);
+    }
+  }
+
+  @Test
   void itIsHungThoughNoneOfItsJobsWaits() {
     run(16, "push");
     enqueue("db", 20);

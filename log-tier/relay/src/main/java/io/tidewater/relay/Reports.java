@@ -60,6 +60,7 @@ final class Reports {
           out != null
               && out.isFromEarlierRound()
               && !completes
+              && session.mayPredateRound(report.outcome().lease())
               && leader.settlement().mayHaveForgottenEndOf(report.outcome().lease());
       var source = Reporter.dispatcher(mayHaveEnded ? _ -> false : holds, report);
       Executor wait = doubled ? sessions::afterDrops : Runnable::run;

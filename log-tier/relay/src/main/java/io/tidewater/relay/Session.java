@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Invariant;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
@@ -14,6 +15,7 @@ import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.message.RelayMessage.Opened;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ final class Session {
   private long sentAtMillis;
   private long heardAtMillis;
   private long busyAtMillis;
+  private long lastEarlierLeaseId;
   private long firstOpenedAtMillis = Long.MAX_VALUE;
 
   Session(Relay relay, FailureDetector detector, Changes.Holder holder, boolean inherited) {
@@ -130,6 +133,10 @@ final class Session {
     }
   }
 
+  boolean mayPredateRound(LeaseToken lease) {
+    return (lease.leaseId() & ~LeaseToken.VISIBILITY_BIT) <= lastEarlierLeaseId;
+  }
+
   private void reconcile(Opened opened) {
     LOG.debug(
         "shard {} opened a round with node {}, which holds {} jobs",
@@ -137,6 +144,7 @@ final class Session {
         node(),
         opened.held().size());
     phase = Phase.OPEN;
+    lastEarlierLeaseId = Objects.requireNonNullElse(opened.lastLeaseId(), Long.MAX_VALUE);
     heard();
     firstOpenedAtMillis = Math.min(firstOpenedAtMillis, now());
 

@@ -42,6 +42,26 @@ class ForgottenEndingTest {
     assertThat(rig.first.program().jobIds).hasSize(4);
   }
 
+  @Test
+  void aLeaseOfTheNewRoundStillEndsAsItsWorkerSays() {
+    rig.enqueue("job", TYPE, 0);
+    pull();
+    send(List.of(reportOf(1, Action.RELEASE, 0)));
+    pull();
+    send(
+        LongStream.range(0, 10_000)
+            .mapToObj(i -> reportOf((1 << 20) + 16 * i, Action.RELEASE, 0))
+            .toList());
+    pull();
+    rig.first.program().lastLeaseId = 1;
+    rig.ask(rig.first, StubDispatcher::reopen);
+
+    send(List.of(reportOf(2, Action.RELEASE, 60_000)));
+    pull();
+
+    assertThat(rig.first.program().jobIds).hasSize(3);
+  }
+
   private void pull() {
     rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(TYPE)));
   }

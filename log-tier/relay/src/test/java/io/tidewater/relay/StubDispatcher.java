@@ -43,6 +43,7 @@ final class StubDispatcher implements Program {
   final List<String> jobIds = new ArrayList<>();
   final List<JobKey> keys = new ArrayList<>();
   long creditBytes;
+  long lastLeaseId = 1L << 40;
   boolean toldToRelist;
 
   private final Platform platform;
@@ -132,7 +133,7 @@ final class StubDispatcher implements Program {
             .send(
                 from,
                 new RelayMessage.Opened(
-                    open.shard(), open.round(), List.copyOf(heldOf(round)), null));
+                    open.shard(), open.round(), List.copyOf(heldOf(round)), null, lastLeaseId));
         demand(round, creditBytes, List.of(), List.of());
       }
       case RelayMessage.Close close -> rounds.remove(close.shard());

@@ -44,6 +44,18 @@ class HttpMisreadingTest {
   }
 
   @Test
+  void aTypeThatReallyHasTheNameOfAPatternCanBePausedByItself() {
+    api.enqueue(queue, "search.*", 1);
+    api.enqueue(queue, "search.index", 1);
+
+    api.call("PUT", "/v1/policies/" + queue + "/search.*", "{'paused':true}").ok();
+
+    assertThat(api.post("/v1/leases", "{'queue':%s,'max':2}", queue).ok().get("jobs"))
+        .map(job -> job.get("type").asString())
+        .containsExactly("search.index");
+  }
+
+  @Test
   void aFieldOfAnotherActionLeavesTheLeaseAsItWas() {
     api.enqueue(queue, "t", 1);
     JsonNode job = api.lease(queue, 1).getFirst();

@@ -70,13 +70,15 @@ public sealed interface RelayMessage extends Message {
    * repeats those reports. A repeated {@link Open} of the present round is ignored.
    *
    * @param mapVersion that of the dispatcher's map; null from earlier releases
+   * @param lastLeaseId leases with higher numbers begin in this round
    */
   @Tag(101)
   record Opened(
       int shard,
       long round,
       List<Held> held,
-      @Extension(value = 493, advisory = true) @Nullable Long mapVersion)
+      @Extension(value = 493, advisory = true) @Nullable Long mapVersion,
+      @Extension(value = 2331, advisory = true) @Nullable Long lastLeaseId)
       implements ToShard {}
 
   /** The dispatcher is not in this round, or lost track of it. */

@@ -234,7 +234,8 @@ public final class Sessions {
         .jobs()
         .values()
         .forEach(job -> held.add(new Held(job.key().sequence(), job.lane().name())));
-    network.send(from, new Opened(open.shard(), open.round(), held, mapVersion));
+    network.send(
+        from, new Opened(open.shard(), open.round(), held, mapVersion, leases.lastLeaseId()));
   }
 
   /** Null if leases fill the memory. The relay asks again, and in time turns to another node. */

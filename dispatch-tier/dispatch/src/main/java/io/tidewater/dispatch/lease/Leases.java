@@ -106,6 +106,10 @@ public final class Leases {
     allowsSlowStartsAlone = map.hasFormat(6);
   }
 
+  public long lastLeaseId() {
+    return lastLeaseId;
+  }
+
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type();
     Invariant.check(taker.busy() < taker.slots(), "a job starts in a free slot", type.fullName());
@@ -189,7 +193,7 @@ public final class Leases {
     apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
   }
 
-  /** The shard must know, as it judges the loss if this dispatcher is lost too. */
+  /** A shard of 0.3.0 otherwise charges the loss, if this dispatcher is lost too. */
   private void noteCompany(@Nullable Lease lease) {
     if (lease != null
         && lease.isSuspect()

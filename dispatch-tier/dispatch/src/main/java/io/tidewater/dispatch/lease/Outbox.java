@@ -10,7 +10,10 @@ import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.message.WorkerReply.Deliveries;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +36,24 @@ public final class Outbox {
   private final List<Taker> filled = new ArrayList<>();
   private final Chain<Worker> sending = new Chain<>();
   private final Set<Worker> closing = new LinkedHashSet<>();
+  private ClusterMap map = ClusterMap.NONE;
 
   public Outbox(Memory memory, Agenda agenda) {
     this.memory = memory;
     this.agenda = agenda;
+  }
+
+  public void mapChanged(ClusterMap next) {
+    map = next;
+  }
+
+  /** A confirmed change has reached every dispatcher, but perhaps not the caller's gateway. */
+  private @Nullable String redrivePolicyOf(Lease lease) {
+    if (!lease.taker().visibilityTimeouts() || lease.token().attempt() == 1) {
+      return null;
+    }
+    Policy policy = SqsLabels.policyOf(lease.type().queue().name(), map);
+    return Objects.requireNonNullElse(SqsLabels.redrivePolicy(policy), "");
   }
 
   public void add(Lease lease, BufferedJob job, long now) {
@@ -53,7 +71,8 @@ public final class Outbox {
             job.type().policy().maxRunMillis(),
             Suspects.turnMillisOf(lease, job, now),
             expires ? true : null,
-            expires ? (lease.startsBy() - now) / Nanos.MILLI : null);
+            expires ? (lease.startsBy() - now) / Nanos.MILLI : null,
+            redrivePolicyOf(lease));
     int bytes = job.weightBytes() - Lease.BYTES;
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
     boolean limited = job.type().throttle().isLimited() || delivery.job().sequence() != null;

@@ -48,6 +48,7 @@ public final class Throttle {
 
   private Cause heldBy = Cause.NONE;
   private long heldAt;
+  private long allowedSince = Long.MAX_VALUE;
   private long turn;
 
   public Throttle(Owner owner) {
@@ -76,8 +77,11 @@ public final class Throttle {
 
   /** Whether a job may start now. If not, the type is offered once one may. */
   public boolean allows(long now) {
-    if (gates.isEmpty()
-        || (isOpen(now) && gates.stream().allMatch(gate -> gate.letsPass(this, now)))) {
+    if (gates.isEmpty()) {
+      return true;
+    }
+    if (isOpen(now) && gates.stream().allMatch(gate -> gate.letsPass(this, now))) {
+      allowedSince = Math.min(allowedSince, now);
       return true;
     }
     gates.forEach(gate -> gate.await(this));
@@ -89,6 +93,11 @@ public final class Throttle {
   /** The kind of limit that holds the type back, or did a moment ago. */
   public Cause cause(long now) {
     return !gates.isEmpty() && (now - heldAt < HELD_FOR || !isOpen(now)) ? heldBy : Cause.NONE;
+  }
+
+  /** Whether a job was allowed a while ago, and none has started since. */
+  public boolean hasLeftAStartUnused(long now) {
+    return allowedSince <= now - HELD_FOR;
   }
 
   /** A lease that has left this dispatcher does too, until the issuer has counted again. */
@@ -130,6 +139,7 @@ public final class Throttle {
     if (gates.isEmpty()) {
       return null;
     }
+    allowedSince = Long.MAX_VALUE;
     gates.forEach(gate -> gate.started(this, now));
     turn = Objects.requireNonNull(permits).nextTurn();
     if (!limitsConcurrency()) {

@@ -64,7 +64,7 @@ final class PoliciesApi {
 
   private static TypeName nameOf(Call call, PolicyChange change) {
     TypeName name = new TypeName(call.names().get(0), call.names().get(1));
-    Call.require(change.check(name));
+    Call.require(change.forNameInUse().check(name));
     return name;
   }
 

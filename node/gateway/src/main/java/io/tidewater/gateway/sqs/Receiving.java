@@ -1,5 +1,6 @@
 package io.tidewater.gateway.sqs;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.gateway.cluster.Batches;
@@ -82,33 +83,36 @@ final class Receiving {
         .thenCompose(jobs ->
             jobs.stream().noneMatch(job -> job.lease().attempt() > 1)
                 ? completedFuture(jobs)
-                // The policy may have changed during the wait.
-                : call.settings(poll.queue())
-                    .thenCompose(now -> keepUnspent(call, poll, startNanos, jobs, now)));
+                : redrivePolicyOf(call, poll.queue(), jobs)
+                    .thenCompose(policy -> keepUnspent(call, poll, startNanos, jobs, policy)));
+  }
+
+  /** Empty for none. This node's map may be old, but a dispatcher of 0.3.0 names no policy. */
+  private static CompletableFuture<String> redrivePolicyOf(
+      SqsCall call, String queue, List<Delivery> jobs) {
+    for (Delivery job : jobs) {
+      if (job.redrivePolicy() != null) {
+        return completedFuture(job.redrivePolicy());
+      }
+    }
+    return call.settings(queue)
+        .thenApply(now -> requireNonNullElse(SqsLabels.redrivePolicy(now.policy()), ""));
   }
 
   /** Moves the others, and polls again if that leaves none. */
   private static CompletableFuture<List<Delivery>> keepUnspent(
-      SqsCall call,
-      Cluster.Poll poll,
-      long startNanos,
-      List<Delivery> jobs,
-      QueueSettings settings) {
-    QueueSettings.Redrive redrive = settings.redrive();
-    if (redrive == null) {
+      SqsCall call, Cluster.Poll poll, long startNanos, List<Delivery> jobs, String policy) {
+    if (policy.isEmpty()) {
       return completedFuture(jobs);
     }
+    QueueSettings.Redrive redrive = QueueSettings.Redrive.parse(policy);
     List<Delivery> kept = new ArrayList<>();
     List<Delivery> spent = new ArrayList<>();
     jobs.forEach(job -> (job.lease().attempt() > redrive.receivesMax() ? spent : kept).add(job));
     CompletableFuture<?> moved =
         spent.isEmpty()
             ? completedFuture(spent)
-            : moveWhatFits(
-                call.cluster(),
-                spent,
-                redrive.target(),
-                SqsLabels.redrivePolicy(settings.policy()));
+            : moveWhatFits(call.cluster(), spent, redrive.target(), policy);
     if (!kept.isEmpty()) {
       return completedFuture(kept);
     }
