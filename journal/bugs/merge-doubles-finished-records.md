@@ -15,3 +15,5 @@
 Now a replica picks a time, and drops all records up to it from the first table on, until the rest fit. A table that also has later ones is written again without them. The tables' times are read at the start, so nothing new is stored. `FinishedJobsTest.olderOnesFromAMergeGoBeforeTheClustersOwn` shows it.
 
 **Cost.** The records may be half over their room while such tables are rewritten. Past that, or on a full disk, the first table goes whole, as before.
+
+**A merge could outrun that,** as a tester suspected. With large writes and a backup of several shards, all 40 of the cluster's own records went. A replica now writes no restored records while older ones are being picked out, which holds the merge back, and what it has just written does not count towards that half. So the records may also be over by a restore's last write in each shard. `FinishedJobsTest.alsoIfTheyComeFasterThanTheyAreDropped` shows it.

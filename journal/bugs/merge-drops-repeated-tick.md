@@ -14,6 +14,11 @@
 
 **Cost.** That time is forgotten once a job begins, and no longer matches if the schedule's delay is changed. Such a tick is now kept, and can run although the other cluster has completed its own copy.
 
-**Still open.** A repeat that is in the backup, with the schedule's very payload, is left out if this cluster knows the tick's completion. Telling both cases apart for good takes a stored mark on a schedule's jobs.
+**What that left.** A repeat in the backup with the schedule's very payload was still left out. A tester's lead added that ticks ran twice under `keep_finished_ms` once a schedule's payload had changed.
 
-**Tests.** In `MergeTest`: `aJobWithTheIdOfACompletedTickIsKept` and `aTickThatCompletedElsewhereDoesNotRun`. Expected to fail: `alsoIfItIsInTheBackupWithTheSchedulesPayload` and `aTickThatFailedHereAndCompletedElsewhereDoesNotRun`.
+**Second fix.** From cluster format 6 a tick's job is stored with [a lineage of its own](../tick-lineage.md), the same in every cluster. The test of the payload is gone, and the past due time serves only for earlier ticks.
+
+**Still open.** A tick that was made below format 6 cannot be told from a producer's job once it has begun. It is kept, and may run twice. `MergeTest.alsoOnceThatTickHasBegun` is expected to fail.
+
+**Tests.** In `MergeTest`: `aJobWithTheIdOfACompletedTickIsKept`, `alsoIfItIsInTheBackupWithTheSchedulesPayload`, `aTickThatFailedHereAndCompletedElsewhereDoesNotRun`, `norDoesABegunOneWhoseScheduleHasChangedAndGone` and `norOneWhoseRecordLiesBehindARepeats`.
+`BackupTest.aTickThatTwoClustersMadeIsOneJob` enqueued its ticks as a producer, and so demanded this very bug. Schedules now make them.

@@ -10,6 +10,7 @@
 
 **Test.** `BackupTest.aMergeSuppliesTheLabelsThatAQueueLacks`, which failed before the fix.
 
-A bare `CreateQueue` sets a delay of 0. The cluster keeps that, and the merge says so.
+**What that left.**
 
-The find's script now stops at the merge, which is refused as the manual says: the backup's retention would apply to the cluster's new message, so the operator must set it first.
+- The label of the delay also marks a queue as created, so `CreateQueue` and `SetQueueAttributes` set it to 0, which won over the backup's. A delay that nobody named is now stored as `00`. Every release reads that as 0, and a merge takes it for missing. A second label was rejected: a node of 0.3.0 would leave it in place when it set a delay. A 0 that is stored already counts as set. `BackupTest.aDelayThatNobodySetGivesWayToTheBackups` shows it.
+- The merge was refused, because the backup's shorter retention would apply to the cluster's one message. A retention deletes nothing. Like `retry_ms`, which was never refused, it says when a message that keeps failing becomes a dead letter. So that refusal is gone (`BackupTest.aMessageThatCameFirstDoesNotKeepOutTheBackupsRetention`).

@@ -8,6 +8,6 @@
 
 **Fix.** An expired letter that takes an unfinished job's place arrives as a waiting job. If it is overdue here too, it expires by itself.
 
-**Still open.** A job with an order key still arrives as a letter. Bringing it back was tried, and put it at the end of its line. A letter whose payload a later job has replaced stays dead too.
+**What that left.** A job with an order key still arrived as a letter, since bringing it back put it at the end of its line. Now the job here simply stays. An ordered job can be redriven but never edited, so it has the payload already. A letter whose payload a later job has replaced stays dead, as it must.
 
-**Tests.** In `MergeTest`: `norIfItHadChangedThere`. Expected to fail: `norIfItHasAnOrderKey`.
+**Tests.** In `MergeTest`: `norIfItHadChangedThere` and `norIfItHasAnOrderKey`. The second used to edit its ordered job, which a shard refuses, so it could never have passed. It now redrives it, and failed before the fix.

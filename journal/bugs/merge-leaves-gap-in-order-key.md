@@ -14,4 +14,8 @@
 
 **Tests.** In `MergeTest`: `aCompletedJobRunsAgainBehindOneThatHasComeBack` and `butNotBehindOneThatWasLeftOut`.
 
-**Still open.** If a merge is cut short between the two jobs, the one that finishes it knows of the first only while that still waits. `MergeTest.alsoOnceThatJobHasRun` is expected to fail.
+**What that left.** If a merge was cut short between the two jobs, the one that finished it knew of the first only while that still waited. A shard's note of a part now has a bit for each job that joined a line, from cluster format 6. That is up to 512 bytes a note. `MergeTest.alsoOnceThatJobHasRun` shows it.
+
+Taking every job that an earlier run has sent to have come back was rejected. A job that completed between the two runs would then run again, behind later ones.
+
+**Still open.** A shard keeps notes of 64 parts, of up to 4,096 jobs each. If the first job lies further back than that, the gap remains. `MergeTest.alsoManyPartsLater` is expected to fail.

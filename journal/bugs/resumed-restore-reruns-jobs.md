@@ -12,4 +12,4 @@ Notes alone, with no place in the map, were rejected: an upload cannot be told f
 
 **Tests.** `BackupTest.aMergeAfterAKilledRestoreRunsNoFinishedJobAgain` and `ResumedRestoreTest.aShardKnowsItsPlaceInAPartThroughAFailoverAndASplit`.
 
-**Still open.** After a purge, a resumed restore brings back the purged jobs, and with them finished ones of their type. Telling the two apart takes a record for each job. Remembering each completion during a restore was considered: for small jobs that takes as much room as the jobs, so a restore that had stopped at the quota could never finish. Two more ways were weighed for K27, and not built. Records of those completions would push out the results that users have asked to keep. A stand-in for each purged job would keep a purge from freeing a full disk. `ResumedRestoreTest.aJobThatRanBetweenTwoPurgedOnesDoesNot` is expected to fail.
+**Still open.** After a purge, a resumed restore brings back the purged jobs, and with them finished ones of their type. Telling the two apart takes a record for each job. Remembering each completion during a restore was considered: for small jobs that takes as much room as the jobs, so a restore that had stopped at the quota could never finish. Two more ways were weighed for K27, and not built. Records of those completions would push out the results that users have asked to keep. A stand-in for each purged job would keep a purge from freeing a full disk. A list of the purged jobs' hashes would be exact only for small purges, as the shard logs its purges again with each step of a schedule. `ResumedRestoreTest.aJobThatRanBetweenTwoPurgedOnesDoesNot` is expected to fail.

@@ -22,6 +22,6 @@ A dispatcher may hold thousands of a burst's jobs, and pulls only as those drain
 
 **What it broke.** An edit with a delay, just before the lease was recorded, made the place a time in the future, and the job then waited until it. The reference model found that in one script of 3,000. A place is now never later than the due time (`LifecycleTest`).
 
-**What it left (K90).** A restore or a salvage dropped the place, as reading showed. It now travels with the job, in an advisory field that earlier releases skip (`ReturnedJobTest.itKeepsItsPlaceInARestore`). One that was merged into a backlog that was already being served still waited behind 290 of 899 jobs in the simulator. That was not traced.
+**What it left (K90).** A restore or a salvage dropped the place, as reading showed. It now travels with the job, in an advisory field that earlier releases skip (`ReturnedJobTest.itKeepsItsPlaceInARestore`). One that was merged into a backlog that was already being served still waited behind 290 of 899 jobs in the simulator. Those were its shard's jobs of the same millisecond: a place is a time, and ties go by number. One that is older than the backlog goes first (`ReturnedJobTest.alsoInAMergeIntoABacklogThatIsBeingServed`), so nothing was changed.
 
 **Test.** `ReturnedJobTest`: three kinds of end, in five kinds of backlog.

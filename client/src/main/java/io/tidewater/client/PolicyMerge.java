@@ -4,6 +4,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UsedQueues;
 import java.util.ArrayList;
@@ -50,6 +51,10 @@ final class PolicyMerge {
     }
     Map<String, String> labels = new TreeMap<>(theirs.labels());
     labels.putAll(own.labels());
+    String delay = theirs.labels().get(SqsLabels.DELAY);
+    if (delay != null) {
+      labels.replace(SqsLabels.DELAY, SqsLabels.UNSET_DELAY, delay);
+    }
     return own.withLabels(labels);
   }
 
@@ -94,7 +99,10 @@ final class PolicyMerge {
     return names;
   }
 
-  /** A setting of the backup that would cut short or reorder the cluster's jobs of this name. */
+  /**
+   * A setting of the backup that would cut short or reorder the cluster's jobs of this name.
+   * Retries and an SQS retention only say when a job that keeps failing is set aside.
+   */
   @Nullable String harmToCluster(TypeName name) {
     Policy before = inForce(cluster, name);
     Policy after = inForce(merged, name);
@@ -118,6 +126,9 @@ final class PolicyMerge {
     }
     Policy before = inForce(backup, name);
     Policy after = inForce(merged, name);
+    if (after.retentionSeconds() < before.retentionSeconds()) {
+      return "MessageRetentionPeriod";
+    }
     return OrderedId.isOne(view.job().id()) && loosensKeys(before, after)
         ? "key_concurrency"
         : shortened(before, after, dead, expiring);
@@ -141,7 +152,7 @@ final class PolicyMerge {
     if (expiring && shrinks(before.expiresInMillis(), after.expiresInMillis())) {
       return "expires_in_ms";
     }
-    return after.retentionSeconds() < before.retentionSeconds() ? "MessageRetentionPeriod" : null;
+    return null;
   }
 
   /** Null is for ever. */

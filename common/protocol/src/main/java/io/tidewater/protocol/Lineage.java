@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -21,8 +22,23 @@ public record Lineage(long firstMillis, long first, long payload, Map<Long, Long
     return new Lineage(job.originMillis(), identity, identity, Map.of());
   }
 
-  /** That of a payload which has taken this one's place in the given cluster. */
+  /**
+   * That of a job which a schedule makes. It is the same in every cluster, whenever that makes it
+   * and with whatever payload, and no producer's job has it. From cluster format 6.
+   */
+  public static Lineage ofTick(long atMillis, String type) {
+    long identity = Hashing.xxh3_64().hashStream().putLong(atMillis).putString(type).getAsLong();
+    return new Lineage(atMillis, identity, identity, Map.of());
+  }
+
+  /**
+   * That of a payload which has taken this one's place in the given cluster. One that a merge has
+   * brought says itself where it was edited.
+   */
   public Lineage replacedBy(Lineage newer, long clusterId) {
+    if (newer.replaces(this)) {
+      return newer;
+    }
     Map<Long, Long> edits = new TreeMap<>(editedAtMillis);
     edits.put(clusterId, newer.firstMillis);
     return new Lineage(firstMillis, first, newer.payload, edits);

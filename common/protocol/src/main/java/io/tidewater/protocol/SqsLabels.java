@@ -10,6 +10,11 @@ public final class SqsLabels {
    */
   public static final String LAST_DELETED = "sqs:LastDeletedAt";
 
+  public static final String DELAY = "sqs:DelaySeconds";
+
+  /** Every created queue has a delay. This one reads as 0, but shows a merge that nobody set it. */
+  public static final String UNSET_DELAY = "00";
+
   public static final long DELAY_SECONDS_MAX = 900;
 
   private SqsLabels() {}
@@ -25,7 +30,7 @@ public final class SqsLabels {
 
   /** Whether CreateQueue or SetQueueAttributes has been called for the queue. */
   public static boolean isCreated(Policy policy) {
-    return text(policy, "sqs:DelaySeconds") != null;
+    return text(policy, DELAY) != null;
   }
 
   public static boolean deduplicatesByContent(Policy policy) {
@@ -37,7 +42,7 @@ public final class SqsLabels {
   }
 
   public static long delayMillis(Policy policy) {
-    return 1_000 * Math.min(number(policy, "sqs:DelaySeconds"), DELAY_SECONDS_MAX);
+    return 1_000 * Math.min(number(policy, DELAY), DELAY_SECONDS_MAX);
   }
 
   /** Anyone may set a label, so one that is no number counts as absent, which gives 0. */

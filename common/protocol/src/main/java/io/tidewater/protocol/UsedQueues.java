@@ -22,6 +22,10 @@ public final class UsedQueues {
     return map.used().size() < COUNT_MAX;
   }
 
+  public static boolean mayInclude(String queue, ClusterMap map) {
+    return map.used().containsKey(queue) || !haveRoomIn(map) || !UseMarks.haveRoomIn(map);
+  }
+
   /** Whether a use at that time has yet to be recorded. */
   public static boolean isNews(ClusterMap map, String queue, long usedAtMillis) {
     if (!haveRoomIn(map) || map.used().containsKey(queue)) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,19 +100,52 @@ class FinishedJobsTest {
     assertThat(statsOn(1).bytes()).isLessThanOrEqualTo(QUOTA_BYTES / 8);
   }
 
+  @Test
+  void alsoIfTheyComeFasterThanTheyAreDropped() {
+    // Each write is then large.
+    cluster.memoryBytes = 1L << 30;
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(1);
+    cluster.world.runFor(10_000);
+    for (int i = 0; i < 40; i++) {
+      cluster.enqueue("own" + i);
+      complete("own" + i, 100);
+    }
+    cluster.host(2).drive().setLatencyMicros(20_000);
+    for (long next = 1; next <= 2_000; ) {
+      long[] serials = LongStream.range(next, next + 50).toArray();
+      // A backup has one shard after another, so its times start again and again.
+      List<JobView> records =
+          LongStream.of(serials)
+              .mapToObj(i -> recordOf("old" + i, i % 200 * 10 + i / 200))
+              .toList();
+      var request = new ShardRequest.Restore(next, 1, 9, next, serials, records);
+      next += ((ShardReply.Page) cluster.ask("", _ -> request)).count();
+    }
+    cluster.world.runFor(10_000);
+
+    for (int node = 1; node <= 2; node++) {
+      cluster.lead(node);
+      assertThat(kept("own", 40)).hasSize(40);
+      assertThat(statsOn(node).bytes()).isLessThanOrEqualTo(QUOTA_BYTES / 8);
+    }
+  }
+
+  private JobView recordOf(String id, long atMillis) {
+    return JobView.finished(
+        new JobKey(JobKey.hashOf(id), 0),
+        Job.of(ShardUser.job(id, "", 0), 0, 0),
+        JobView.State.COMPLETED,
+        1,
+        atMillis,
+        "",
+        new JobView.End(
+            cluster.host(1).wallMillis() + HOUR, null, (id + " ".repeat(10_000)).getBytes(UTF_8)));
+  }
+
   private void merge(String id, long atMillis) {
-    JobView record =
-        JobView.finished(
-            new JobKey(JobKey.hashOf(id), 0),
-            Job.of(ShardUser.job(id, "", 0), 0, 0),
-            JobView.State.COMPLETED,
-            1,
-            atMillis,
-            "",
-            new JobView.End(
-                cluster.host(1).wallMillis() + HOUR,
-                null,
-                (id + " ".repeat(10_000)).getBytes(UTF_8)));
+    JobView record = recordOf(id, atMillis);
     long[] serial = {atMillis + 1};
     cluster.ask(
         id,

@@ -632,34 +632,40 @@ class MergeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "merge-expires-edited-jobs", withExceptions = AssertionError.class)
   void norIfItHasAnOrderKey() {
     source.cluster.setRarePolicy(Policy.EMPTY.withExpiry(5_000L));
     source.enqueue(edit(1), "1");
     source.enqueue(edit(2), "2");
     target.restore(allOf(source));
-    source.edit(edit(1), "edited", 0);
+    source.run(edit(1), Action.FAIL_PERMANENTLY);
+    source.sweep(Operation.REDRIVE, ALL);
     List.of(source, target).forEach(user -> user.cluster.world.runFor(10_000));
 
     target.restore(allOf(source));
     waitASecond(target);
 
-    assertThat(target.contents()).containsExactlyInAnyOrder("edited WAITING", "2 WAITING");
+    assertThat(target.contents()).containsExactlyInAnyOrder("1 WAITING", "2 WAITING");
     assertThat(target.show(edit(1)).behind()).isNull();
   }
 
   /** Both clusters make the tick whose ID this gives. */
   private String makeTick() {
+    return makeTick("sales");
+  }
+
+  private String makeTick(String payloadHere) {
     source.enqueue("clock", "");
     long now = source.show("clock").job().enqueuedAtMillis();
     source.run("clock", Action.COMPLETE);
-    var schedule = new Schedule("", "UTC", 60_000, ShardUser.job("", "sales", 0));
-    var all = new Definitions(Map.of(), Map.of("report", new Definitions.Scheduled(schedule, now)));
     for (ShardUser user : List.of(source, target)) {
+      String payload = user.equals(source) ? "sales" : payloadHere;
+      var schedule = new Schedule("", "UTC", 60_000, ShardUser.job("", payload, 0));
+      var all =
+          new Definitions(Map.of(), Map.of("report", new Definitions.Scheduled(schedule, now)));
       user.cluster.world.runFor(user.equals(source) ? 61_000 : 63_000);
       user.cluster.define(all);
       waitASecond(user);
-      assertThat(user.contents()).containsExactly("sales WAITING");
+      assertThat(user.contents()).containsExactly(payload + " WAITING");
     }
     return backUp()[0].job().id();
   }
@@ -673,6 +679,91 @@ class MergeTest {
 
     target.restore(allOf(source));
 
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, it completed here: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void norDoesABegunOneWhoseScheduleHasChangedAndGone(boolean byRecord, boolean isHere) {
+    String id = makeTick("corrected");
+    keepEnds(byRecord);
+    (isHere ? target : source).run(id, Action.COMPLETE);
+    (isHere ? source : target).run(id, Action.FAIL);
+    target.cluster.define(new Definitions(Map.of(), Map.of()));
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @Test
+  void norOneWhoseRecordLiesBehindARepeats() {
+    String id = makeTick();
+    keepEnds(true);
+    source.run(id, Action.COMPLETE);
+    source.enqueue(id, "repeat");
+    source.run(id, Action.COMPLETE);
+    target.run(id, Action.FAIL);
+
+    source.restore(allOf(target));
+
+    assertThat(source.contents()).isEmpty();
+  }
+
+  private void mergeUnmarkedTick(boolean byRecord, boolean completesHere, boolean begins) {
+    source.cluster.setFormat(5);
+    String id = makeTick("corrected");
+    keepEnds(byRecord);
+    (completesHere ? target : source).run(id, Action.COMPLETE);
+    if (begins) {
+      (completesHere ? source : target).run(id, Action.FAIL);
+    }
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, it completed here: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aTickFromBeforeFormatSixIsKnownWhileItWaits(boolean byRecord, boolean isHere) {
+    mergeUnmarkedTick(byRecord, isHere, false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-drops-repeated-tick", withExceptions = AssertionError.class)
+  void alsoOnceThatTickHasBegun() {
+    mergeUnmarkedTick(true, true, true);
+  }
+
+  @ParameterizedTest(name = "edited, and not redriven: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRunningJobGoesOnThoughItHasChangedThere(boolean edited) {
+    keepEnds(true);
+    source.enqueue("doc", "first");
+    target.restore(allOf(source));
+    waitASecond(target);
+    LeaseToken lease = target.lease("doc");
+    target.report(lease, Action.EXTEND, HOUR);
+    if (edited) {
+      source.edit("doc", "second", 0);
+      target.restore(allOf(source));
+      source.edit("doc", "third", 0);
+    } else {
+      killAndRedrive(source);
+    }
+
+    target.restore(allOf(source));
+    target.restore(allOf(source));
+
+    assertThat(target.show("doc").state()).isEqualTo(JobView.State.LEASED);
+    target.report(lease, Action.EXTEND, HOUR);
+    target.report(lease, Action.COMPLETE, 0);
+    if (edited) {
+      assertThat(target.contents()).containsExactly("third WAITING");
+      target.run("doc", Action.COMPLETE);
+    }
+    target.restore(allOf(source));
     assertThat(target.contents()).isEmpty();
   }
 
@@ -702,13 +793,11 @@ class MergeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "merge-drops-repeated-tick", withExceptions = AssertionError.class)
   void alsoIfItIsInTheBackupWithTheSchedulesPayload() {
     repeatTick(true, "sales", false);
   }
 
   @Test
-  @ExpectedToFail(value = "merge-drops-repeated-tick", withExceptions = AssertionError.class)
   void aTickThatFailedHereAndCompletedElsewhereDoesNotRun() {
     String id = makeTick();
     keepEnds(true);
@@ -720,7 +809,7 @@ class MergeTest {
     assertThat(target.contents()).isEmpty();
   }
 
-  private void finishMergeOfTwoEdits(boolean firstRunsMeanwhile) {
+  private void finishMergeOfTwoEdits(boolean firstRunsMeanwhile, int partsBetween) {
     List<JobView> backup = completeTwoEdits(true, false);
     var part = new ShardRequest.Restore.Part(7, true);
     var cutShort =
@@ -731,21 +820,41 @@ class MergeTest {
       target.run(edit(1), Action.COMPLETE);
     }
 
-    target.cluster.ask(
-        "",
-        _ -> new ShardRequest.Restore(1, 1, 78, 1, new long[] {1, 2}, backup, null, part, null));
+    source.enqueue("between", "");
+    List<JobView> between = List.of(source.show("between"));
+    for (int i = 0; i < partsBetween; i++) {
+      var next = new ShardRequest.Restore.Part(8 + i, true);
+      var request =
+          new ShardRequest.Restore(2 + i, 1, 77, 1, new long[] {3 + i}, between, null, next, null);
+      target.cluster.ask("", _ -> request);
+    }
+
+    Long since = partsBetween == 0 ? null : target.cluster.host(1).wallMillis();
+    var first =
+        new ShardRequest.Restore(
+            1, 1, 78, 1, new long[] {1}, backup.subList(0, 1), since, part, null);
+    List<Long> joined = ((ShardReply.Page) target.cluster.ask("", _ -> first)).linesJoined();
+    var second =
+        new ShardRequest.Restore(
+            2, 1, 78, 1, new long[] {2}, backup.subList(1, 2), null, part, joined);
+    target.cluster.ask("", _ -> second);
 
     assertThat(target.contents()).endsWith("2 WAITING");
   }
 
   @Test
   void aMergeThatWasCutShortKnowsThatAJobHasComeBack() {
-    finishMergeOfTwoEdits(false);
+    finishMergeOfTwoEdits(false, 0);
+  }
+
+  @Test
+  void alsoOnceThatJobHasRun() {
+    finishMergeOfTwoEdits(true, 0);
   }
 
   @Test
   @ExpectedToFail(value = "merge-leaves-gap-in-order-key", withExceptions = AssertionError.class)
-  void alsoOnceThatJobHasRun() {
-    finishMergeOfTwoEdits(true);
+  void alsoManyPartsLater() {
+    finishMergeOfTwoEdits(true, 64);
   }
 }

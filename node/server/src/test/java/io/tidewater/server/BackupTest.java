@@ -19,7 +19,9 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.server.Sample.Fate;
 import io.tidewater.server.Sample.Item;
 import java.io.ByteArrayInputStream;
@@ -46,6 +48,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -866,6 +869,46 @@ class BackupTest {
   }
 
   @Test
+  void aDelayThatNobodySetGivesWayToTheBackups() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live");
+        HttpClient http = HttpClient.newHttpClient()) {
+      String address = live.client().admin().topology().map().members().getFirst().http();
+      for (String queue : List.of("bare", "zero")) {
+        set(old, queue, "*", Policy.EMPTY.withLabels(Map.of("sqs:DelaySeconds", "600")));
+        String body =
+            "{\"QueueName\":\"%s\",\"Attributes\":{%s}}"
+                .formatted(queue, queue.equals("zero") ? "\"DelaySeconds\":\"0\"" : "");
+        http.send(
+            HttpRequest.newBuilder(URI.create(address))
+                .header("X-Amz-Target", "AmazonSQS.CreateQueue")
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.discarding());
+      }
+
+      restore(live, backUp(old), true);
+
+      Admin after = live.client().admin();
+      assertThat(SqsLabels.delayMillis(after.policy("bare", "*").own())).isEqualTo(600_000);
+      assertThat(SqsLabels.delayMillis(after.policy("zero", "*").own())).isZero();
+    }
+  }
+
+  @Test
+  void aMessageThatCameFirstDoesNotKeepOutTheBackupsRetention() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      set(old, "mail", "*", Policy.EMPTY.withLabels(Map.of("sqs:MessageRetentionPeriod", "60")));
+      live.client().enqueue(JobRequest.of("t", "").queue("mail"));
+
+      restore(live, backUp(old), true);
+
+      assertThat(live.client().admin().policy("mail", "*").own().retentionSeconds()).isEqualTo(60);
+    }
+  }
+
+  @Test
   void aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem() throws Exception {
     NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
     Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(22));
@@ -899,9 +942,19 @@ class BackupTest {
 
   @Test
   void soIsOneWhoseQuotaKeepsItFromMakingAny() throws Exception {
+    checkTicksOwedAtTheQuota(ServerConfig.alone(folder.resolve("old"), 128 << 20));
+  }
+
+  @Test
+  @ExpectedToFail(value = "backup-drops-owed-ticks", withExceptions = AssertionError.class)
+  void alsoBelowFormatSix() throws Exception {
+    var config = ServerConfig.alone(folder.resolve("old"), 128 << 20);
+    checkTicksOwedAtTheQuota(Records.with(ServerConfig.class, config, "holdsFormat", true));
+  }
+
+  private void checkTicksOwedAtTheQuota(ServerConfig config) throws Exception {
     NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
     Instant later = Sample.WRITTEN_AT.plus(Duration.ofHours(5));
-    var config = ServerConfig.alone(folder.resolve("old"), 128 << 20);
     byte[] filler = new byte[500_000];
     new Random(1).nextBytes(filler);
     try (DatedNode old = DatedNode.start(config, "", Sample.WRITTEN_AT)) {
@@ -973,11 +1026,15 @@ class BackupTest {
   @ParameterizedTest(name = "by a record: {0}")
   @ValueSource(booleans = {false, true})
   void aTickThatTwoClustersMadeIsOneJob(boolean byRecord) throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      NewJob tick = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0]);
-      String id = Schedule.jobIdOf("yearly", 0);
-      live.client().admin().putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
+    NewJob tick = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0]);
+    Instant due = Sample.WRITTEN_AT.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(1));
+    for (String name : List.of("old", "live")) {
+      try (DatedNode node = DatedNode.start(folder.resolve(name), due.minusSeconds(3_600))) {
+        node.client().admin().putSchedule("daily", new Schedule("0 0 * * *", "UTC", 0, tick));
+      }
+    }
+    try (DatedNode old = DatedNode.start(folder.resolve("old"), due.plusSeconds(60));
+        DatedNode live = DatedNode.start(folder.resolve("live"), due.plusSeconds(60))) {
       set(
           live,
           "q",
@@ -985,12 +1042,11 @@ class BackupTest {
           byRecord
               ? Policy.EMPTY.withKeepFinished(3_600_000L)
               : Policy.EMPTY.withRemember(3_600_000L));
-      live.client().submit(tick.withId(id)).join().orThrow();
       report(live.client(), "q", Outcome.Action.COMPLETE, 0);
-      old.client().submit(tick.withId(id)).join().orThrow();
 
-      restore(live, backUp(old), true);
+      assertThat(restore(live, backUp(old), true)).isOne();
 
+      String id = Schedule.jobIdOf("daily", due.toEpochMilli());
       assertThat(live.client().admin().lookUp(id).map(JobView::state))
           .isEqualTo(byRecord ? Optional.of(JobView.State.COMPLETED) : Optional.empty());
     }

@@ -17,6 +17,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.Tenants;
@@ -281,13 +282,19 @@ final class Admission {
   /**
    * Makes a tick's job, unless a producer has used its ID. Nobody could retry it, so no queue's
    * quota refuses it. One that is {@code inDoubt} may have run, and becomes a salvaged dead letter.
+   * That has no tick's lineage, or it would keep out the job itself if that were found.
    */
   void admitScheduled(
       NewJob job, long tickMillis, boolean inDoubt, ScopedId id, IdMatches jobsWithId) {
     List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
     if (idHolders.among(sameId) == null) {
       long now = clock.wallMillis();
-      Job made = Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()));
+      Job made =
+          Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()))
+              .with(
+                  proposals.hasFormat(6) && !inDoubt
+                      ? Lineage.ofTick(tickMillis, job.type())
+                      : null);
       if (!inDoubt) {
         add(made, sameId);
       } else if (sameId.isEmpty()) {

@@ -11,7 +11,6 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Schedule;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,13 +27,9 @@ final class Kin {
     SAME_OR_LATER_STAGE
   }
 
-  /**
-   * A damaged record has no lineage, and nor has a stand-in from before cluster format 5.
-   *
-   * @param isAsScheduled it has the ID of a tick, and its schedule's payload
-   */
-  private record Known(@Nullable Lineage lineage, boolean redriven, boolean isAsScheduled) {
-    static final Known NOTHING = new Known(null, false, false);
+  /** A damaged record has no lineage, and nor has a stand-in from before cluster format 5. */
+  private record Known(@Nullable Lineage lineage, boolean redriven) {
+    static final Known NOTHING = new Known(null, false);
 
     boolean hasPayloadOf(Lineage other) {
       return lineage != null && lineage.payload() == other.payload();
@@ -44,11 +39,7 @@ final class Kin {
   private final Supplier<Policies> policies;
   private final Map<Long, Known> bySequence = new HashMap<>();
 
-  /** Salvaged records are of this cluster, which makes each tick once. */
-  private final boolean salvaged;
-
-  Kin(Supplier<Policies> policies, boolean salvaged) {
-    this.salvaged = salvaged;
+  Kin(Supplier<Policies> policies) {
     this.policies = policies;
   }
 
@@ -87,12 +78,8 @@ final class Kin {
     }
   }
 
-  private Known knownOf(Job job) {
-    Schedule schedule = salvaged ? null : scheduleOf(job);
-    return new Known(
-        Lineage.of(job),
-        job.redrivenFromMillis() != null,
-        schedule != null && Arrays.equals(schedule.job().payload(), job.payload()));
+  private static Known knownOf(Job job) {
+    return new Known(Lineage.of(job), job.redrivenFromMillis() != null);
   }
 
   /** The schedule of whose tick this is the job, unless it has been edited. */
@@ -108,8 +95,9 @@ final class Kin {
   }
 
   /** Whether the record of a finished job shows that this one has completed. */
-  boolean completes(JobView end, Job job) {
-    return completes(end, knownOf(job), job.type(), job.enqueuedAtMillis());
+  boolean completes(JobView end, JobView arrived) {
+    Job job = arrived.job();
+    return completes(end, knownOf(job), job.type(), job.enqueuedAtMillis(), waitsAsTick(arrived));
   }
 
   /**
@@ -117,7 +105,8 @@ final class Kin {
    * of its enqueue, no later job with its ID can share that. A cancellation completes nothing: a
    * merge is how a purge is undone, and an old cluster is often purged after a move.
    */
-  private boolean completes(JobView end, Known job, String type, long enqueuedAtMillis) {
+  private boolean completes(
+      JobView end, Known job, String type, long enqueuedAtMillis, boolean isTick) {
     if (end.state() != JobView.State.COMPLETED) {
       return false;
     }
@@ -131,8 +120,7 @@ final class Kin {
         time == enqueuedAtMillis
             || (own != null && own.editedAtMillis().isEmpty() && time == own.firstMillis());
     return end.job().type().equals(type)
-        && ((hasTime && end.atMillis() > time)
-            || (job.isAsScheduled && scheduleOf(end.job()) != null));
+        && ((hasTime && end.atMillis() > time) || (isTick && scheduleOf(end.job()) != null));
   }
 
   boolean holdsPayloadOf(JobRef record, Job job) {
@@ -143,24 +131,25 @@ final class Kin {
   boolean isCompletedBy(CurrentJob here, JobView arrived) {
     Known newest = known(here.newest());
     Lineage present = lineageOf(here);
-    boolean isTick = waitsAsTick(here.job().state(), arrived.job());
+    boolean isTick =
+        waitsAsTick(here.job().state(), arrived.job())
+            && here.job().version() == null
+            && isSameTick(here, arrived.job());
     if (arrived.end() != null) {
-      var job = new Known(present, newest.redriven, isTick && newest.isAsScheduled);
+      var job = new Known(present, newest.redriven);
       return here.newest() != null
-          && completes(arrived, job, here.job().name().type(), here.enqueuedAtMillis());
+          && completes(arrived, job, here.job().name().type(), here.enqueuedAtMillis(), isTick);
     }
     // Only a completion's stand-in names a payload.
     Lineage done = arrived.state() == JobView.State.REMEMBERED ? arrived.job().lineage() : null;
     return done != null
         && !done.equals(StandIns.OF_REMOVAL)
-        && (newest.hasPayloadOf(done)
-            || (isTick && here.job().version() == null && isSameTick(here, arrived.job()))
-            || (present != null && done.replaces(present)));
+        && (newest.hasPayloadOf(done) || isTick || (present != null && done.replaces(present)));
   }
 
   /**
-   * A producer may use a tick's ID again, but only a schedule has a job fall due in the past. That
-   * shows until the job begins.
+   * Below cluster format 6 a tick gets no {@link Lineage#ofTick}. A producer may use its ID again,
+   * but only a schedule has a job fall due in the past. That shows until the job begins.
    */
   private boolean waitsAsTick(JobState state, Job withId) {
     Schedule schedule = scheduleOf(withId);
@@ -172,9 +161,8 @@ final class Kin {
         && waiting.fellDueAtMillis() == tick.atMillis() + schedule.job().delayMillis();
   }
 
-  private boolean seemsScheduled(JobView arrived) {
-    return knownOf(arrived.job()).isAsScheduled
-        || waitsAsTick(JobViews.imported(arrived, arrived.atMillis()), arrived.job());
+  private boolean waitsAsTick(JobView arrived) {
+    return waitsAsTick(JobViews.imported(arrived, arrived.atMillis()), arrived.job());
   }
 
   /** Two clusters with one schedule each make a tick's job, at times of their own. */
@@ -218,7 +206,7 @@ final class Kin {
     }
     if (!own.hasPayloadOf(lineage)
         && isSameTick(here, job)
-        && seemsScheduled(arrived)
+        && waitsAsTick(arrived)
         && !isRemoval(here.job())
         && !here.job().isDead()) {
       return Relation.SAME_OR_LATER_STAGE;

@@ -17,9 +17,10 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
-import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.Tenants;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,13 @@ final class Merger {
       boolean isStandIn = view.state() == JobView.State.REMEMBERED;
       switch (isStandIn ? Kin.Relation.ANOTHER_JOB : kin.relationOf(here, view)) {
         case ANOTHER_JOB -> others.add(here);
-        case EARLIER_STAGE -> earlierStages.add(record);
+        case EARLIER_STAGE -> {
+          if (!salvaged && mustStay(record, view)) {
+            takeInPlace(here, view, kin);
+            return;
+          }
+          earlierStages.add(record);
+        }
         case SAME_OR_LATER_STAGE -> {
           if (runsAgain && record.isStandIn()) {
             completions.add(record);
@@ -93,15 +100,36 @@ final class Merger {
     idHolders.forgetStandIns(completions);
   }
 
-  /**
-   * An expiry goes by this cluster's policy alone. A payload that was replaced stays dead, and so
-   * does an ordered job, which would come back out of turn.
-   */
+  /** Taking a job's place would end its run, or lose the turn that an expiry elsewhere must not. */
+  private boolean mustStay(JobRef job, JobView view) {
+    return job.isUnfinished()
+        && view.sequel() != Sequel.REPLACEMENT
+        && job.name().equals(view.job().lane())
+        && job.tenant() == Tenants.numberOf(view.job().tenant())
+        && (job.isLeased()
+            || relay.get().mayBeDispatched(job.sequence())
+            || (job.isInLine() && view.cause() == Cause.EXPIRED));
+  }
+
+  /** A newer payload comes as it would by {@code run_again}. */
+  private void takeInPlace(CurrentJob here, JobView view, Kin kin) {
+    Job job = view.job();
+    if (here.newest() == null || !kin.holdsPayloadOf(here.newest(), job)) {
+      // Salvage tells the newer of two records by this time.
+      Job later =
+          job.enqueuedAtMillis() > here.enqueuedAtMillis()
+              ? job
+              : job.enqueuedAt(here.enqueuedAtMillis() + 1, job.dueAtMillis())
+                  .redrivenFrom(job.originMillis());
+      transitions.apply(here.job(), new Replace(later, proposals.nextSequence()));
+    }
+    advance(Objects.requireNonNull(proposals.current(here.job())), view);
+  }
+
+  /** An expiry goes by this cluster's policy alone. A payload that was replaced stays dead. */
   private static JobView unexpired(JobView view) {
     Job job = view.job();
-    return view.cause() == Cause.EXPIRED
-            && view.sequel() != Sequel.REPLACEMENT
-            && !OrderedId.isOne(job.id())
+    return view.cause() == Cause.EXPIRED && view.sequel() != Sequel.REPLACEMENT
         ? new JobView(view.key(), job, JobView.State.WAITING, 0, job.dueAtMillis(), "")
         : view;
   }

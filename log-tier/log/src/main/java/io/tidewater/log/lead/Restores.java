@@ -14,10 +14,12 @@ import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.finished.Search;
+import io.tidewater.log.store.resend.RestoredParts;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.RestoreLimits;
 import io.tidewater.protocol.TypeName;
@@ -66,6 +68,9 @@ final class Restores {
   /** The {@linkplain Restore#lineOf lines} to which this restore has added a job. */
   private final Set<Long> linesJoined = new TreeSet<>();
 
+  /** The number from which records are this request's own, and so unknown to {@link #kin}. */
+  private long firstAdded;
+
   Restores(
       Group group,
       ShardStore store,
@@ -79,7 +84,7 @@ final class Restores {
       Merger merger,
       boolean salvaged) {
     this.salvaged = salvaged;
-    kin = new Kin(policies, salvaged);
+    kin = new Kin(policies);
     this.group = group;
     this.store = store;
     this.reads = reads;
@@ -143,8 +148,14 @@ final class Restores {
     Job job = view.job();
     Search search =
         new Search(job.id(), List.of(job.queue()), null, Long.MAX_VALUE, clock.wallMillis());
+    Lineage lineage = job.lineage();
+    // This cluster may have made a tick earlier than the other did.
+    long sinceMillis =
+        lineage != null && lineage.editedAtMillis().isEmpty()
+            ? lineage.firstMillis()
+            : job.enqueuedAtMillis();
     return switch (view.state()) {
-      case WAITING, DELAYED, DISPATCHED, LEASED -> search.reachingBackTo(job.enqueuedAtMillis());
+      case WAITING, DELAYED, DISPATCHED, LEASED -> search.reachingBackTo(sinceMillis);
       case DEAD, REMEMBERED, COMPLETED, CANCELLED -> search;
     };
   }
@@ -191,6 +202,7 @@ final class Restores {
   private void decide(Call call, Restore request, List<ScopedId> ids, IdMatches matches) {
     Room room = group.majorityRoom();
     boolean hasRoom = room == Room.AVAILABLE && proposals.hasRoomForJobs();
+    firstAdded = proposals.nextSequence();
     int done = 0;
     while (done < ids.size() && take(request, done, ids.get(done), matches, hasRoom)) {
       done++;
@@ -245,14 +257,27 @@ final class Restores {
             .anyMatch(since -> !range.mayHavePurged(request.jobs().get(i).job(), since));
   }
 
+  /** Whether an earlier run of this merge has added the job to its line. */
+  private boolean hasJoined(Restore request, long serial, ScopedId id) {
+    Restore.Part part = request.part();
+    return part != null
+        && proposals.notes().restoredParts().hasJoined(part.name(), serial, id.hash());
+  }
+
   /** Follows the job, so as to commit with it. */
-  private void notePlace(Restore request, long serial) {
+  private void notePlace(Restore request, long serial, boolean joinsLine) {
     Restore.Part part = request.part();
     if (part != null && policies.get().topology().map().hasFormat(6)) {
       long lastHash = Objects.requireNonNull(proposals.range()).lastHash();
       proposals.notePlace(
           new Note.RestoredPart(
-              part.name(), request.sender(), lastHash, serial, serial, clock.wallMillis()));
+              part.name(),
+              request.sender(),
+              lastHash,
+              serial,
+              serial,
+              clock.wallMillis(),
+              joinsLine && part.isMerge() ? RestoredParts.bitsOf(serial) : null));
     }
   }
 
@@ -272,7 +297,10 @@ final class Restores {
       return !proposals.marks().isTrimmed(request.sender());
     }
     if (hasRunOrIsHere(request, i, id) && damagedWith(id, matches).isEmpty()) {
-      noteLineOf(view, isInLine(view) && holdsUpItsLine(view.job(), matches.of(id)));
+      noteLineOf(
+          view,
+          isInLine(view)
+              && (hasJoined(request, serial, id) || holdsUpItsLine(view.job(), matches.of(id))));
       return true;
     }
     long firstFree = proposals.nextSequence();
@@ -288,7 +316,7 @@ final class Restores {
           isInLine(view) && !joins ? List.of(new Changes.Answer(LEFT_OUT, serials)) : null;
       proposals.mark(
           new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, serials, answers));
-      notePlace(request, serial);
+      notePlace(request, serial, joins && isInLine(view));
     }
     return isTaken;
   }
@@ -357,13 +385,16 @@ final class Restores {
       // It has finished since the ends were read.
       return false;
     }
+    if (!salvaged && sameId.stream().anyMatch(record -> record.newestSequence() >= firstAdded)) {
+      return false;
+    }
     // Behind a job that runs again, it must run again too.
     boolean runsAgain = isInLine(view) && linesJoined.contains(Restore.lineOf(view));
     if (!salvaged
         && !runsAgain
         && view.state() != JobView.State.REMEMBERED
         && ends.completionsWithIdOf(view.job()).stream()
-            .anyMatch(end -> kin.completes(end, view.job()))) {
+            .anyMatch(end -> kin.completes(end, view))) {
       return true;
     }
     if (!hasRoom) {

@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ShardReply.TickPage;
@@ -69,7 +70,7 @@ record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
       NewJob asked = scheduled.schedule().job().withId(Schedule.jobIdOf(name, at));
       long hash = JobKey.hashOf(asked.id());
       if (hash >= request.firstHash() && hash <= lastHash) {
-        Job job = Job.of(asked, at, at + asked.delayMillis());
+        Job job = Job.of(asked, at, at + asked.delayMillis()).with(Lineage.ofTick(at, asked.type()));
         (at <= madeThrough.getOrDefault(name, 0L) ? made : owed).add(job);
         bytes += job.weightBytes();
       }

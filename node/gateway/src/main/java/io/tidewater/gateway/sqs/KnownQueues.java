@@ -53,7 +53,7 @@ public final class KnownQueues {
     QueueSettings settings = QueueSettings.of(queue, map);
     return Fifo.is(queue)
         ? settings.isCreated()
-        : settings.provesQueue() || (!settings.isDeleted() && mayHaveBeenUsed(queue, map));
+        : settings.provesQueue() || (!settings.isDeleted() && UsedQueues.mayInclude(queue, map));
   }
 
   /** Nothing waits for the mark, so sends and receives do not need the control group. */
@@ -106,14 +106,8 @@ public final class KnownQueues {
           return call.cluster()
               .admin()
               .presentTopology()
-              .thenApply(now -> !settings.isDeleted() && mayHaveBeenUsed(queue, now.map()));
+              .thenApply(now -> !settings.isDeleted() && UsedQueues.mayInclude(queue, now.map()));
         });
-  }
-
-  private static boolean mayHaveBeenUsed(String queue, ClusterMap map) {
-    return map.used().containsKey(queue)
-        || !UsedQueues.haveRoomIn(map)
-        || !UseMarks.haveRoomIn(map);
   }
 
   /** False if there is no room. */

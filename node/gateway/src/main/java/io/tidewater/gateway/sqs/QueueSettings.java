@@ -264,7 +264,7 @@ record QueueSettings(Policy policy) {
   QueueSettings withAttributes(String queue, Map<String, String> attributes) {
     Map<String, String> labels = labels();
     labels.remove(UsedQueues.DELETED_LABEL);
-    labels.putIfAbsent(PREFIX + DELAY, "0");
+    labels.putIfAbsent(SqsLabels.DELAY, SqsLabels.UNSET_DELAY);
     Long leaseMillis = null;
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
       String name = attribute.getKey();

@@ -18,6 +18,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,37 @@ class ReturnedJobTest {
     restart(cluster.hosts);
 
     backup.forEach(this::restore);
+
+    assertThat(startsBefore(first, 1_000, 50)).isLessThan(50);
+  }
+
+  @ParameterizedTest(name = "given back before the backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void alsoInAMergeIntoABacklogThatIsBeingServed(boolean released) {
+    // A place is a time, and a merge adds a job behind those of its own millisecond.
+    cluster.enqueueAtOnce(
+        List.of(new NewJob("j0", SmallCluster.QUEUE, "t", 0, 0, Map.of(), new byte[8])));
+    cluster.world.runFor(1_000);
+    Delivery first = startFirstOf(Backlog.IN_THE_LOG);
+    if (released) {
+      cluster.tellDispatcher(Outcome.of(first.lease(), Action.RELEASE));
+    }
+    assertThat(first.job().id()).isEqualTo("j0");
+    List<JobView> backup =
+        sweep(
+                Operation.EXPORT,
+                Objects.requireNonNull(
+                    cluster.node(1).topology().shardOf(first.lease().key().hash())))
+            .stream()
+            .filter(view -> view.key().equals(first.lease().key()))
+            .toList();
+    cluster.askShard(
+        first.lease().key().hash(),
+        shard -> new ShardRequest.Cancel(1, shard, SmallCluster.QUEUE, first.job().id()),
+        ShardReply.Page.class);
+    assertThat(startsBefore(first, 10, 10)).isEqualTo(10);
+
+    restore(backup);
 
     assertThat(startsBefore(first, 1_000, 50)).isLessThan(50);
   }

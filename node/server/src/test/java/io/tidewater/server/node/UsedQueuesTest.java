@@ -14,6 +14,7 @@ import io.tidewater.world.Host;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsedQueuesTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -64,18 +65,30 @@ class UsedQueuesTest {
 
   @Test
   void aHundredThousandQueuesFillTheRecordAndThenChangeNoMap() {
-    for (int from = 0; from < 100_000; from += 500) {
+    fillRecord(100_000);
+    long version = map().version();
+    useAndDrain();
+    cluster.world.runFor(5_000);
+    assertThat(map().used()).hasSize(UsedQueues.COUNT_MAX);
+    assertThat(map().version()).isEqualTo(version);
+  }
+
+  @Test
+  @ExpectedToFail(value = "sqs-drained-queue-vanishes", withExceptions = AssertionError.class)
+  void aFullRecordStillTellsAnUnusedQueue() {
+    fillRecord(UsedQueues.COUNT_MAX);
+
+    assertThat(UsedQueues.mayInclude("unused", map())).isFalse();
+  }
+
+  private void fillRecord(int queues) {
+    for (int from = 0; from < queues; from += 500) {
       cluster.enqueueAtOnce(
           IntStream.range(from, from + 500)
               .mapToObj(i -> new NewJob("j" + i, "q" + i, "t", 0, 0, Map.of(), new byte[0]))
               .toList());
     }
     cluster.world.await("the record is full", () -> !UsedQueues.haveRoomIn(map()), 60_000);
-    long version = map().version();
-    useAndDrain();
-    cluster.world.runFor(5_000);
-    assertThat(map().used()).hasSize(UsedQueues.COUNT_MAX);
-    assertThat(map().version()).isEqualTo(version);
   }
 
   private void useAndDrain() {

@@ -50,9 +50,12 @@ public final class JobRecords {
     write(out, sequence, seal, standIn, false);
   }
 
-  /** Only a standing tells a job with no content from the stand-in of an earlier release. */
+  /**
+   * Only a standing tells a job with no content from the stand-in of a tick or of an earlier
+   * release.
+   */
   private static boolean needsStanding(Job job) {
-    return StandIns.kindOf(job) == StandIns.Kind.BLANK;
+    return StandIns.kindOf(job) != StandIns.Kind.JOB;
   }
 
   private static void write(

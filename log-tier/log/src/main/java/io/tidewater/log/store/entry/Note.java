@@ -109,10 +109,19 @@ public sealed interface Note
   /**
    * One run of a restore has saved a part's jobs whose serials are in this span, and whose hashes
    * are no higher than {@code lastHash}. From cluster format 6.
+   *
+   * @param joined a bit set of the jobs that a merge has added to their order keys' lines, by their
+   *     serials modulo 4,096
    */
   @Tag(1200)
   record RestoredPart(
-      long part, long sender, long lastHash, long firstSerial, long lastSerial, long sinceMillis)
+      long part,
+      long sender,
+      long lastHash,
+      long firstSerial,
+      long lastSerial,
+      long sinceMillis,
+      @Extension(value = 3101, advisory = true) long @Nullable [] joined)
       implements Note {}
 
   /** The next records of finished jobs, in order. No later one has a number below {@code below}. */

@@ -34,7 +34,7 @@ public final class StandIns {
         || record.standing() != null) {
       return Kind.JOB;
     }
-    // A job stores a lineage only after an edit, and that names its own payload.
+    // An edited job's lineage names its own payload. A tick's job is told by its standing.
     if (lineage != null
         && (lineage.editedAtMillis().isEmpty() || lineage.payload() != record.identity())) {
       return Kind.OF_COMPLETION;

@@ -565,7 +565,9 @@ public final class FinishedJobs {
       write(List.of(firstWithOldest()), List.of(), oldestMillis());
       return;
     }
-    boolean isWanted = !waiters.isEmpty() || unwrittenBytes >= bytesPerWrite();
+    boolean isWanted =
+        (!waiters.isEmpty() || unwrittenBytes >= bytesPerWrite())
+            && (budget.takesRestored() || !hasRestored(unwritten));
     // The two take turns, or a steady flow would fill the budget with expired records.
     if (clock.monotonicMillis() >= tidyAtMillis && !(isWanted && tidiedLast)) {
       tidiedLast = true;
@@ -576,6 +578,10 @@ public final class FinishedJobs {
       int start = rewrites.startOfMerge(tables, tables.size(), unwrittenBytes);
       write(tables.subList(start, tables.size()), List.copyOf(unwritten), TableWrite.DROPS_NONE);
     }
+  }
+
+  private static boolean hasRestored(Collection<List<Finished>> batches) {
+    return batches.stream().flatMap(List::stream).anyMatch(Finished::isRestored);
   }
 
   private void tidy() {
@@ -633,6 +639,9 @@ public final class FinishedJobs {
     }
     if (result.isDone()) {
       countDropped(result.dropped());
+      if (result.table() != null && hasRestored(write.batches())) {
+        budget.addRestored(result.table().bytes());
+      }
       orphans.clear();
       garbage.subList(0, write.deleted().size()).clear();
       garbageBytes -= bytesOf(write.deleted());
