@@ -70,7 +70,8 @@ record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
       NewJob asked = scheduled.schedule().job().withId(Schedule.jobIdOf(name, at));
       long hash = JobKey.hashOf(asked.id());
       if (hash >= request.firstHash() && hash <= lastHash) {
-        Job job = Job.of(asked, at, at + asked.delayMillis()).with(Lineage.ofTick(at, asked.type()));
+        Job job =
+            Job.of(asked, at, at + asked.delayMillis()).with(Lineage.ofTick(at, asked.type()));
         (at <= madeThrough.getOrDefault(name, 0L) ? made : owed).add(job);
         bytes += job.weightBytes();
       }
