@@ -71,6 +71,6 @@ The price is that a dead node's six shards are sent by two nodes, four at a time
 ## What is left
 
 - A repair waits for its planned node. One new node beside a dead one gets all of its replicas, two at a time, where spreading them would restore the third copies sooner.
-- With one replica a node and disks over about half full, no node can take a second, and a shard that lacks a copy is not split. The old planner had the same rule.
+- With one replica a node and disks over about half full, no node can take a second, so a shard that lacks a copy [is split first](bugs/lost-copy-fits-nowhere.md).
 - Leaders are evened out by width, so the leader of a hot hash keeps its other shard.
 - [Runs on many machines](small-machines.md) have been short. `scripts/grow-and-shrink` went from 3 nodes to 12 and back with 438,558 jobs, none lost or rerun. That run was void for latency, with 12 servers on six shared cores.

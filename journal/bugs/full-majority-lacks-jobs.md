@@ -10,9 +10,20 @@
 **Tried.** Letting a catch-up take jobs with no regard for room: the test still fails, as the jobs are larger than the ballast and the log together.
 A replica could vote for jobs whose payloads it lacks, but it would then pass for a copy in elections, moves and refills. That would turn a wait into a way to lose jobs, and was not built.
 
-**The jobs in flight (K46).** A full follower that its shard needs takes them, whatever its room. That stalled 7 of 9 simulated runs, in which a burst came just as the other follower crashed. It is this same bug (K44): the leader admitted those jobs on the room of the follower that had gone.
-A reserve for them would only move the line, as the same burst a second earlier leaves the full replica behind.
+**Not built.** Refusing jobs as soon as any one replica is full would prevent it, except for an emptied disk. But one bad disk would then stop a healthy majority's enqueues, which `DiskSpaceTest.aFullFollowerKeepsRoomToDrainWhileOthersTakeNewJobs` forbids.
 
-**Not built.** Refusing jobs as soon as any one replica is full would prevent both, except for an emptied disk. But one bad disk would then stop a healthy majority's enqueues, which `DiskSpaceTest.aFullFollowerKeepsRoomToDrainWhileOthersTakeNewJobs` forbids.
+**Test.** `OutOfRoomTest.aShardDrainsThoughItNeedsAFullReplicaThatIsBehind` is expected to fail (K44).
 
-**Tests.** `OutOfRoomTest.aShardDrainsThoughItNeedsAFullReplicaThatIsBehind` and `soItDoesIfThatReplicaHadToTakeTheJobsInFlight`, both expected to fail.
+## The jobs in flight (K46), fixed
+
+A full follower that its shard needs takes them, whatever its room. That stalled 7 of 9 simulated runs, in which a burst came just as the other follower crashed.
+
+**Wrong guess.** It was taken for the bug above. A trace showed that the follower had room for the 13 jobs in flight, and was given three such rounds.
+
+**Cause.** A full follower stands in after 300 ms. The leader went on admitting jobs on the room of the crashed one for up to 900 ms, and for ever on that of one which answered but got no entries.
+
+**Fix.** A follower's room does not count while it is that late and a full one is ahead of it.
+
+**Cost.** With one follower full and the other over 220 ms behind it, enqueues wait for the slow one.
+
+**Tests.** `OutOfRoomTest.itDoesIfThatReplicaOnlyHadToTakeTheJobsInFlight` and `alsoIfTheThirdAnswersButGetsNoEntries`. Both failed before.

@@ -8,6 +8,9 @@
 
 **Cost.** Up to 100 files of ballast, and a sync of the folder for each.
 
-**What it leaves.** A ballast that an earlier release wrote stays one file until it has been spent. Many spills much smaller than 1 MiB can use up the inodes.
+**What it leaves.** A ballast that an earlier release wrote stays one file until it has been spent.
 
-**Tests.** `FreeSpaceTest`, `BallastTest.itHoldsAFileForEachMebibyte`.
+**Small spills (K47)** could still use up the inodes. That was suspected from reading, and shown once the simulated disk could count its files. A full node spilled a segment at a time, which took a file for each shard however few jobs were left in it.
+It now fills each file with later jobs, up to the 1 MiB that its inode was counted as, where there is room for those.
+
+**Tests.** `FreeSpaceTest`, `BallastTest.itHoldsAFileForEachMebibyte`, `OutOfRoomTest.aBacklogOfSmallSpillsDrainsThoughTheInodesRunOut`.

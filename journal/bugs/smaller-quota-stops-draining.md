@@ -10,7 +10,9 @@
 
 **A quota just above what the node holds (K47)** was not recognised as lowered unless the log was too large for it, and above 16 GB the log's size does not follow the quota. A node that has been full since it started now counts the spills that its log needs as held already.
 
-**Cost, and still open (K173).** Until it has drained, such a node can grow further past its new quota. In four simulated runs from 2.5 MB it grew by 4 to 86 KB, all at its start, when it writes four segments of the new size before the ballast has shrunk.
-Keeping the old size would leave the log too large for good. Where the log does not shrink, the node also grows by the jobs that it spills, without which it could not drain.
+**It grew further past its new quota (K173).** In simulated runs from 2.5 MB it grew by 4 to 86 KB, all at its start, when it wrote four segments of the new size before the ballast had shrunk. The ballast now gives up just that much first.
+In two runs that had grown by 4 and 53 KB, the node then held less than at its start all through the drain. Keeping the old size of segment would have left the log too large for good.
 
-**Tests.** `DiskSpaceTest.aBacklogDrainsAfterTheQuotaIsLowered` and `QuotaTest.aNodeThatStartsJustUnderALoweredQuotaCanStillFreeItsLog`. `OutOfRoomTest.aNodeGrowsNoFurtherPastALoweredQuota` is expected to fail.
+**Cost.** Where the log does not shrink, as above 16 GB, the node still grows by the jobs that it spills, without which it could not drain.
+
+**Tests.** `DiskSpaceTest.aBacklogDrainsAfterTheQuotaIsLowered`, `QuotaTest.aNodeThatStartsJustUnderALoweredQuotaCanStillFreeItsLog` and `OutOfRoomTest.aNodeGrowsNoFurtherPastALoweredQuota`.

@@ -79,6 +79,7 @@ public final class Drive implements Disk {
   private final TreeMap<String, Inode> syncedNames = new TreeMap<>();
   private final List<NameChange> unsyncedNames = new ArrayList<>();
   private long capacityBytes = 1L << 40;
+  private int filesMax = Integer.MAX_VALUE;
   private long overstatedBytes;
   private long latencyNanos = 300_000;
   long readQueueNanos;
@@ -156,6 +157,11 @@ public final class Drive implements Disk {
   /** A write that would take {@link #usedBytes} past this fails. Overwriting always works. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** As on a real disk that is short of inodes, each free one then counts for 1 MiB of room. */
+  public void setFilesMax(int count) {
+    filesMax = count;
   }
 
   /** From now on {@link #usableBytes} includes so many that no write gets. */
@@ -286,9 +292,12 @@ public final class Drive implements Disk {
   }
 
   @Override
-  public DiskFile open(String name) {
+  public DiskFile open(String name) throws DiskFullException {
     Inode file = files.get(name);
     if (file == null) {
+      if (files.size() >= filesMax) {
+        throw new DiskFullException("No inode left on device for " + name);
+      }
       file = new Inode();
       change(new NameChange(folderOf(name), "", name, file));
     }
@@ -429,7 +438,8 @@ public final class Drive implements Disk {
 
   @Override
   public long usableBytes() {
-    return Math.max(0, capacityBytes - usedBytes()) + overstatedBytes;
+    return Math.clamp(capacityBytes - usedBytes(), 0, Math.max(0L, filesMax - files.size()) << 20)
+        + overstatedBytes;
   }
 
   long latencyNanos() {

@@ -25,6 +25,11 @@ public interface Group {
   boolean isCongested();
 
   /**
+   * Any proposal should wait, or a follower's log might be too small for the next leader's tail.
+   */
+  boolean hasFullTail();
+
+  /**
    * The best that a majority of voters has. A silent voter counts as {@code RECLAIMING} for some
    * seconds, and then not at all.
    */

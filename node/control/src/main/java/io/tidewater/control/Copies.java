@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * Starts those of the planned moves and splits that the nodes can bear now. A move lists the new
@@ -111,30 +112,45 @@ final class Copies {
     boolean waiting = false;
     for (Shard planned : parents) {
       Shard parent = draft.group(planned.id());
-      List<Integer> replicas = placeHalfOf(parent);
+      List<Integer> replicas = placeHalfOf(parent, placement::isRoomy);
       waiting |= !replicas.isEmpty();
-      if (!replicas.isEmpty()
-          && survey.isSteady(parent, draft)
-          && copiesAt(parent.preferredLeader()) == 0
-          && replicas.stream().allMatch(node -> copiesAt(node) < PER_NODE_MAX)) {
-        count(parent.preferredLeader(), replicas);
-        long middle = parent.firstHash() + (parent.lastHash() - parent.firstHash()) / 2;
-        long boot = survey.node(replicas.getFirst()).boot();
-        Shard child = draft.form(middle + 1, parent.lastHash(), replicas, boot);
-        replicas.forEach(node -> placement.expect(node, child));
+      if (!replicas.isEmpty() && survey.isSteady(parent, draft)) {
+        splitIfFree(parent, replicas);
       }
     }
     return waiting || !draft.forming().isEmpty();
   }
 
+  /** Like any repair, it takes whatever room there is. */
+  void splitForLostCopy(Shard parent) {
+    if (parent.leaving().isEmpty() && !draft.isRegrouped(parent.id())) {
+      List<Integer> replicas =
+          placeHalfOf(parent, (node, bytes) -> placement.staysBelow(1, node, bytes));
+      if (!replicas.isEmpty()) {
+        splitIfFree(parent, replicas);
+      }
+    }
+  }
+
+  private void splitIfFree(Shard parent, List<Integer> replicas) {
+    if (copiesAt(parent.preferredLeader()) == 0
+        && replicas.stream().allMatch(node -> copiesAt(node) < PER_NODE_MAX)) {
+      count(parent.preferredLeader(), replicas);
+      long middle = parent.firstHash() + (parent.lastHash() - parent.firstHash()) / 2;
+      long boot = survey.node(replicas.getFirst()).boot();
+      Shard child = draft.form(middle + 1, parent.lastHash(), replicas, boot);
+      replicas.forEach(node -> placement.expect(node, child));
+    }
+  }
+
   /** Empty if no nodes have room, or only such as would crowd a zone. */
-  private List<Integer> placeHalfOf(Shard parent) {
+  private List<Integer> placeHalfOf(Shard parent, BiPredicate<Integer, Long> hasRoom) {
     long bytes = placement.roomFor(parent) / 2;
     double share = shareOf(parent) / 2;
     parent.target().forEach(node -> placement.addLoad(node, -share));
     List<Integer> replicas = new ArrayList<>();
     while (replicas.size() < draft.base().copies() && !replicas.contains(0)) {
-      replicas.add(placement.pick(replicas, node -> placement.isRoomy(node, bytes)));
+      replicas.add(placement.pick(replicas, node -> hasRoom.test(node, bytes)));
     }
     boolean placed = !replicas.contains(0) && zones.allowNewShard(parent, replicas);
     (placed ? replicas : parent.target()).forEach(node -> placement.addLoad(node, share));

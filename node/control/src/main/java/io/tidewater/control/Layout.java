@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +61,9 @@ final class Layout {
   /** By node, the shards that it has now and could give up. */
   private final Map<Integer, List<Shard>> movable = new TreeMap<>();
 
+  /** Shards with a lost copy for which no node has room. */
+  private final Set<Integer> stranded = new HashSet<>();
+
   private final boolean troubled;
 
   Layout(Draft draft, Survey survey) {
@@ -101,6 +105,10 @@ final class Layout {
   /** Whether nodes are awaited or repairs have yet to end, so that all else should wait. */
   boolean isTroubled() {
     return troubled;
+  }
+
+  boolean isStranded(Shard shard) {
+    return stranded.contains(shard.id());
   }
 
   /** The nodes as they will be after all the moves. */
@@ -168,6 +176,8 @@ final class Layout {
             placement.pick(without(votersOf(shard), node), each -> placement.fits(each, shard));
         if (to != 0) {
           add(shard, node, to, Reason.LOSS);
+        } else if (!survey.isResponsive(node)) {
+          stranded.add(shard.id());
         }
       }
     }

@@ -197,8 +197,12 @@ final class Placement {
 
   /** Whether a responsive node would be far from full with that many bytes more. */
   boolean isRoomy(int node, long moreBytes) {
+    return staysBelow(ROOMY, node, moreBytes);
+  }
+
+  boolean staysBelow(double fullness, int node, long moreBytes) {
     // Its file system may be smaller than its quota.
-    return peakFullness(node, moreBytes) < ROOMY
+    return peakFullness(node, moreBytes) < fullness
         && arrivingBytes.getOrDefault(node, 0L) + moreBytes < survey.node(node).roomBytes();
   }
 

@@ -23,6 +23,7 @@ final class Planner {
     Copies copies = new Copies(draft, survey);
     Splits splits = new Splits(draft, survey, layout);
     layout.needed().forEach(copies::start);
+    splits.forLostCopies().forEach(copies::splitForLostCopy);
     // A split puts half a shard where it is wanted, and a move before it would copy that twice.
     if (!copies.startSplits(splits.needed())) {
       layout.balancing().forEach(copies::start);

@@ -68,6 +68,18 @@ final class Splits {
   }
 
   /**
+   * Those whose lost copy may fit in halves. Where a node holds many replicas, it is room that is
+   * lacking, and smaller pieces would only use up the last of it.
+   */
+  List<Shard> forLostCopies() {
+    int spare = nodes / 2 - draft.shards().size() - draft.parents().size();
+    return draft.shards().stream()
+        .filter(shard -> layout.isStranded(shard) && !draft.parents().contains(shard.id()))
+        .limit(pacing.splits() && survey.isCalm() ? Math.max(0, spare) : 0)
+        .toList();
+  }
+
+  /**
    * For when nothing else is left to do: the widest shard of each leader that has long lagged with
    * more than its share, which no handover could take from it.
    */

@@ -28,6 +28,7 @@ final class PlannedCluster {
   final Set<Integer> slow = new TreeSet<>();
   final Set<Integer> unsettled = new TreeSet<>();
   private long roomBytes = QUOTA_BYTES;
+  long quotaBytes = QUOTA_BYTES;
   ClusterMap map;
   boolean ordersComplete = true;
 
@@ -126,7 +127,7 @@ final class PlannedCluster {
                 member,
                 boots.getOrDefault(id, 1L),
                 diskBytes.getOrDefault(id, 0L),
-                QUOTA_BYTES,
+                quotaBytes,
                 roomBytes,
                 false,
                 false,

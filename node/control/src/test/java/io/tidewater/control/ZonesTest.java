@@ -80,6 +80,32 @@ class ZonesTest {
   }
 
   @Test
+  void itGoesBackToItsZoneOnceThatHasRoom() {
+    PlannedCluster cluster = PlannedCluster.founded(6, 3);
+    cluster.diskBytes.put(6, PlannedCluster.QUOTA_BYTES);
+    cluster.silence(3, MINUTE);
+    cluster.settle();
+
+    cluster.diskBytes.clear();
+    cluster.settle();
+
+    assertShardsSpread(cluster, "with room");
+  }
+
+  @Test
+  void aLostCopyIsReplacedThoughEachNodeIsOverHalfFullWithOne() {
+    PlannedCluster cluster = PlannedCluster.founded(96, 3);
+    cluster.quotaBytes = 100L << 30;
+    cluster.running.keySet().forEach(node -> cluster.diskBytes.put(node, 52L << 30));
+    cluster.settle();
+    cluster.silence(50, 60 * MINUTE);
+    cluster.settle();
+
+    assertThat(cluster.map.shards())
+        .allSatisfy(shard -> assertThat(shard.replicas()).hasSize(3).doesNotContain(50));
+  }
+
+  @Test
   void noMixOfOutagesRestartsGrowthAndRemovalCrowdsAZone() {
     IntStream.range(0, 100).forEach(ZonesTest::disturbAtRandom);
   }

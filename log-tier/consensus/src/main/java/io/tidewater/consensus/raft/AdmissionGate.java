@@ -10,7 +10,7 @@ import java.util.List;
  * instead, unless its group cannot commit without it.
  */
 final class AdmissionGate {
-  private static final long NEEDED_AFTER_MILLIS = 300;
+  static final long NEEDED_AFTER_MILLIS = 300;
 
   private SpaceAdmission admission = SpaceAdmission.NONE;
 

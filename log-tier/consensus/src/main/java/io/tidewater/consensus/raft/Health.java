@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param accepting it has memory and disk for more entries
  * @param ready it could start leading without delay, and is willing to
  * @param stallMillis how long its disk stalls, if it keeps doing so
+ * @param logBytesMin what a full disk would leave of its node's log
  */
 public record Health(
     Room room,
     long diskLagMillis,
     boolean accepting,
     boolean ready,
-    @Extension(value = 600, advisory = true) @Nullable Long stallMillis) {
-  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false, null);
+    @Extension(value = 600, advisory = true) @Nullable Long stallMillis,
+    @Extension(value = 602, advisory = true) @Nullable Integer logBytesMin) {
+  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false, null, null);
 
   private static final long SLOW_DISK_MILLIS = 100;
   private static final int SLOW_DISK_FACTOR = 4;

@@ -212,6 +212,15 @@ final class Leader {
     return Room.OVERRUN;
   }
 
+  int smallestLogBytes() {
+    int bytes = host.wal().ring().bytesMin();
+    for (Progress peer : peers) {
+      Integer reported = peer.logBytesMin();
+      bytes = reported == null ? bytes : Math.min(bytes, reported);
+    }
+    return bytes;
+  }
+
   private void beat(long beat) {
     boolean quiet =
         host.now() - activeMillis >= QUIET_AFTER_MILLIS
@@ -269,6 +278,16 @@ final class Leader {
     if (peer != null && peer.silentMillis() >= ROOMLESS_AFTER_MILLIS) {
       return Room.OVERRUN;
     }
+    if (peer != null && peer.room() == Room.AVAILABLE && hasFullStandIn(peer)) {
+      return Room.RECLAIMING;
+    }
     return node == host.self() ? own : peer == null ? Health.UNKNOWN.room() : peer.room();
+  }
+
+  /** Whether it is so late that a follower with no room takes the jobs in its place. */
+  private boolean hasFullStandIn(Progress peer) {
+    return !peer.isWithin(AdmissionGate.NEEDED_AFTER_MILLIS - HEARTBEAT_MILLIS)
+        && peers.stream()
+            .anyMatch(other -> other.health().isOutOfRoom() && other.durable() > peer.durable());
   }
 }

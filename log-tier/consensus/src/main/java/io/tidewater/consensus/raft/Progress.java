@@ -118,6 +118,11 @@ final class Progress {
     return isPresent() ? health : Health.UNKNOWN;
   }
 
+  /** As last reported, since a silent follower may be needed when it is back. */
+  @Nullable Integer logBytesMin() {
+    return health.logBytesMin();
+  }
+
   /** One that takes no entries has no room to offer: a full follower would have to stand in. */
   Room room() {
     Room reported = health().room();

@@ -105,8 +105,8 @@ public final class RaftNode {
    * The most that a leader takes beyond its commit index. The next leader can commit such a tail
    * only whole, so all groups' together must fit in a log that a full disk has shrunk.
    */
-  long tailBytes() {
-    return wal.ring().bytesMin() / 2 / Math.max(2, wal.groups().size());
+  long tailBytes(int logBytes) {
+    return logBytes / 2 / Math.max(2, wal.groups().size());
   }
 
   public void startLeaving() {

@@ -469,7 +469,8 @@ public final class Replica implements Group {
             && !host.isLeaving()
             && !host.shunsTheLead()
             && !hasUnmendedDamage(),
-        host.wal().repeatedStallMillis());
+        host.wal().repeatedStallMillis(),
+        host.wal().ring().bytesMin());
   }
 
   private void startFrom(Checkpoint checkpoint) {
@@ -504,9 +505,16 @@ public final class Replica implements Group {
   @Override
   public boolean isCongested() {
     return log.bytesBetween(store.applied(), log.last()) >= host.windowBytes()
-        || log.bytesBetween(store.commit(), log.last()) >= host.tailBytes()
+        || hasFullTail()
         || host.wal().backlogFactor() >= 1
         || host.wal().ring().isShortOfSpace();
+  }
+
+  @Override
+  public boolean hasFullTail() {
+    int logBytes =
+        leadership == null ? host.wal().ring().bytesMin() : leadership.smallestLogBytes();
+    return log.bytesBetween(store.commit(), log.last()) >= host.tailBytes(logBytes);
   }
 
   @Override

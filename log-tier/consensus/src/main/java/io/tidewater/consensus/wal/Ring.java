@@ -124,6 +124,11 @@ public final class Ring implements WalReader, WalSegments {
       filesMax = Math.max(filesMax, files() + missingFiles);
     }
     missingFiles = Math.min(missingFiles, filesMax - files());
+    if (formerBytes != segmentBytes && lacksReserve()) {
+      // A node that is over its new quota makes room only for these files, as it has yet to drain.
+      long excessBytes = Math.max(0, disk.usedBytes("") - disk.quotaBytes());
+      disk.makeRoom((long) missingFiles * segmentBytes - excessBytes);
+    }
     try {
       while (lacksReserve()) {
         addToReserve(writeWhole(newFile()));

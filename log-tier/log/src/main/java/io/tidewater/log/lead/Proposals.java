@@ -614,7 +614,7 @@ public final class Proposals {
     if (open != null && (isFull() || hasGathered(open))) {
       seal();
     }
-    while (!stopped && !unsent.isEmpty() && group.canPropose()) {
+    while (!stopped && !unsent.isEmpty() && group.canPropose() && !group.hasFullTail()) {
       Proposal proposal = unsent.remove();
       proposal.index = group.propose(Objects.requireNonNull(proposal.entry));
       proposal.entry = null;

@@ -27,6 +27,9 @@ final class SpillChooser {
   private static final int STATUSES_PER_FILE_MAX = 16_384;
   private static final int BACKLOG_PARTS = 64;
 
+  /** The disk may be short of inodes, and each was counted as this much room. */
+  private static final int FILE_BYTES_WHEN_FULL = 1 << 20;
+
   private final ShardStore store;
   private long throughIndex;
   private long belowSequence;
@@ -68,9 +71,17 @@ final class SpillChooser {
       throughIndex = 0;
     }
     pinched = pinchedNow;
-    Spill spill = oldest(nextSpillJobsMax(), emptying);
+    int bytesMax = store.storage().fileBytesMax();
+    Spill spill = oldest(nextSpillJobsMax(), bytesMax, emptying);
+    int bytesMin = Math.min(bytesMax, FILE_BYTES_WHEN_FULL);
+    if (store.storage().space().isFull() && spill.bytesToCopy() > 0 && spill.bytes() < bytesMin) {
+      Spill larger = oldest(JOBS_PER_FILE_MAX, bytesMin, /* emptying= */ true);
+      if (larger.size() > spill.size() && fits(larger)) {
+        return larger;
+      }
+    }
     while (spill.size() > 1 && !fits(spill)) {
-      spill = oldest(spill.size() / 2, emptying);
+      spill = oldest(spill.size() / 2, bytesMax, emptying);
     }
     return spill;
   }
@@ -104,7 +115,7 @@ final class SpillChooser {
     return Math.clamp(store.cold().total().jobs() / BACKLOG_PARTS, least, most);
   }
 
-  private Spill oldest(int jobsMax, boolean emptying) {
+  private Spill oldest(int jobsMax, int bytesMax, boolean emptying) {
     boolean all = emptying || isCrowded();
     // Only this shard empties, so a segment would be kept for a part of it.
     Placement placement = new Placement(!emptying);
@@ -114,7 +125,7 @@ final class SpillChooser {
             .choose(
                 all ? Spill.Aged.ALL : new Spill.Aged(throughIndex, belowSequence),
                 new Spill.Limits(
-                    store.storage().fileBytesMax(),
+                    bytesMax,
                     jobsMax,
                     shareOfBacklog(STATUSES_PER_FILE_MIN, STATUSES_PER_FILE_MAX),
                     store.errorBytesPerWrite(),
