@@ -11,7 +11,9 @@ import io.tidewater.chaos.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -55,8 +57,11 @@ public record Chaos(
   /** Loads a running cluster, on queues of its own. Any faults come from outside. */
   public Verdict against(List<String> servers, List<String> urls)
       throws IOException, InterruptedException {
+    // No fault of such a run names a node, so any numbers will do.
+    Map<Integer, String> numbered = new LinkedHashMap<>();
+    urls.forEach(url -> numbered.put(numbered.size() + 1, url));
     try (Recorder history = new Recorder(historyFile());
-        Load load = new Load(settings, "chaos" + history.now(), servers, () -> urls, history)) {
+        Load load = new Load(settings, "chaos" + history.now(), servers, () -> numbered, history)) {
       long start = history.now();
       load.start();
       progress.accept("sending");

@@ -72,11 +72,12 @@ record ClusterChecks(History history, Verdict verdict) {
 
   /** On waking it must refuse a change that its caller may have repeated elsewhere. */
   private boolean wentToFrozenNode(Send send) {
-    return send.via() != Via.JAVA
+    return send.answeringNode() != null
         && send.kind() == Kind.EDITED
         && send.message().contains("this node has stood still")
         && history.faults.during(send.start(), send.end()).stream()
-            .anyMatch(fault -> fault.kind().equals(Fault.DEPOSED));
+            .anyMatch(fault ->
+                fault.kind().equals(Fault.DEPOSED) && fault.nodes().contains(send.answeringNode()));
   }
 
   private boolean mayHaveLostMajority(Send send) {

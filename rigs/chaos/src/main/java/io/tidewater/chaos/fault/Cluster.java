@@ -12,7 +12,9 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Nodes on loopback that reach one another only through a {@link Network}. */
@@ -106,8 +108,11 @@ public final class Cluster implements AutoCloseable {
     return members.stream().map(node -> node.address).toList();
   }
 
-  public List<String> urls() {
-    return members.stream().map(node -> node.url).toList();
+  /** By the nodes' IDs. */
+  public Map<Integer, String> urls() {
+    Map<Integer, String> urls = new LinkedHashMap<>();
+    members.forEach(node -> urls.put(node.id, node.url));
+    return urls;
   }
 
   /** Deletes the nodes' data, and keeps their logs. */

@@ -66,7 +66,8 @@ public sealed interface Event {
       long start,
       long end,
       Answer answer,
-      String message)
+      String message,
+      @Nullable Integer answeringNode)
       implements Event {
     /** Starts the message if the node that was asked over HTTP did not reply at all. */
     public static final String NO_REPLY = "no reply: ";

@@ -60,7 +60,8 @@ record HttpPort(Web web) implements Port.ById {
           case "unknown" -> Answer.UNKNOWN;
           default -> Answer.INVALID;
         };
-    return new Reply(job.id(), answer, response.body().at("/error/message").asString(""));
+    return new Reply(
+        job.id(), answer, response.body().at("/error/message").asString(""), response.node());
   }
 
   @Override

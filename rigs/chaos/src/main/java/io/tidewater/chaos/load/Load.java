@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -56,7 +57,7 @@ public final class Load implements AutoCloseable {
       Settings settings,
       String queuePrefix,
       List<String> servers,
-      Supplier<List<String>> urls,
+      Supplier<Map<Integer, String>> urls,
       Recorder history) {
     this.settings = settings;
     this.history = history;

@@ -11,6 +11,7 @@ import io.tidewater.protocol.LeaseToken;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One of the product's interfaces. Calls block, and an {@link IOException} means "unknown". */
 interface Port {
@@ -26,7 +27,11 @@ interface Port {
       long delayMillis,
       Rank rank) {}
 
-  record Reply(String id, Answer answer, String message) {}
+  record Reply(String id, Answer answer, String message, @Nullable Integer node) {
+    Reply(String id, Answer answer, String message) {
+      this(id, answer, message, null);
+    }
+  }
 
   record Lease(
       String token, Copy job, String type, int attempt, long millis, Rank rank, long sequence) {

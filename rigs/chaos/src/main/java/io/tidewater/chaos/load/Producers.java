@@ -214,7 +214,8 @@ final class Producers {
             start,
             end,
             reply.answer(),
-            reply.message());
+            reply.message(),
+            reply.node());
     history.add(sent);
     return sent;
   }

@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,11 +28,11 @@ public final class Web {
           .connectTimeout(Duration.ofSeconds(1))
           .build();
 
-  record Response(int status, JsonNode body) {}
+  record Response(int node, int status, JsonNode body) {}
 
-  private final Supplier<List<String>> urls;
+  private final Supplier<Map<Integer, String>> urls;
 
-  Web(Supplier<List<String>> urls) {
+  Web(Supplier<Map<Integer, String>> urls) {
     this.urls = urls;
   }
 
@@ -45,7 +46,7 @@ public final class Web {
 
   /** Asks the nodes in turn, since one may have been removed. */
   JsonNode fromAnyNode(String path) throws IOException {
-    for (String url : urls.get()) {
+    for (String url : urls.get().values()) {
       if (isOk(url + "/readyz")) {
         return JSON.readTree(send(HttpRequest.newBuilder(URI.create(url + path)), 20).body());
       }
@@ -55,10 +56,10 @@ public final class Web {
 
   Response call(String method, String path, @Nullable Object body, String... headers)
       throws IOException {
-    List<String> nodes = urls.get();
-    String url = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    var nodes = List.copyOf(urls.get().entrySet());
+    var node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + path))
+        HttpRequest.newBuilder(URI.create(node.getValue() + path))
             .method(
                 method,
                 body == null
@@ -66,7 +67,7 @@ public final class Web {
                     : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
     HttpResponse<byte[]> response =
         send(headers.length == 0 ? request : request.headers(headers), 20);
-    return new Response(response.statusCode(), JSON.readTree(response.body()));
+    return new Response(node.getKey(), response.statusCode(), JSON.readTree(response.body()));
   }
 
   private static HttpResponse<byte[]> send(HttpRequest.Builder request, int seconds)

@@ -69,7 +69,8 @@ final class Story {
             at(time),
             at(time + 1),
             answer,
-            ""));
+            "",
+            null));
     return new Copy(id, "key" + send, send, send);
   }
 

@@ -86,7 +86,19 @@ final class TimeCases {
               long end = Story.at(s.pick(15_000, 17_000));
               s.add(
                   new Send(
-                      -1, "a", "q", Kind.PROBE, Via.JAVA, 0, 0, 0, start, end, Answer.SAVED, ""));
+                      -1,
+                      "a",
+                      "q",
+                      Kind.PROBE,
+                      Via.JAVA,
+                      0,
+                      0,
+                      0,
+                      start,
+                      end,
+                      Answer.SAVED,
+                      "",
+                      null));
               s.finish(new Copy("a", "key", -1, 0), 1, 17_100);
             }));
   }

@@ -320,6 +320,13 @@ final class VerdictTest {
             }),
         new Case(
             AVAILABLE,
+            "a node stands still while only another is frozen",
+            s -> {
+              s.add(new Fault(Fault.DEPOSED, List.of(s.pick(1, 2)), Story.at(0), Story.at(30_000)));
+              s.add(givenUp(Kind.EDITED, "this node has stood still"));
+            }),
+        new Case(
+            AVAILABLE,
             "a node crashes",
             s -> s.add(s.pick(new Outage(0, 0), new Breach(AVAILABLE, "node 1 exited", 0)))));
   }
@@ -337,6 +344,7 @@ final class VerdictTest {
         Story.at(1_000),
         Story.at(17_000),
         Answer.UNKNOWN,
-        message);
+        message,
+        1);
   }
 }
