@@ -178,11 +178,11 @@ final class Life {
   }
 
   /** Promise 5: a poll that was open for all of this second got nothing, which needs a reason. */
-  boolean mayPassOver(State state, Call.Poll poll, Span second) {
+  boolean mayPassOver(State state, Exchange poll, Span second) {
     Job job = state.live();
     return job == null
         || !(job.phase() instanceof Waiting waiting)
-        || !wants(poll, job)
+        || !wants((Call.Poll) poll.call(), job)
         || due(job, waiting).orLater(waiting.since()).mayBeAfter(second)
         || expiries(job, second).anyMatch(time -> time.mayBeBy(second))
         || setting(job, Field.PAUSED, second).anyMatch(flag -> flag > 0)
@@ -191,7 +191,7 @@ final class Life {
         || timeline.isUpset(second);
   }
 
-  private boolean mayStart(Job job, Call.Poll poll, Span now) {
+  boolean mayStart(Job job, Call.Poll poll, Span now) {
     return job.phase() instanceof Waiting waiting
         && wants(poll, job)
         && due(job, waiting).mayBeBy(now)

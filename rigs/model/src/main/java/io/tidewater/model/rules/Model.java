@@ -146,22 +146,8 @@ public final class Model {
               state ->
                   Operations.bulk(life, state, call, scan(call.filter(), exchange, state), now));
       case Call.LookUp call when known && call.name().equals(name) -> lookUp(life, call, exchange);
-      case Call.Listing call
-          when known
-              && !call.dead()
-              && viewsOf(name, exchange).isEmpty()
-              && slots.mayBeLeasedInVain(name, exchange) ->
-          null;
       case Call.Listing call when known && covers(call.filter(), name) ->
-          plain(
-              exchange,
-              state ->
-                  views.list(
-                      state,
-                      call,
-                      scan(call.filter(), exchange, state),
-                      viewsOf(name, exchange),
-                      now));
+          plain(exchange, state -> list(name, life, state, call, exchange));
       case Call.Statistic call
           when known
               && call.queue().equals(name.queue())
@@ -174,6 +160,29 @@ public final class Model {
           plain(exchange, state -> life.restore(state, now));
       default -> null;
     };
+  }
+
+  private Stream<State> list(
+      Name name, Life life, State state, Call.Listing call, Exchange exchange) {
+    List<View> shown = viewsOf(name, exchange);
+    return !call.dead() && shown.isEmpty() && mayBeLeasedInVain(name, life, state, exchange)
+        ? Stream.of(state)
+        : views.list(
+            state, call, scan(call.filter(), exchange, state), shown, timeline.of(exchange));
+  }
+
+  private boolean mayBeLeasedInVain(Name name, Life life, State state, Exchange during) {
+    State.Job job = state.live();
+    return job != null
+        && slots
+            .mayLeaseInVain(name, job.type(), during)
+            .anyMatch(worker -> {
+              Span offered =
+                  timeline.between(
+                      worker.startNanos(), Math.min(worker.endNanos(), during.endNanos()));
+              return life.mayStart(job, (Call.Poll) worker.call(), offered)
+                  && order.mayHaveTurn(name, job, worker, during);
+            });
   }
 
   private Effect lookUp(Life life, Call.LookUp call, Exchange exchange) {
@@ -233,7 +242,7 @@ public final class Model {
         lastSecond,
         state ->
             Life.when(
-                life.mayPassOver(state, call, second) || order.mayHoldBack(name, state, second),
+                life.mayPassOver(state, exchange, second) || order.mayHoldBack(name, state, second),
                 new Counted(state, 0)));
   }
 

@@ -145,11 +145,18 @@ final class Order {
             >= concurrency(name, when).getMin();
   }
 
+  /** Whether its key may have let a job go to a poll, by the end of a call beside that. */
+  boolean mayHaveTurn(Name name, Job job, Exchange poll, Exchange beside) {
+    return name.orderKey() == null
+        || surelyAhead(name, List.of(job.payload()), beside).size()
+            < concurrency(name, timeline.of(poll)).getMax();
+  }
+
   /** The IDs whose jobs were saved earlier, and were unfinished all through the call. */
   private List<Name> surelyAhead(Name name, List<Payload> saved, Exchange during) {
     return othersWithKeyOf(name)
         .filter(other ->
-            !possibilities(other).hasOpenCall()
+            !possibilities(other).hasOpenCallBeside(during)
                 && possibilities(other)
                     .statesDuring(timeline.of(during))
                     .allMatch(state ->

@@ -93,6 +93,10 @@ final class Possibilities {
     return !open.isEmpty();
   }
 
+  boolean hasOpenCallBeside(Exchange own) {
+    return open.stream().anyMatch(effect -> effect.exchange.number() != own.number());
+  }
+
   /** By when the latest call had ended that changed its states, or ruled some out. */
   long changedAtMillis() {
     return changedAtMillis;

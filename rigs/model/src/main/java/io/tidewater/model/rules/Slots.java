@@ -119,26 +119,31 @@ final class Slots {
             .anyMatch(each -> each.call() instanceof Call.SlowReads && !poll.precedes(each));
   }
 
-  /** A lease can be recorded for a worker that then stops, and so be given back unseen. */
-  boolean mayBeLeasedInVain(Name name, Exchange during) {
+  /**
+   * A lease can be recorded for a worker that then stops, and so be given back unseen. These are
+   * the workers to which that may have happened with such a job, if they could be offered it.
+   */
+  Stream<Exchange> mayLeaseInVain(Name name, String type, Exchange during) {
     return history.stream()
-        .anyMatch(each ->
-            each.answer().equals(new Answer.Offers(List.of()))
+        .filter(each ->
+            gotNothing(each)
                 && isWorker(each)
                 && !each.precedes(during)
                 && !during.precedes(each)
-                && mayAwaitRecord(each, name::equals));
+                && awaitsRecord(each, new Arrival(name, type)));
   }
 
   private boolean mayAwaitRecord(Exchange poll, Predicate<Name> ids) {
+    return arrivals.stream().anyMatch(job -> ids.test(job.name) && awaitsRecord(poll, job));
+  }
+
+  private boolean awaitsRecord(Exchange poll, Arrival job) {
     String queue = ((Call.Poll) poll.call()).queue();
-    return arrivals.stream()
-        .filter(job -> job.name.queue().equals(queue) && ids.test(job.name))
-        .anyMatch(job ->
-            job.name.orderKey() != null
-                || Stream.of(Field.CONCURRENCY, Field.LIMIT)
-                    .flatMap(field -> policies.numbers(queue, job.type, field, timeline.of(poll)))
-                    .anyMatch(number -> number > 0));
+    return job.name.queue().equals(queue)
+        && (job.name.orderKey() != null
+            || Stream.of(Field.CONCURRENCY, Field.LIMIT)
+                .flatMap(field -> policies.numbers(queue, job.type, field, timeline.of(poll)))
+                .anyMatch(number -> number > 0));
   }
 
   /** Whether a poll may hold jobs that it will give back unseen. */
@@ -175,8 +180,8 @@ final class Slots {
   }
 
   /** Whether a limit may be why no job of the type starts. */
-  boolean mayHoldBack(Call.Poll asker, String type, Span when) {
-    String queue = asker.queue();
+  boolean mayHoldBack(Exchange asker, String type, Span when) {
+    String queue = ((Call.Poll) asker.call()).queue();
     List<Slot> open =
         slots.stream()
             .filter(slot -> slot.queue().equals(queue) && slot.maybe.overlaps(when))
@@ -186,7 +191,7 @@ final class Slots {
     long sharing =
         unseen + open.stream().filter(slot -> mayShare(queue, slot.offer.type(), when)).count();
 
-    return (own > 0 && mayKeepPollForOthers(asker, type, when))
+    return mayKeepLastSlot(asker, type, open, when)
         || policies.numbers(queue, type, Field.CONCURRENCY, when).anyMatch(n -> n > 0 && own >= n)
         || (mayShare(queue, type, when)
             && policies.sharedConcurrency(queue, when).anyMatch(n -> sharing >= n))
@@ -212,28 +217,39 @@ final class Slots {
                     && timeline.of(each).overlaps(new Span(when.from() - 1_000, when.to())));
   }
 
-  /** Polls or workers side by side are a pool, which keeps slots free for its other types. */
-  private boolean mayKeepPollForOthers(Call.Poll asker, String type, Span when) {
-    String queue = asker.queue();
+  /**
+   * Polls or workers side by side are a pool. A type that runs a job there may have to leave the
+   * last free slot to the pool's other types.
+   */
+  private boolean mayKeepLastSlot(Exchange asker, String type, List<Slot> open, Span when) {
+    Call.Poll call = (Call.Poll) asker.call();
     List<Exchange> past = history.stream().filter(each -> timeline.of(each).mayBeBy(when)).toList();
-    List<Exchange> polls =
+    List<Exchange> pool =
         past.stream()
-            .filter(each -> each.call() instanceof Call.Poll poll && poll.queue().equals(queue))
+            .filter(each -> each.call() instanceof Call.Poll poll && areOfOnePool(call, poll))
             .toList();
-    boolean hasBusyWorker =
-        slots.stream()
-            .anyMatch(slot ->
-                areWorkersOfOnePool(asker, (Call.Poll) slot.poll.call())
-                    && slot.maybe.overlaps(when));
-    return asker.type() == null
-        && (hasBusyWorker
-            || IntStream.range(1, polls.size())
-                .anyMatch(i -> !polls.get(i - 1).precedes(polls.get(i))))
+    boolean runsInPool =
+        open.stream().anyMatch(slot -> slot.offer.type().equals(type) && pool.contains(slot.poll));
+    boolean isKnownAsPool =
+        isWorker(asker)
+            || IntStream.range(1, pool.size())
+                .anyMatch(i -> !pool.get(i - 1).precedes(pool.get(i)));
+    return call.type() == null
+        && runsInPool
+        && isKnownAsPool
+        && pool.stream().noneMatch(other -> !other.equals(asker) && idlesThrough(other, when))
         && past.stream()
             .anyMatch(each ->
                 each.call() instanceof Call.Enqueue job
-                    && job.name().queue().equals(queue)
+                    && job.name().queue().equals(call.queue())
                     && !job.type().equals(type));
+  }
+
+  private boolean idlesThrough(Exchange poll, Span second) {
+    long from = timeline.of(poll).from();
+    return gotNothing(poll)
+        && from <= second.from()
+        && from + ((Call.Poll) poll.call()).waitMillis() >= second.from() + 1_000;
   }
 
   /** Fails if one of the poll's jobs started beyond a limit. */
@@ -260,15 +276,24 @@ final class Slots {
             shares.and(open));
       }
       Span second = new Span(slot.granted.to() - 999, slot.granted.to());
-      if (!timeline.has(Upset::savesJobsAnew, second)) {
-        require(
-            slot,
-            "rate",
-            numbers(slot, Field.RATE, second),
-            sameType.and(other ->
-                other.granted.from() >= second.from() && other.granted.to() <= second.to()));
-      }
+      require(
+          slot,
+          "rate",
+          numbers(slot, Field.RATE, second),
+          sameType.and(other ->
+              other.granted.from() >= second.from()
+                  && other.granted.to() <= second.to()
+                  && areOfOneCluster(other.poll, slot.poll)));
     }
+  }
+
+  private boolean areOfOneCluster(Exchange earlier, Exchange later) {
+    return history.stream()
+        .noneMatch(each ->
+            each.call() instanceof Call.Disturb(var upset)
+                && upset.replacesCluster()
+                && earlier.precedes(each)
+                && each.precedes(later));
   }
 
   private void require(Slot slot, String what, Stream<Long> limits, Predicate<Slot> counted) {
@@ -328,9 +353,12 @@ final class Slots {
     return policies.numbers(slot.queue(), slot.offer.type(), field, when);
   }
 
-  private static boolean areWorkersOfOnePool(Call.Poll one, Call.Poll other) {
-    return one.taker() == Call.Taker.WORKER
-        && other.taker() == Call.Taker.WORKER
+  private static boolean gotNothing(Exchange any) {
+    return any.answer().equals(new Answer.Offers(List.of()));
+  }
+
+  private static boolean areOfOnePool(Call.Poll one, Call.Poll other) {
+    return (one.taker() == Call.Taker.WORKER) == (other.taker() == Call.Taker.WORKER)
         && one.queue().equals(other.queue())
         && Objects.equals(one.type(), other.type());
   }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Scripts implements Door {
   private static final int AT_ONCE = 3;
   private static final long ASK_AGAIN_MILLIS = 100;
+  private static final long WATCH_MILLIS = 10;
   private static final long TIDY_MILLIS = 200;
 
   private final World world;
@@ -37,8 +38,6 @@ final class Scripts implements Door {
   private final List<Player> players = new ArrayList<>();
   private final List<CompletableFuture<Answer>> open = new ArrayList<>();
   private final List<Exchange> splits = new ArrayList<>();
-  private int shardsSeen = Integer.MAX_VALUE;
-  private long shardsSeenAtNanos;
   private @Nullable Client life;
   private long startNanos;
   private int playing;
@@ -57,6 +56,9 @@ final class Scripts implements Door {
     List.copyOf(open).forEach(call -> call.complete(new Answer.Unknown()));
     if (players.isEmpty()) {
       startNanos = nowNanos();
+      if (upset() == null) {
+        watchForSplits();
+      }
       for (int i = 0; i < AT_ONCE; i++) {
         playAnother();
       }
@@ -104,23 +106,24 @@ final class Scripts implements Door {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     open.removeIf(CompletableFuture::isDone);
     open.add(answer);
-    if (upset() == null) {
-      noteSplits();
-    }
     send(Objects.requireNonNull(life), call, 0, answer);
     return answer;
   }
 
   /** Load alone can split the shards of a calm cluster that began with few. */
-  private void noteSplits() {
+  private void watchForSplits() {
     int shards = cluster.map().shards().size();
-    if (shards > shardsSeen) {
-      var split = new Call.Disturb(Upset.MOVE);
-      splits.add(
-          new Exchange(-10 - splits.size(), shardsSeenAtNanos, nowNanos(), split, new Answer.Ok()));
-    }
-    shardsSeen = shards;
-    shardsSeenAtNanos = nowNanos();
+    long seenAtNanos = nowNanos();
+    world.afterMillis(
+        WATCH_MILLIS,
+        () -> {
+          if (cluster.map().shards().size() > shards) {
+            var split = new Call.Disturb(Upset.SPLIT);
+            splits.add(
+                new Exchange(-10 - splits.size(), seenAtNanos, nowNanos(), split, new Answer.Ok()));
+          }
+          watchForSplits();
+        });
   }
 
   private void send(Client client, Call call, long afterMillis, CompletableFuture<Answer> answer) {
