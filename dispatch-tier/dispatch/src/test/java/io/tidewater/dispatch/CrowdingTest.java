@@ -104,6 +104,25 @@ class CrowdingTest {
     assertThat(jobs).allMatch(job -> job.finished);
   }
 
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(longs = {1_250, 1_500, 1_750, 2_000, 2_250, 2_500})
+  void aTypeThatFoundNoRoomWhileItsWorkerWasBusyStartsOnceThatIsIdle(long busyMillis) {
+    var rig = new Rig(1, MEMORY, 1, 0);
+    FakeShard own = addShard(rig, "own");
+    FakeShard other = addShard(rig, "other");
+    new FakeWorker(rig, "own", List.of(), 1, false, FakeWorker.sleeping(rig, busyMillis));
+    new FakeWorker(rig, "other", List.of(), 200, false, FakeWorker.sleeping(rig, 20_000));
+    IntStream.range(0, 200).forEach(i -> other.enqueue("type" + i, 10, 0));
+    rig.runMillis(3_300);
+    own.enqueue("first", 10, 0);
+    rig.runMillis(600);
+    FakeJob job = own.enqueue("second", 10, 0);
+
+    rig.runMillis(busyMillis - 600 + 200);
+
+    assertThat(job.starts).isOne();
+  }
+
   @Test
   void aLimitedJobStartsThoughStuckJobsFillTheBuffer() {
     var rig = new Rig(1, LEAST, 1, 1);

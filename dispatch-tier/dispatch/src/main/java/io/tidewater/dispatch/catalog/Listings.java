@@ -58,6 +58,9 @@ public final class Listings {
     int nextSession;
     long crowdedAt = Nanos.NEVER;
 
+    /** Likewise, of the pages that could push any type out. */
+    long forcedAt = Nanos.NEVER;
+
     Listing(Subject subject) {
       this.subject = subject;
     }
@@ -151,6 +154,9 @@ public final class Listings {
     Taken taken = taker.take(pass.victims);
     if (taken == Taken.SOME_REFUSED || (taken == Taken.ADMITTED && pass.victims != Victims.IDLE)) {
       pass.listing.crowdedAt = now;
+      if (pass.victims == Victims.ANY) {
+        pass.listing.forcedAt = now;
+      }
     }
     // A page is asked for again until it is taken, or the same types could be left out each time.
     if (taken != Taken.SOME_REFUSED) {
@@ -261,7 +267,7 @@ public final class Listings {
     boolean starved = pool.hasIdleWorker() && queue.openPulls() == 0;
     boolean working = queue.starts() + queue.startsPerSecond() > 0;
     if (starved) {
-      return working || sinceCrowded >= TURN ? Victims.ANY : null;
+      return working || now - listing.forcedAt >= TURN ? Victims.ANY : null;
     }
     return working && sinceCrowded >= TURN ? Victims.SERVED_ONCE : null;
   }
