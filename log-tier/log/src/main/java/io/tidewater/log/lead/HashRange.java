@@ -300,7 +300,8 @@ public final class HashRange {
               List.of(),
               notes == null ? range : range.with(notes),
               first);
-      proposals.proposeImport(List.of(), opening, () -> {});
+      proposals.proposeImport(
+          List.of(), opening.withFences(refill.fencesInOldFilesOf(store.shard())), () -> {});
     }
   }
 

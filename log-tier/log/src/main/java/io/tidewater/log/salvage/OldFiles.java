@@ -2,6 +2,7 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
@@ -9,6 +10,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,6 +32,7 @@ final class OldFiles {
   private final Set<Integer> movingAtStart;
   private final Map<Integer, ReplacedFiles> replaced = new HashMap<>();
   private final Map<Integer, PastTicks> pastTicks = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Fence>> fences = new ConcurrentHashMap<>();
   private final boolean lacksFirstEntries;
   private @Nullable Index index;
   private boolean triedIndex;
@@ -82,6 +85,11 @@ final class OldFiles {
     return pastTicks;
   }
 
+  /** Likewise. A shard is here before its ticks are known, as it opens then. */
+  Map<Integer, List<Fence>> fences() {
+    return fences;
+  }
+
   Remains read(int shard, Topology topology) throws IOException {
     aside.noteEmptied(shard);
     Remains remains =
@@ -93,6 +101,7 @@ final class OldFiles {
             topology,
             hashesOf(shard, topology),
             segment -> doneWith(segment, shard));
+    fences.put(shard, remains.fences());
     pastTicks.put(shard, remains.pastTicks());
     return remains;
   }

@@ -8,6 +8,7 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
@@ -52,6 +53,7 @@ final class OldStates {
   private static final long TICK_LAG_MILLIS = 1_000;
 
   private final Authenticity authenticity = new Authenticity();
+  private final OldFences fences = new OldFences();
   private final @Nullable ShardIndex index;
   private final Topology topology;
   private final Map<String, Boolean> remembersByQueue = new HashMap<>();
@@ -77,6 +79,7 @@ final class OldStates {
       if (index != null) {
         index.forEachFile(row -> filesByFirst.put(row.first(), new SpillFile(row, 0)));
         shardRow = index.readShard();
+        fences.add(shardRow == null ? null : shardRow.fences());
         if (shardRow != null && shardRow.range() != null) {
           authenticity.know(shardRow.range().seal());
         }
@@ -103,6 +106,7 @@ final class OldStates {
           Math.max(lastEnqueuedAtMillis, JobRecords.headAt(entry, at).enqueuedAtMillis());
     }
     Changes changes = EntryBuilder.changesOf(entry);
+    fences.add(changes.fences());
     if (changes.range() != null) {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());
@@ -142,6 +146,10 @@ final class OldStates {
     SpillFile file = fileCovering(sequence);
     return finishedInLog.contains(sequence)
         || (file != null ? !file.live().contains(file.bit(sequence)) : sequence < listedBelow);
+  }
+
+  List<Fence> fences() {
+    return fences.all();
   }
 
   Authenticity authenticity() {

@@ -9,6 +9,7 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Status;
@@ -154,6 +155,10 @@ public final class Remains {
 
   long lostEnds() {
     return ends.lostCount();
+  }
+
+  List<Fence> fences() {
+    return states.fences();
   }
 
   PastTicks pastTicks() {

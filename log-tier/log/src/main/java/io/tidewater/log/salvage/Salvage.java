@@ -7,6 +7,7 @@ import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill;
 import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
@@ -49,7 +50,10 @@ public final class Salvage implements Refill {
   private boolean outOfRoom;
 
   /** What is remembered of a set-aside folder, also once it is gone. */
-  private record Folder(Map<Integer, PastTicks> ticks, Map<Integer, ShardSalvage> unfinished) {}
+  private record Folder(
+      Map<Integer, PastTicks> ticks,
+      Map<Integer, List<Fence>> fences,
+      Map<Integer, ShardSalvage> unfinished) {}
 
   /** Reads what is set aside, and empties the replicas that had diverged. Blocks. */
   public Salvage(
@@ -66,7 +70,7 @@ public final class Salvage implements Refill {
       aside.diverged().forEach(consensus::remove);
       aboutToBeCut.addAll(aside.aboutToBeCut());
       OldFiles files = new OldFiles(aside);
-      Folder folder = new Folder(files.pastTicks(), new TreeMap<>());
+      Folder folder = new Folder(files.pastTicks(), files.fences(), new TreeMap<>());
       folders.add(folder);
       for (int shard : files.shards()) {
         pending.add(new ShardSalvage(platform, files, shard, batchBytes));
@@ -136,6 +140,13 @@ public final class Salvage implements Refill {
       }
     }
     return known != null ? known : PastTicks.UNKNOWN;
+  }
+
+  @Override
+  public List<Fence> fencesInOldFilesOf(int shard) {
+    return folders.stream()
+        .flatMap(folder -> folder.fences.getOrDefault(shard, List.of()).stream())
+        .toList();
   }
 
   /**

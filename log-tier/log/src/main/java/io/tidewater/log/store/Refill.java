@@ -1,6 +1,8 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.entry.Fence;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ public interface Refill {
 
   /** Likewise for any copy, though others may have made more. */
   @Nullable PastTicks ticksInOldFilesOf(int shard);
+
+  /** From the old files that have been read. They keep a rate from starting afresh. */
+  List<Fence> fencesInOldFilesOf(int shard);
 
   /** How many records of finished jobs the salvages since the start could not bring back. */
   long lostEndsOf(int shard);
