@@ -18,14 +18,14 @@ Many checks had been loosened after a failure, and none of the random ones ever 
 | | Verdict |
 |---|---|
 | K129 | Stays. It excuses only types with a concurrency, under the condition that docs/limits.md states. Why ed751910 brought seed 5008222 there was not traced |
-| K130 | Stays. A split is treated as the model's own `split` step is. It is loose by the time between two calls, in which the split is noticed |
+| K130 | Tightened. A split is noticed within 10 ms of the map's change, and counts from then as the model's own `split` step does |
 | K131 | Tightened. Slow reads excuse only jobs that are ordered or limited |
 | K133 | The dry run's allowance had been removed. A lost lease may show as delayed only if a fault met it |
 | K134 | Stays. It needs a fault or slow reads, and a poll that lasted a whole lease |
 | K135 | Tightened. `GetQueueUrl` is asked again, and must be answered within a minute. A refused poll still asks again, only at 64 KB, and the run fails if it is never served |
 | K136 | The late rate is removed, and any dead letter's hold had been. A deleted letter's hold is an exact rule. A poll's hold lasts 10 ms. The second of rest is what the manual promises |
 | K137 | Stays. The model judges those letters, and the wait that was cut asserts nothing |
-| K138 | Stays, a little loose. It needs a node's own word that it stood still, during a freeze. The rule still does not know which node was asked |
+| K138 | Tightened. It needs the frozen node's own word that it stood still. The history now says which node answered (`VerdictTest`) |
 | K139 | Stays. It is the rule of docs/dispatch.md for unnamed pollers |
 | K140, K141 | Both had been undone |
 | K142 | The old case is there on 16 seeds, and is expected to fail |
@@ -77,19 +77,19 @@ The first 2,800 scripts found three bugs: [a rerun](bugs/merge-reruns-earlier-jo
 
 ## Changes from f3db0b48 to eac23ce0
 
-These verdicts are from an independent, model-run review, by reading alone.
+These verdicts are from an independent, model-run review, by reading alone. The rows that name `ExcusesTest` were rewritten afterwards, by the model that tightened those checks.
 
 | Test or check | Verdict |
 |---|---|
 | `BackupTest`'s owed ticks | **Weaker,** and the old one was not shown to be wrong. Its timeout of 180 s was not traced, and the backup's look-ups, 32 at a time, may be the cause. A node makes up to 512 ticks each 10 ms, so all 7,200 may be made before the backup, and nothing asserts that any is owed. Put 24,000 back, and add a case that a quota holds back |
-| `Slots.mayBeLeasedInVain` | **Wider than it need be.** The old rule was wrong: the manual already said that such leases are recorded first, and that listings omit leased jobs. But it also excuses a job that is delayed, blocked, paused or not of the worker's type. It should require that this worker could have been offered the job |
+| `Slots.mayBeLeasedInVain` | Was wider than it need be, as it also excused a job that was delayed, blocked, paused or not of the worker's type. It now requires that this worker could have been offered the job (`ExcusesTest`) |
 | The model's look-up rule | As exact, and the old one copied a bug |
 | `TokensTest`'s resend | Stricter. The old one sent no token |
 | `theUsualCompletionAlwaysHasTheSameDecision` | Rightly narrower. The only caller of `tryComplete` passes jobs that the reporter holds |
 | `ResentEndingTest` | As strict. The wait is in the set-up, before the fault |
 | `aProcessThatOutlivesAKilledWorkerReadsTheWholePayload` | As strict. The old survivor is now rightly killed, and the new one still reads only after the kill |
-| K132 | Stricter. It still excuses a stall of a running type in a pool that takes every type |
-| The model's rate check | It skips the second after a salvage, which the manual does not allow. No old script has one |
+| K132 | Tightened again. The type must run a job in the asker's own pool, which takes every type, and no other slot of it may be idle (`ExcusesTest`). That is the manual's reserve. The model still does not ask whether the running job is overdue |
+| The model's rate check | It skipped the second after a salvage, which hid [a bug](bugs/salvage-forgets-starts.md). It now skips nothing, and only a restored cluster counts afresh (`ExcusesTest`) |
 | `SpillDuringLookUpTest`, `UnstoredRunsTest`, `StaleCountsTest`, `SalvagedStateTest`, `NativeLibrariesTest`, scripts' worker names | As strict |
 | The checks of cancels, order, limits and SQS calls | Stricter |
 

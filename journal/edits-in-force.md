@@ -50,4 +50,4 @@ A new one fails after 8 s with `not_in_force`. Resending was the first plan, but
 
 ## Found on the way
 
-A leader chose a schedule's ticks, read the index, and then made them by the map that it had before the read. It could thus make one after the deletion was confirmed, and log the older version again. It now looks again. No test reaches that window.
+A leader chose a schedule's ticks, read the index, and then made them by the map that it had before the read. It could thus make one after the deletion was confirmed, and log the older version again. It now looks again. `InForceTest.aLeaderThatWasReadingMakesNoTickOfADeletedSchedule` fails without that.

@@ -144,6 +144,32 @@ class InForceTest {
     cluster.world.await("it serves", () -> replica(OUTSIDER, shard).leading(), 500);
   }
 
+  @Test
+  void aLeaderThatWasReadingMakesNoTickOfADeletedSchedule() {
+    var job = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[1]);
+    long tickMillis = (cluster.node(1).timeMillis() / 20_000 + 1) * 20_000;
+    // A tick reads the index only if that may know its ID.
+    String id = Schedule.jobIdOf("s", tickMillis);
+    cluster.enqueue(job.withId(id));
+    cluster.spillAll();
+    cluster.cancel("q", id);
+    cluster.ask(1, new ControlRequest.PutSchedule(1, "s", new Schedule("", "UTC", 20_000, job)));
+    cluster.hosts.forEach(host -> host.drive().setReadDelayMillis(1_000));
+    assertThat(cluster.node(1).timeMillis()).isLessThan(tickMillis);
+    cluster.world.runFor(tickMillis + 100 - cluster.node(1).timeMillis());
+
+    assertThat(cluster.ask(1, new ControlRequest.PutSchedule(1, "s", null)))
+        .isInstanceOf(ControlReply.class);
+    long jobs = unfinished();
+    cluster.world.runFor(5_000);
+
+    assertThat(unfinished()).isEqualTo(jobs);
+  }
+
+  private long unfinished() {
+    return cluster.hosts.stream().mapToLong(host -> host.program().node().unfinishedLed()).sum();
+  }
+
   private static boolean asksForVotes(Message message, ClusterMap.Shard shard) {
     return message instanceof ConsensusMessage.Urgent urgent
         && urgent.messages().stream()
