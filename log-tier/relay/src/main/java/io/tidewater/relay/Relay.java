@@ -295,6 +295,9 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void stopped() {
     stopped = true;
+    if (leader.hasResigned()) {
+      sessions.all().forEach(Session::breakOff);
+    }
     detach.run();
   }
 

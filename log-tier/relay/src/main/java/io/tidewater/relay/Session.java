@@ -383,6 +383,13 @@ final class Session {
     heardAtMillis = detector.nowMillis();
   }
 
+  /** A gap ends the round at once, where a silence would let the dispatcher go on starting jobs. */
+  void breakOff() {
+    if (phase == Phase.OPEN) {
+      send(RelayMessage.Feed.of(new RelayMessage.Beat(leader.shard(), round, sent + 2)));
+    }
+  }
+
   void close() {
     if (isEmpty()) {
       flush();

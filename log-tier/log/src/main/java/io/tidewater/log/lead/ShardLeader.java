@@ -351,6 +351,11 @@ public final class ShardLeader implements Issuer.Host {
     }
   }
 
+  /** Whether it has given up its term with no successor, as when it hears no majority. */
+  public boolean hasResigned() {
+    return group.term() == term && group.leader() == 0;
+  }
+
   public void receive(Link client, ShardRequest request) {
     Call call = calls.begin(client, request.requestId());
     if (relay == null) {
