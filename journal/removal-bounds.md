@@ -36,7 +36,7 @@ Over HTTP, with the refusal's round trip, on three nodes that shared four cores 
 | 10 | 10, 7 and 16 ms | 31, 22 and 22 ms |
 | 100,000 | 0.50, 0.38 and 0.51 s | 0.56, 0.37 and 0.50 s |
 
-The first two purges of a new cluster took 0.3 to 0.5 s each. While one shard has no leader, a bulk change gets no bound and does nothing, where it used to get as far as that shard. A purge over HTTP with its own `to_ms` still does.
+The first two purges of a new cluster took 0.3 to 0.5 s each. While one shard has no leader, [the cluster gives no bound](bugs/leaderless-shard-stops-bulk-changes.md).
 
 ## Wrong guesses
 

@@ -1,15 +1,20 @@
-# One shard with no leader stops every bulk change (K53, open)
+# One shard with no leader stopped every bulk change (K53, fixed in part)
 
-**Found by** reading. A simulated cluster shows it: with one shard down, a client gets no bound. The change fails, and touches nothing.
+**Found by** reading. A simulated cluster showed it: with one shard down, a client got no bound. The change failed, and touched nothing.
 
-**Cause.** [A bound](../removal-bounds.md) is the latest of all leaders' times, and each shard ties it to a place in its log. `Sweeps` also takes the shards in order, and stops at the first that fails.
+**Cause.** [A bound](../removal-bounds.md) is the latest of all leaders' times, and each shard ties it to a place in its log. `Sweeps` also takes the shards in order, and stopped at the first that failed.
 
-**No fix was built.** One looks possible. These were weighed on paper:
+**Fix.** Once a shard has timed out, `SweepRun` goes on through those that answer, and then fails. If it has no bound yet, it takes the latest of their first answers, and uses it only on them.
+That bound never leaves the run, and the cursor stays where it was, so neither needs a new form.
 
-| Option | Against it |
+**Cost.** Such a call fails up to a second later.
+
+**Test.** `CutOffTest.aPurgeBesideAShardWithNoLeaderEmptiesTheOthersAndThenFails`, which failed without the fix.
+
+**Open.** A purge or deletion over HTTP still gets no `to_ms`, so its caller must name one. The Node.js and Python clients and the dashboard do not. `CutOffTest.aBulkChangeGetsItsBoundBesideAShardWithNoLeader` is expected to fail.
+
+| Option, weighed on paper | Against it |
 |---|---|
-| Take the bound from the shards that answer | A silent one that returns during the sweep has no tie, and its clock may have been ahead. A purge could succeed and leave its last jobs, or take jobs restored since |
-| Take a bound for each shard as the sweep gets there | An HTTP caller's request holds one `to_ms`, and a late copy would take new bounds |
-| A bound that names the hashes that it covers, and a sweep that passes over the rest and then fails | Safe. It needs new forms of `to_ms` and of the cursor, and a reply for a partial change |
-
-**Test.** `CutOffTest.aBulkChangeGetsItsBoundBesideAShardWithNoLeader` is expected to fail.
+| Give out the bound of the shards that answer | A silent one that returns has no tie, and its clock may have been ahead. A purge could succeed and leave its last jobs, or take jobs restored since |
+| Take a bound for each shard as the sweep gets there | A late copy would take new bounds |
+| A bound that names the hashes that it covers | Safe, but it needs a new form of `to_ms` in each client |

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.client.core.SweepRun;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
 import java.time.Instant;
@@ -90,7 +91,7 @@ public final class BulkOperation {
     Sweep whole = new Sweep(operation, selection, dryRun, caller);
     Sweep sweep = bound == null ? whole : whole.boundedAt(bound.toEpochMilli());
     if (started.compareAndSet(false, true)) {
-      engine.run(() -> step(sweep));
+      engine.run(() -> step(engine.core().sweepRun(sweep, cursor)));
     }
     return result;
   }
@@ -123,7 +124,7 @@ public final class BulkOperation {
     return skipped.get();
   }
 
-  private void step(Sweep sweep) {
+  private void step(SweepRun sweep) {
     resting = false;
     if (result.isDone()) {
       return;
@@ -131,9 +132,8 @@ public final class BulkOperation {
     double rate = dryRun ? Double.POSITIVE_INFINITY : ratePerSecond;
     int limit = (int) Math.max(1, Math.min(STEP_JOBS_MAX, rate / STEPS_PER_SECOND));
     long startNanos = System.nanoTime();
-    engine
-        .core()
-        .sweep(sweep, limit, cursor)
+    sweep
+        .step(limit)
         .thenAccept(page -> {
           cursor = page.cursor();
           skipped.addAndGet(page.skipped());

@@ -5,13 +5,21 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster for a time that is later than that of every job so far. */
 final class Bounds {
+  private static final long BRIEF_MILLIS = 1_000;
+
+  record Answer(long firstHash, long lastHash, long millis) {}
+
   private final ClientCore core;
   private final Cluster cluster;
   private final ShardCalls shards;
@@ -24,14 +32,34 @@ final class Bounds {
 
   /** Each leader gives jobs their times by its own clock, so each is asked, and told the result. */
   CompletableFuture<Long> of(String queue) {
-    return askAll(queue, null)
+    return of(queue, answer -> {});
+  }
+
+  CompletableFuture<Long> of(String queue, Consumer<Answer> heard) {
+    return askAll(queue, null, heard)
         .thenCompose(bound ->
             cluster.topology().map().hasFormat(6)
-                ? askAll(queue, bound).thenApply(told -> bound)
+                ? askAll(queue, bound, answer -> {}).thenApply(told -> bound)
                 : CompletableFuture.completedFuture(bound));
   }
 
-  private CompletableFuture<Long> askAll(String queue, @Nullable Long taken) {
+  /** The answers that come promptly, in the order of their hashes. */
+  CompletableFuture<List<Answer>> askBriefly(String queue, @Nullable Long taken) {
+    Map<Long, Answer> answers = new TreeMap<>();
+    CompletableFuture<List<Answer>> result = new CompletableFuture<>();
+    CompletableFuture<Long> all =
+        askAll(queue, taken, answer -> answers.put(answer.firstHash, answer));
+    cluster
+        .scheduler
+        .alarm(() -> cluster.scheduler.complete(result, List.copyOf(answers.values())))
+        .ringWithin(BRIEF_MILLIS);
+    // A client that closes rings no alarm.
+    return result.applyToEither(
+        all.handle((bound, thrown) -> List.copyOf(answers.values())), heard -> heard);
+  }
+
+  private CompletableFuture<Long> askAll(
+      String queue, @Nullable Long taken, Consumer<Answer> heard) {
     return core.topology()
         .thenCompose(topology -> {
           if (!topology.map().hasFormat(5)) {
@@ -43,17 +71,17 @@ final class Bounds {
             if (shard.firstHash() > from) {
               latest =
                   latest.thenCombine(
-                      ofHashes(queue, taken, from, shard.firstHash() - 1), Math::max);
+                      ofHashes(queue, taken, from, shard.firstHash() - 1, heard), Math::max);
               from = shard.firstHash();
             }
           }
-          return latest.thenCombine(ofHashes(queue, taken, from, Long.MAX_VALUE), Math::max);
+          return latest.thenCombine(ofHashes(queue, taken, from, Long.MAX_VALUE, heard), Math::max);
         });
   }
 
   /** They are one shard's, unless that has been split meanwhile. */
   private CompletableFuture<Long> ofHashes(
-      String queue, @Nullable Long taken, long first, long last) {
+      String queue, @Nullable Long taken, long first, long last, Consumer<Answer> heard) {
     AtomicLong askedThrough = new AtomicLong();
     ShardCalls.Question question =
         (request, shard) -> {
@@ -62,10 +90,14 @@ final class Bounds {
         };
     return shards
         .ask(ShardReply.Bound.class, first, Caller.PATIENT, question)
+        .thenApply(bound -> {
+          heard.accept(new Answer(first, askedThrough.get(), bound.millis()));
+          return bound;
+        })
         .thenCompose(bound ->
             askedThrough.get() >= last
                 ? CompletableFuture.completedFuture(bound.millis())
-                : ofHashes(queue, taken, askedThrough.get() + 1, last)
+                : ofHashes(queue, taken, askedThrough.get() + 1, last, heard)
                     .thenApply(rest -> Math.max(rest, bound.millis())));
   }
 

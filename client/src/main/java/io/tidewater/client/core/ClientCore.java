@@ -237,6 +237,11 @@ public final class ClientCore {
     return sweeps.step(sweep, limit, cursor);
   }
 
+  /** For a bulk change that is to get past silent shards. */
+  public SweepRun sweepRun(Sweep sweep, @Nullable String cursor) {
+    return new SweepRun(sweeps, bounds, sweep, cursor);
+  }
+
   /** See {@link ShardRequest.ListTicks}. */
   public CompletableFuture<ShardReply.TickPage> listTicks(
       long firstHash, long lastHash, @Nullable Map<String, Long> afterMillis, long throughMillis) {

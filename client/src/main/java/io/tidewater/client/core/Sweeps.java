@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ final class Sweeps {
   private static final Pattern WITH_BOUND = Pattern.compile("(.+)~(\\d{1,18})");
 
   private static final byte[] START = {};
+  static final String START_CURSOR = print(List.of(new Position(0, START)), null);
   private static final int REQUESTS_PER_STEP_MAX = 256;
   private static final long BYTES_PER_STEP_MAX = 4 << 20;
 
@@ -38,6 +40,11 @@ final class Sweeps {
    * cursor}. Jobs keep their numbers in a split, so a child goes on where its parent had got to.
    */
   record Position(long hash, byte[] cursor) {}
+
+  /** The hashes of some whole shards. */
+  record Span(long firstHash, long lastHash) {
+    static final Span ALL = new Span(0, Long.MAX_VALUE);
+  }
 
   private final ArrayDeque<CallName> freeNames = new ArrayDeque<>();
   private final Cluster cluster;
@@ -51,14 +58,30 @@ final class Sweeps {
   }
 
   CompletableFuture<JobPage> step(Sweep sweep, int limit, @Nullable String cursor) {
+    return step(sweep, limit, cursor, Span.ALL, answer -> {});
+  }
+
+  static @Nullable Long boundIn(@Nullable String cursor) {
+    Matcher parts = WITH_BOUND.matcher(cursor == null ? "" : cursor);
+    return parts.matches() ? Long.valueOf(parts.group(2)) : null;
+  }
+
+  /** {@code heard} gets the shards' answers, if the step takes a bound. */
+  CompletableFuture<JobPage> step(
+      Sweep sweep, int limit, @Nullable String cursor, Span span, Consumer<Bounds.Answer> heard) {
     Matcher parts = WITH_BOUND.matcher(cursor == null ? "" : cursor);
     return parts.matches()
-        ? step(sweep, limit, parts.group(1), Long.valueOf(parts.group(2)))
-        : step(sweep, limit, cursor, null);
+        ? step(sweep, limit, parts.group(1), Long.valueOf(parts.group(2)), span, heard)
+        : step(sweep, limit, cursor, null, span, heard);
   }
 
   private CompletableFuture<JobPage> step(
-      Sweep sweep, int limit, @Nullable String cursor, @Nullable Long boundMillis) {
+      Sweep sweep,
+      int limit,
+      @Nullable String cursor,
+      @Nullable Long boundMillis,
+      Span span,
+      Consumer<Bounds.Answer> heard) {
     List<Position> left =
         cursor == null || cursor.isEmpty() ? List.of(new Position(0, START)) : parse(cursor);
     if (left == null || limit < 1) {
@@ -68,12 +91,12 @@ final class Sweeps {
               : "cursor is not from an earlier page";
       return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
     }
-    Position first = left.get(0);
+    long first = Math.max(left.get(0).hash, span.firstHash);
     return sweep.needsBound() && boundMillis == null
         ? bounds
-            .of(sweep.selection().queue())
-            .thenCompose(bound -> new Step(sweep, bound, limit).fromHash(first.hash, left))
-        : new Step(sweep, boundMillis, limit).fromHash(first.hash, left);
+            .of(sweep.selection().queue(), heard)
+            .thenCompose(bound -> new Step(sweep, bound, limit, span).fromHash(first, left))
+        : new Step(sweep, boundMillis, limit, span).fromHash(first, left);
   }
 
   private CallName freeName() {
@@ -121,6 +144,7 @@ final class Sweeps {
     private final Sweep sweep;
     private final @Nullable Long boundMillis;
     private final int limit;
+    private final Span span;
     private final List<JobKey> keys;
     private final List<JobView> jobs = new ArrayList<>();
     private int count;
@@ -133,7 +157,8 @@ final class Sweeps {
 
     private int jobsPerRequestMax = Integer.MAX_VALUE;
 
-    Step(Sweep sweep, @Nullable Long boundMillis, int limit) {
+    Step(Sweep sweep, @Nullable Long boundMillis, int limit, Span span) {
+      this.span = span;
       this.sweep = boundMillis == null ? sweep : sweep.boundedAt(boundMillis);
       this.boundMillis = boundMillis;
       this.limit = limit;
@@ -153,6 +178,9 @@ final class Sweeps {
     }
 
     private CompletableFuture<JobPage> from(List<Position> left) {
+      if (left.get(0).hash > span.lastHash) {
+        return page(null);
+      }
       CallName given = sweep.caller().name();
       int requestsMax = given != null && given.isOneRequest() ? 1 : REQUESTS_PER_STEP_MAX;
       if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= requestsMax) {

@@ -56,14 +56,7 @@ enum BulkApi {
       return completedFuture(reply(order, 0, 0, null));
     }
     if (!removes || order.dryRun()) {
-      AsyncAdmin guarded = call.cluster().admin();
-      BulkOperation bulk = guarded.bulk(operation, selection);
-      // A bound that the operation took by itself would be in its cursor, which any node must read.
-      return order.dryRun() || !selection.keys().isEmpty()
-          ? carryOut(call, order, bulk)
-          : guarded
-              .bound(selection.queue())
-              .thenCompose(now -> carryOut(call, order, bulk.boundedAt(now)));
+      return carryOut(call, order, call.cluster().admin().bulk(operation, selection));
     }
     AsyncAdmin admin = call.cluster().adminUntilHangUp(call.request());
     StepCaller stepping = StepCaller.of(call.request());
@@ -138,7 +131,8 @@ enum BulkApi {
         out.writeBooleanProperty("dry_run", true);
       }
       if (cursor != null) {
-        out.writeStringProperty("cursor", cursor);
+        // Any node must read it, so it leaves out the bound.
+        out.writeStringProperty("cursor", cursor.replaceFirst("~.*", ""));
       }
     });
   }

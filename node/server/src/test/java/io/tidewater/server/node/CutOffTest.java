@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Dialer;
+import io.tidewater.client.core.Sweep;
+import io.tidewater.client.core.SweepRun;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -29,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -88,6 +94,76 @@ class CutOffTest {
     client.execute(poller -> bounds.add(poller.core.bound(QUEUE)));
     cluster.world.runFor(20_000);
     assertThat(bounds.getFirst()).isCompleted();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aNodeThatHasLostItsPeersStartsNoJobASecondLater(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    cluster.world.runFor(5_000);
+    int survivor = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    IntStream.range(0, 60).forEach(job -> cluster.enqueue("job" + job));
+    List<Long> startsMillis = new ArrayList<>();
+    var link =
+        cluster
+            .host(survivor)
+            .connect(reply -> {
+              if (reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty()) {
+                startsMillis.add(cluster.world.nowMillis());
+              }
+            });
+    cluster.lease(60_000);
+    cluster.world.runFor(100);
+    long lostAtMillis = cluster.world.nowMillis();
+    cluster.hosts.stream().filter(host -> host.id() != survivor).forEach(Host::pause);
+    cluster.world.runFor(990);
+
+    for (int poll = 1; poll < 20; poll++) {
+      link.send(new WorkerRequest.Poll(poll, SmallCluster.QUEUE, List.of(), 1, 10, 0));
+      cluster.world.runFor(20);
+    }
+
+    assertThat(startsMillis).allMatch(millis -> millis - lostAtMillis < 1_000);
+  }
+
+  @ParameterizedTest(name = "node {0} is dead, and the bound is the caller's: {1}")
+  @CsvSource({"2,false", "3,false", "2,true", "3,true"})
+  void aPurgeBesideAShardWithNoLeaderEmptiesTheOthersAndThenFails(int dead, boolean ownBound) {
+    SmallCluster cluster = new SmallCluster(1, 1, HostedNode::on);
+    List.of(2, 3).forEach(cluster::start);
+    cluster.world.runFor(20_000);
+    List<String> elsewhere =
+        IntStream.range(0, 30)
+            .mapToObj(job -> "job" + job)
+            .filter(id ->
+                !Objects.requireNonNull(cluster.node(1).topology().shardOf(JobKey.hashOf(id)))
+                    .replicas()
+                    .contains(dead))
+            .toList();
+    elsewhere.stream().skip(1).forEach(cluster::enqueue);
+    cluster.host(dead).crash();
+    Host<Poller> client = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
+    client.start();
+    var all = new Selection(SmallCluster.QUEUE, "", 0, Long.MAX_VALUE, List.of());
+    Sweep purge = new Sweep(Operation.PURGE, all, false);
+    Sweep sweep = ownBound ? purge.boundedAt(cluster.node(1).timeMillis() + 10) : purge;
+    List<CompletableFuture<?>> ends = new ArrayList<>();
+
+    client.execute(poller -> ends.add(toItsEnd(poller.core.sweepRun(sweep, null))));
+    cluster.world.runFor(5_000);
+    cluster.enqueue(elsewhere.getFirst());
+    cluster.world.runFor(15_000);
+
+    assertThat(ends.getFirst()).isCompletedExceptionally();
+    assertThat(elsewhere)
+        .filteredOn(id -> !cluster.lookUp(id).isEmpty())
+        .containsExactly(elsewhere.getFirst());
+  }
+
+  private static CompletableFuture<Integer> toItsEnd(SweepRun run) {
+    return run.step(4)
+        .thenCompose(
+            page -> page.cursor() == null ? CompletableFuture.completedFuture(0) : toItsEnd(run));
   }
 
   @Test
