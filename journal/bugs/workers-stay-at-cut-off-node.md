@@ -23,6 +23,7 @@ So a node that reaches neither the control group nor some shard (`Isolation`) go
 
 **What it leaves.** The side with the control group still answers "empty" beside a shard that it cannot reach (K49). `CutOffTest.norDoesTheSideWithTheControlGroup` is expected to fail.
 That side cannot tell a shard that is cut off from one that is dead, and only an error moves a released HTTP client or an SQS SDK. So the same rule there would fail every idle poll at every node while one shard is dead.
-A hint in an empty reply, on which a client tries its next node, would avoid that. It needs a change to each client, and was not built.
+So an empty reply there has only a hint, `Tidewater-Partial`, on which the Node.js and Python clients try their next node (`StoppedShardTest.aWorkerTriesItsNextNodeAfterAnEmptyReplyThatLacksAShard`).
+It comes once the shard's nodes are marked as down, after 30 s. Older clients and SQS SDKs stay where they are.
 
 **Tests.** `CutOffTest` and `CutOffGatewayTest`.

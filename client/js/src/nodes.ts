@@ -85,7 +85,7 @@ export class Nodes {
       const status = response.statusCode ?? 0;
       heard?.(response.headers);
       const reply = replyIn(text);
-      if (status === 503) this.#turn = turn + 1;
+      if (status === 503 || response.headers['tidewater-partial']) this.#turn = turn + 1;
       if (reply && status === 200 && isAnswer?.(reply)) return reply;
       if (reply && Array.isArray(path === '/v1/leases' ? reply.jobs : reply.results)) return reply;
       if (typeof reply?.error?.code !== 'string') {

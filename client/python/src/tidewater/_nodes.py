@@ -96,7 +96,7 @@ class Nodes:
         if heard:
             heard(response.headers)
         undecided = response.status == 408 or (response.status >= 500 and response.status != 507)
-        if undecided:
+        if undecided or "Tidewater-Partial" in response.headers:
             self._turn = turn + 1
         if isinstance(reply, dict) and isinstance(reply.get("jobs" if path == "/v1/leases" else "results"), list):
             return reply

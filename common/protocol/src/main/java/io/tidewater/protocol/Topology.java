@@ -91,6 +91,15 @@ public final class Topology {
     return all.stream().anyMatch(good) ? all.stream().filter(good).toList() : all;
   }
 
+  /** Whether the control group has lost touch with most nodes of some shard. */
+  public boolean lacksAShard() {
+    return map().shards().stream()
+        .map(ClusterMap.Shard::replicas)
+        .anyMatch(nodes ->
+            2 * nodes.stream().map(this::member).filter(node -> node != null && node.down()).count()
+                > nodes.size());
+  }
+
   public ClusterMap map() {
     return map;
   }

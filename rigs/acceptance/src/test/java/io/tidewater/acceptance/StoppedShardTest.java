@@ -64,6 +64,29 @@ class StoppedShardTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"node, driver.mjs", "python3, driver.py"})
+  void aWorkerTriesItsNextNodeAfterAnEmptyReplyThatLacksAShard(
+      String interpreter, String driver, LocalCluster cluster) throws Exception {
+    try (FaultyProxy one = new FaultyProxy(cluster.nodes().getFirst().http());
+        FaultyProxy other = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      var asked = Map.of(one, new CountDownLatch(1), other, new CountDownLatch(1));
+      asked.forEach((proxy, latch) ->
+          proxy.always(_ -> {
+            latch.countDown();
+            return new FaultyProxy.Reply(200, "{\"jobs\":[]}", Map.of("Tidewater-Partial", "true"));
+          }));
+      String servers = one.address() + "," + other.address();
+      List<String> command =
+          List.of(interpreter, driver, "work", servers, queue, "8", "600000", "0");
+      try (Program worker = Program.start(INSTALLED, Map.of(), command)) {
+        for (CountDownLatch latch : asked.values()) {
+          assertThat(latch.await(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
+        }
+      }
+    }
+  }
+
   @Test
   void aGatewayConfirmsExtensionsWithoutWaitingForThatShard(@TempDir Path directory)
       throws Exception {

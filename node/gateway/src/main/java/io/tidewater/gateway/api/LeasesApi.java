@@ -26,6 +26,7 @@ final class LeasesApi {
   private static final String QUEUES = "tidewater-queues";
 
   private static final String WAITED = "tidewater-waited";
+  private static final String PARTIAL = "tidewater-partial";
 
   private LeasesApi() {}
 
@@ -37,9 +38,23 @@ final class LeasesApi {
     Integer queues = said == null ? null : Integer.valueOf(said);
     return call.cluster()
         .poll(call.request().json(in -> read(in, queues)), call.request())
-        .thenApply(leased ->
-            reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes())
-                .with(WAITED, Long.toString(leased.waitedMillis())));
+        .thenCompose(leased -> {
+          Response reply =
+              reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes())
+                  .with(WAITED, Long.toString(leased.waitedMillis()));
+          return leased.jobs().isEmpty()
+              ? markIfPartial(call.cluster(), reply)
+              : CompletableFuture.completedFuture(reply);
+        });
+  }
+
+  /** The shard may only be cut off, and have jobs for those who ask another node. */
+  private static CompletableFuture<Response> markIfPartial(Cluster cluster, Response empty) {
+    return cluster
+        .admin()
+        .cachedTopology()
+        .thenApply(topology -> topology.lacksAShard() ? empty.with(PARTIAL, "true") : empty)
+        .exceptionally(_ -> empty);
   }
 
   private static Response reply(Cluster cluster, List<Delivery> leased, long roomBytes) {

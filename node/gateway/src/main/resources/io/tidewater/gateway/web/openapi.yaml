@@ -80,6 +80,7 @@ paths:
           description: The jobs; none if the wait ran out
           headers:
             Tidewater-Waited: {description: The leases began at least so many milliseconds after the request was sent, schema: {type: integer, format: int64}}
+            Tidewater-Partial: {description: "Some shard is out of reach, so another node may have jobs", schema: {type: boolean}}
           content:
             application/json:
               schema:
