@@ -14,4 +14,10 @@ Between two nodes the later time then wins. At first it won after [a creep](slew
 
 **Cost.** Up to eight small messages a second from each node.
 
-**Left.** A node that keeps its lead through the pause, as with one copy, stamps requests by its old time until a peer's answer comes. Nothing on the machine shows the pause, so only asking a peer for each request would close that.
+**Left.** A node that keeps its lead through the pause, as with one copy, stamps requests by its old time until a peer's answer comes. Nothing on the machine shows the pause, so it cannot give such a job its right time. `ClusterTimeTest.aJobThatItSavesAtOnceGetsItsWholeDelay` is expected to fail.
+
+| Option, weighed on paper | Against it |
+|---|---|
+| Ask a peer before each delay, retry and snooze | A shard of one copy would wait for other nodes, and must go on by its own time if none answers |
+| After the jump, put off what was dated since the last comparison | It could work. The leader must keep a list of those jobs, and rewrite them before any starts. A crash in between loses the list |
+| Catch up slowly instead of jumping | Every delay in that time is shortened |

@@ -12,4 +12,6 @@ A healthy shard cannot tell them apart. Saving the job passes the quota in the s
 | Count the silent shard at its last allowance | Only that shard logs it. It would help a quota that is lowered a little, and never a first one |
 | Keep the old quota until every shard has answered | Enqueues would go on. But a quota that is set to stop a flood during an outage would do nothing |
 
+**Tried.** A shard whose request went unanswered took a quarter of its even share. That saved the job in both clusters, so `norIsItPassedIfTheSilentShardHoldsMore` failed, and it was undone.
+
 **Test.** `QueueQuotaAcrossShardsTest.aQuotaThatIsLoweredBesideASilentShardStopsNoOther` is expected to fail.

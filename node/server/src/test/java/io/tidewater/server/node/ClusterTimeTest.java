@@ -11,6 +11,8 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Horizon;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.SlowStart;
@@ -20,6 +22,8 @@ import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -302,6 +306,36 @@ class ClusterTimeTest {
     assertTimeIsOffBy(guests, 0, 1, 2);
   }
 
+  /** The request is read before any peer's word. */
+  @Test
+  @ExpectedToFail(value = "paused-machine-runs-jobs-early", withExceptions = AssertionError.class)
+  void aJobThatItSavesAtOnceGetsItsWholeDelay() {
+    AtomicLong missed = new AtomicLong();
+    SmallCluster guests = withNodeOneMissing(missed, 1);
+    List.of(2, 3).forEach(guests::start);
+    guests.world.runFor(20_000);
+    String id =
+        IntStream.range(0, 100)
+            .mapToObj(job -> "job" + job)
+            .filter(each ->
+                Objects.requireNonNull(guests.node(1).topology().shardOf(JobKey.hashOf(each)))
+                    .replicas()
+                    .contains(1))
+            .findFirst()
+            .orElseThrow();
+    guests.host(1).pause();
+    guests.world.network().partition(List.of(1), List.of(2, 3));
+    guests.world.runFor(8_000);
+    missed.set(8_000);
+    guests.world.network().heal();
+    guests.host(1).resume();
+
+    guests.enqueue(new NewJob(id, SmallCluster.QUEUE, "a", 12_000, 0, Map.of(), new byte[1]));
+    guests.world.runFor(7_000);
+
+    assertThat(guests.lease(0)).isEmpty();
+  }
+
   @Test
   void aMachineWhoseClocksBothRunFastDoesNotTakeItsOnlyPeerAlong() {
     assertTimeIsOffBy(afterASlewOfNodeOneWithThreeDown(), 0, 2);
@@ -326,9 +360,13 @@ class ClusterTimeTest {
   }
 
   private static SmallCluster withNodeOneMissing(AtomicLong millis) {
+    return withNodeOneMissing(millis, 3);
+  }
+
+  private static SmallCluster withNodeOneMissing(AtomicLong millis, int copies) {
     return new SmallCluster(
         1,
-        3,
+        copies,
         machine ->
             HostedNode.on(
                 machine.withClock(

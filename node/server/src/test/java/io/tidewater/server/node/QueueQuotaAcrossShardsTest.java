@@ -53,6 +53,21 @@ class QueueQuotaAcrossShardsTest {
     assertThat(user.answers).containsOnly(SAVED);
   }
 
+  /** To the other shards this looks just the same. */
+  @Test
+  void norIsItPassedIfTheSilentShardHoldsMore() {
+    cluster
+        .world
+        .network()
+        .tap((from, to, each) -> !(each instanceof QuotaMessage) || (from != 3 && to != 3));
+    assertThat(user.enqueue(on(3), 20_000)).isEqualTo(SAVED);
+    user.setQuota(10_000);
+    user.answers.clear();
+    user.send(on(2), 100);
+    cluster.world.runFor(3_000);
+    assertThat(user.answers).doesNotContain(SAVED);
+  }
+
   @Test
   void onlyOneOfManyLargeJobsPassesTheQuota() {
     for (int i = 0; i < 20; i++) {
