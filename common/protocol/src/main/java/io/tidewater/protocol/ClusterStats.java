@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param silent members that did not answer
  * @param shardsMissing shards for which no leader answered: the types lack them, and the totals use
  *     a follower's figures
- * @param countsLag true if some shard's {@linkplain TypeList#lags counts by type lag}
+ * @param countsLag true if some shard's totals or {@linkplain TypeList#lags counts by type} lag
  */
 public record ClusterStats(
     List<NodeStats> nodes,

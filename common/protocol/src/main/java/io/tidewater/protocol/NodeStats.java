@@ -89,6 +89,7 @@ public record NodeStats(
    * A replica here; shard 0 is the control group. {@code trouble} says for whom it waits and why.
    *
    * @param lastHash where the range of a leader ends, which a split changes before the map does
+   * @param countsLag true if a leader's totals wait for a checkpoint, as they can after a split
    */
   public record Replica(
       int shard,
@@ -100,7 +101,8 @@ public record NodeStats(
       String trouble,
       @Extension(value = 453, advisory = true) @Nullable Long salvaged,
       @Extension(value = 541, advisory = true) @Nullable Long lastHash,
-      @Extension(value = 857, advisory = true) @Nullable Finished finished) {
+      @Extension(value = 857, advisory = true) @Nullable Finished finished,
+      @Extension(value = 2332, advisory = true) @Nullable Boolean countsLag) {
     public Replica(
         int shard,
         boolean leading,
@@ -109,7 +111,7 @@ public record NodeStats(
         long unfinished,
         long dead,
         String trouble) {
-      this(shard, leading, leader, term, unfinished, dead, trouble, null, null, null);
+      this(shard, leading, leader, term, unfinished, dead, trouble, null, null, null, null);
     }
 
     /** Those of the dead letters that a salvage has made. */

@@ -414,7 +414,18 @@ final class Replica implements StateMachine {
         trouble,
         salvaged == 0 ? null : salvaged,
         openLeader().map(open -> open.hashRange().served().last()).orElse(null),
-        store.finished().stats());
+        store.finished().stats(),
+        leadsOpenShard() && hasStrays() && countsLag() ? true : null);
+  }
+
+  /** Its totals then follow checkpoints, as its counts by type always do. */
+  private boolean hasStrays() {
+    var range = store.range();
+    return range != null && range.strays();
+  }
+
+  private boolean countsLag() {
+    return checkpointer.countReaders().haveGivenUp() || (hasStrays() && store.strays().wantsStep());
   }
 
   long ownedBytes() {
@@ -435,14 +446,13 @@ final class Replica implements StateMachine {
 
   void readTypes(String queue, Consumer<TypeList> done) {
     ShardLeader open = openLeader().orElseThrow();
-    var readers = checkpointer.countReaders();
-    readers.add(() -> {
-      var range = store.range();
-      boolean countsStrays = range != null && range.strays() && store.strays().wantsStep();
-      boolean lags = readers.haveGivenUp() || countsStrays;
-      open.readTypes(
-          queue, list -> done.accept(new TypeList(list.rows(), list.unlistedFrom(), lags)));
-    });
+    checkpointer
+        .countReaders()
+        .add(() -> {
+          boolean lags = countsLag();
+          open.readTypes(
+              queue, list -> done.accept(new TypeList(list.rows(), list.unlistedFrom(), lags)));
+        });
   }
 
   private Topology topology() {

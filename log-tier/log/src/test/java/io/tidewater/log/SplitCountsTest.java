@@ -39,6 +39,19 @@ class SplitCountsTest {
   }
 
   @Test
+  void totalsThatThenWaitForAHungDiskSaySo() {
+    split();
+    LogTier log = cluster.host(1).program().log;
+    cluster.host(1).drive().setLatencyMicros(3_000_000);
+    cluster.world.runFor(2_000);
+    assertThat(log.replicas()).anyMatch(replica -> replica.countsLag() != null);
+
+    cluster.host(1).drive().setLatencyMicros(100);
+    cluster.world.runFor(60_000);
+    assertThat(log.replicas()).allMatch(replica -> replica.countsLag() == null);
+  }
+
+  @Test
   void soIsEachSalvagedDeadLetter() {
     ShardUser source = new ShardUser();
     source.cluster.enqueueAtOnce("j", 60);

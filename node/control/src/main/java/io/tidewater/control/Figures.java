@@ -190,6 +190,7 @@ public record Figures(
     long unfinished = 0;
     long dead = 0;
     long salvaged = 0;
+    boolean lags = countsLag != null;
     // A split's child leads only once it has its range.
     for (ClusterMap.Shard shard : topology.updated(topology.map(), leaders.keySet()).shards()) {
       NodeStats.Replica replica = best.get(shard.id());
@@ -204,6 +205,7 @@ public record Figures(
         unfinished += replica.unfinished();
         dead += replica.dead();
         salvaged += replica.salvagedCount();
+        lags |= replica.countsLag() != null;
       }
     }
     // With only a dispatcher's row, a type would seem to have no jobs.
@@ -221,7 +223,7 @@ public record Figures(
             logTypes,
             dispatched,
             salvaged,
-            countsLag));
+            lags ? true : null));
   }
 
   /** Whether a majority could have elected a successor that has not answered. */
