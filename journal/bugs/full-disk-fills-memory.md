@@ -17,4 +17,4 @@ Three smaller gaps are closed with it. A split's new leader waits as a follower 
 **Test.** `FullDiskMemoryTest`, `QuotaTest.aNodeOverItsQuotaSpillsOnceItsMemoryIsOverrun` and `LongErrorsTest.aCatchUpFetchesThemNoFasterThanTheIndexTakesThem`, whose largest write was 3.5 MB. The split's wait and the count of names have no test of their own.
 
 **That cost is still open (K48).** A lone simulated leader on a disk that takes no new byte, not even the ballast's, answered no cancel after 500 failures with long errors. Entries apply in order, so a cancel waits behind the failures.
-Holding back only what takes memory was not built. It would help only until the log is full, as that too [needs a write of the index](reserved-blocks-stop-draining.md). `OutOfRoomTest.aLeaderWhoseMemoryFailuresHaveFilledStillTakesCancels` is expected to fail.
+Holding back only what takes memory was tried by sending no failure after the 400th. Then 345 of 3,000 cancels were answered, so it was not built. It helps only until the log is full, as that too [needs a write of the index](reserved-blocks-stop-draining.md). `OutOfRoomTest.aLeaderWhoseMemoryFailuresHaveFilledStillTakesCancels` is expected to fail.

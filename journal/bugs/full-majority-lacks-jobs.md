@@ -8,7 +8,8 @@
 - 74181901 was the model's fault. It put back an old copy that was 332,639 bytes larger than the disk had since become, so the ballast freed nothing. The disk now holds what is put back, and with that change alone the seed passes on 5226a23d.
 
 **Tried.** Letting a catch-up take jobs with no regard for room: the test still fails, as the jobs are larger than the ballast and the log together.
-A replica could vote for jobs whose payloads it lacks, but it would then pass for a copy in elections, moves and refills. That would turn a wait into a way to lose jobs, and was not built.
+A replica could vote for jobs whose payloads it lacks, but it would then pass for a copy in elections, moves and refills. That would turn a wait into a way to lose jobs.
+A prototype sent the full replica placeholders in place of jobs. It went from 500 to 746 of the 1,500, and the shard still stood. Each job takes room without its payload too, so that only moves the line, and it was not kept.
 
 **Not built.** Refusing jobs as soon as any one replica is full would prevent it, except for an emptied disk. But one bad disk would then stop a healthy majority's enqueues, which `DiskSpaceTest.aFullFollowerKeepsRoomToDrainWhileOthersTakeNewJobs` forbids.
 

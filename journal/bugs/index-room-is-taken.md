@@ -10,4 +10,12 @@ That [is fixed](one-fill-stops-shedding.md), unless the program goes on for long
 
 **Tried.** Smaller checkpoints, and a pause in the loans for shedding once one is taken. Neither closes the gap. That would take files that RocksDB overwrites in place, and its Java interface has no way to supply them.
 
+A ballast that does not double its offer after one has been taken was also tried (K41), in the simulated world, and not kept. These are the rounds of writes before it was spent, from one seed:
+
+| The room is taken at | Doubling | Not doubling |
+|---|---|---|
+| One try in 2 | 2 | 5 |
+| One in 3 | 16 | 18 |
+| One in 10 | 135 | 103 |
+
 **Test.** `BallastTest.theIndexIsWrittenThoughAnotherProgramTakesAllThatLiesFreeMeanwhile`, expected to fail.

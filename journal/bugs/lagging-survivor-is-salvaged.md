@@ -18,7 +18,7 @@ Only if the log is then stuck for room, or the replica stops, does the write go 
 
 **Open: the second.** Such a store is a mix of several moments, which no log describes. It needs either the design in which the survivor's store is the truth, or a second store to fetch into, with room for both.
 
-Two ways to close it (K50) were worked through, and neither was built.
+Two ways to close it (K50) were worked through, and neither was kept. A prototype of the second passed the test below, and failed ten cases of `LostDisksTest`, as jobs in doubt ran unasked.
 
 | Way | Against it |
 |---|---|

@@ -8,6 +8,9 @@
 
 **Cost.** Such a node may now fill the reserve itself, within its quota.
 
-**Open, for any other user.** The kernel refuses that node every new block until the reserve is whole again. It would have to write spills and the index over blocks that it holds, which RocksDB cannot do. That was not tried.
+**Open, for any other user.** The kernel refuses that node every new block until the reserve is whole again. It would have to write spills and the index over blocks that it holds, which RocksDB cannot do.
+
+**Tried (K43).** A journal of the index's changes inside the ballast would need no new blocks. To learn what it could gain at best, the simulated index was given its room for nothing. The test still stopped at the tenth cancel, as the jobs in the log must first be spilled.
+Once they had been, all 1,500 drained. So a fix needs spills in place as well, and every reader of a node's files, salvage and 0.3.0 too, would have to know both. That was not built.
 
 **Tests.** `FreeSpaceTest`; for what is open, `OutOfRoomTest.aBacklogDrainsThoughAllThatIsFreedGoesToRootsReserve`.
