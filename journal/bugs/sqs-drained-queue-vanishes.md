@@ -24,7 +24,8 @@ At first only a gathering for that one queue told of the use, and such a questio
 - A use that was dated by a clock that was ahead outlasted a later deletion. A leader now dates the queue's use no later than the bound that it gives (`SqsCallsTest.aUseThatWasDatedByAClockAheadComesBeforeALaterBound`).
 
 **The limits that stay.** Queues that were drained before cluster format 5 are not on record. Past 5,000 queues, `GetQueueUrl` finds every standard name. Every node and client holds the map, so the record must be bounded, and no bounded record is exact for any number of names.
-Of the two errors this is the safe one, as a standard queue works without being created.
+Of the two errors this is the safe one, as a standard queue works without being created. `KnownQueuesTest.norOnceTheRecordIsFull` is expected to fail.
+Two fixes were weighed on paper. Refusing to answer would break callers that 0.3.0 served. Keeping the other names in the shards' indexes would be exact, but splits, salvages and backups would all have to carry them.
 
 **Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`.
 

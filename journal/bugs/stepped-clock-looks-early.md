@@ -24,6 +24,9 @@ Only the last shows both symptoms. A pause cannot move agreed time ahead: both c
 
 **Fix.** The verdict now says how far the clock was stepped, and the report has `clock_step_ms` (88b04291e). It read steps of 100, -100 and 15,000 ms exactly, and none under pauses. A run with early jobs still fails.
 
+**What stays (K29).** A delay is stored as a due time, and nodes cannot tell a step of all their clocks from a correction. So such a step shortens it, and `ClusterTimeTest.aStepOfEveryClockShortensNoDelay` is expected to fail.
+Only a second kind of stored time, which no correction moves, would avoid that. It was not built.
+
 ## A stall could set time back
 
 Reading the code showed a separate fault. A node read the wall clock and then the monotonic one, and took a stall between the two for a step back. Its time was then up to 250 ms behind until the next tick.

@@ -49,7 +49,7 @@ public final class KnownQueues {
     return found;
   }
 
-  private static boolean isOn(ClusterMap map, String queue) {
+  static boolean isOn(ClusterMap map, String queue) {
     QueueSettings settings = QueueSettings.of(queue, map);
     return Fifo.is(queue)
         ? settings.isCreated()

@@ -138,11 +138,6 @@ record QueueSettings(Policy policy) {
     return checked(WAIT, requireNonNullElse(label(WAIT), "0"), 0, WAIT_SECONDS_MAX);
   }
 
-  @Nullable Redrive redrive() {
-    String json = label(REDRIVE);
-    return json == null ? null : Redrive.parse(json);
-  }
-
   Map<String, String> attributes() {
     Map<String, String> attributes = new LinkedHashMap<>();
     attributes.put(VISIBILITY, Long.toString(PolicyInForce.of(policy).leaseMillis() / 1000));

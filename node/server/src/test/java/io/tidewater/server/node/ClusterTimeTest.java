@@ -197,6 +197,16 @@ class ClusterTimeTest {
     assertThat(errors).containsExactly(0L, 0L, 0L);
   }
 
+  /** The step looks just like a correction, which due times must follow. */
+  @Test
+  @ExpectedToFail(value = "stepped-clock-looks-early", withExceptions = AssertionError.class)
+  void aStepOfEveryClockShortensNoDelay() {
+    cluster.enqueue(new NewJob("job", SmallCluster.QUEUE, "a", 80_000, 0, Map.of(), new byte[1]));
+    cluster.hosts.forEach(host -> host.jumpWallClock(15_000));
+    cluster.world.runFor(70_000);
+    assertThat(cluster.lease(0)).isEmpty();
+  }
+
   @Test
   void mostClocksMoveClusterTimeOnlyIfTheyStayMoved() {
     cluster.host(1).jumpWallClock(HOUR);
