@@ -39,6 +39,8 @@ A wrong removal would lose a job, so each doubt has a rule.
 
 **Cost.** After `accept-risk` a shard serves only once the old logs have been read, or 2 s later if one of its nodes is down. If a redriven job's new record is damaged in every old copy, its earlier one no longer stands in for it.
 
+**On real processes,** with one node behind and the other two logs damaged, 0.3.0 ran all 100 completed jobs again. With the fix none ran again, and the 100 unfinished ones all ran.
+
 **What stays.** A finish on a disk that is away [cannot be known](salvage-lacks-every-finish.md). Nor is one used that the rules leave out.
 
 **Tests.** `SalvageTest.withEveryLogDamagedWhatHappenedAfterTheDamageStands`, `LostDisksTest.aFinishThatOnlySetAsideFilesRecordStands` and `LostFinishesTest`, of whose five cases four failed before.
