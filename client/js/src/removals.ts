@@ -1,7 +1,8 @@
 import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BoundRequired, NotDone, Unknown } from './errors.js';
-import { type Extras, mayPass, type Nodes, pauseMs, type Reply } from './nodes.js';
+import { ifNoSuchJob, tryJob } from './job-requests.js';
+import { mayPass, type Nodes, pauseMs, type Reply } from './nodes.js';
 
 /** Well within the time for which a reply is awaited. */
 const RUN_MS = 2000;
@@ -86,13 +87,7 @@ export class Removals {
     let cursor: string | undefined;
     do {
       const options = { deadline: this.#deadline(), changes: true, begun: count > 0, step: `${name},${++steps}` };
-      const reply: Record<typeof counted, number> & { cursor?: string } = await this.#ask(
-        'POST',
-        path,
-        { ...jobs, cursor },
-        counted,
-        options,
-      );
+      const reply: Record<typeof counted, number> & { cursor?: string } = await this.#ask(path, { ...jobs, cursor }, counted, options);
       count += reply[counted];
       ({ cursor } = reply);
     } while (cursor);
@@ -102,7 +97,7 @@ export class Removals {
   /** No job is as late as this `from_ms`, so a node that asks for no bound removes nothing. */
   async #bound(path: string, counted: string, names: object): Promise<number> {
     try {
-      await this.#ask('POST', path, { ...names, from_ms: Number.MAX_SAFE_INTEGER, run_ms: 1 }, counted, { deadline: this.#deadline() });
+      await this.#ask(path, { ...names, from_ms: Number.MAX_SAFE_INTEGER, run_ms: 1 }, counted, { deadline: this.#deadline() });
     } catch (error) {
       if (error instanceof BoundRequired) return error.toMs;
       throw error;
@@ -115,45 +110,34 @@ export class Removals {
   }
 
   #lookUp(id: string, query: Record<string, string>, deadline: number): Promise<StoredJob | undefined> {
-    return this.#ask<StoredJob>('GET', pathOf(id, query), undefined, 'key', { deadline }).catch(ifNotFound);
+    return persist<StoredJob>(() => tryJob(this.#nodes, 'GET', id, query, deadline), { deadline }).catch(ifNoSuchJob);
   }
 
   async #delete(id: string, query: Record<string, string>, deadline: number): Promise<boolean> {
-    return Boolean(await this.#ask('DELETE', pathOf(id, query), undefined, 'key', { deadline, changes: true }).catch(ifNotFound));
+    return Boolean(await persist(() => tryJob(this.#nodes, 'DELETE', id, query, deadline), { deadline, changes: true }).catch(ifNoSuchJob));
   }
 
-  /** A proxy repeats a DELETE unseen, and the copy finds nothing. So it goes as a POST, except to a node of 0.3.0. */
-  async #try(path: string, body: string, extras: Extras): Promise<Reply> {
-    if (extras.method === 'DELETE') {
-      try {
-        return await this.#nodes.post(path, body, undefined, { ...extras, method: 'POST', headers: { 'tidewater-method': 'DELETE' } });
-      } catch (error) {
-        if (!(error instanceof NotDone && error.code === 'method_not_allowed')) throw error;
-      }
-    }
-    return await this.#nodes.post(path, body, undefined, extras);
+  #ask<T>(path: string, body: object, field: string, asking: Asking): Promise<T> {
+    const { deadline, step } = asking;
+    return persist((number) => {
+      const headers = step ? { 'tidewater-step': `${step},${Math.min(number, TRIES_MAX)}` } : undefined;
+      return this.#nodes.post(path, JSON.stringify(body), undefined, { deadline, headers, isAnswer: (reply) => field in reply });
+    }, asking);
   }
+}
 
-  async #ask<T>(method: string, path: string, body: object | undefined, field: string, asking: Asking): Promise<T> {
-    const { deadline, changes = false, begun = false, step } = asking;
-    let mayBeDone = begun;
-    for (let failures = 0; ; failures++) {
-      const headers = step ? { 'tidewater-step': `${step},${Math.min(failures + 1, TRIES_MAX)}` } : undefined;
-      try {
-        return (await this.#try(path, JSON.stringify(body) ?? '', {
-          method,
-          deadline,
-          headers,
-          isAnswer: (reply) => field in reply,
-        })) as T;
-      } catch (error) {
-        mayBeDone ||= changes && error instanceof Unknown;
-        const pause = pauseMs(failures);
-        const left = deadline - performance.now();
-        if (mayPass(error)) await sleep(Math.max(0, Math.min(pause, left)));
-        if (!mayPass(error) || pause >= left) {
-          throw mayBeDone && error instanceof NotDone ? new Unknown(error.code, error.message) : error;
-        }
+async function persist<T>(attempt: (number: number) => Promise<Reply>, { deadline, changes = false, begun = false }: Asking): Promise<T> {
+  let mayBeDone = begun;
+  for (let failures = 0; ; failures++) {
+    try {
+      return (await attempt(failures + 1)) as T;
+    } catch (error) {
+      mayBeDone ||= changes && error instanceof Unknown;
+      const pause = pauseMs(failures);
+      const left = deadline - performance.now();
+      if (mayPass(error)) await sleep(Math.max(0, Math.min(pause, left)));
+      if (!mayPass(error) || pause >= left) {
+        throw mayBeDone && error instanceof NotDone ? new Unknown(error.code, error.message) : error;
       }
     }
   }
@@ -165,16 +149,4 @@ const hasEnded = ({ state }: StoredJob): boolean => ['dead', 'completed', 'cance
 export function refuseUnknown(fields: object): void {
   const [misspelt] = Object.keys(fields);
   if (misspelt) throw new NotDone('invalid', `unknown field ${misspelt}`);
-}
-
-/** An address with a wrong path gets the same code, and says nothing of the job. */
-function ifNotFound(error: unknown): undefined {
-  if (error instanceof NotDone && error.code === 'not_found' && !error.message.startsWith('no such path')) return undefined;
-  throw error;
-}
-
-/** A URL would resolve an ID that is only dots. */
-function pathOf(id: string, query: Record<string, string>): string {
-  if (id === undefined || id === null) throw new NotDone('invalid', 'id is required');
-  return `/v1/jobs/${/^\.\.?$/.test(id) ? `=${id}` : encodeURIComponent(id)}?${new URLSearchParams(query)}`;
 }

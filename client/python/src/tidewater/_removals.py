@@ -5,10 +5,9 @@ import secrets
 import time
 from collections.abc import Callable
 from datetime import datetime
-from functools import partial
-from urllib.parse import quote, urlencode
 
 from ._errors import BoundRequired, Json, NotDone, TidewaterError, Unknown, millis
+from ._job_requests import is_no_such_job, try_job
 from ._nodes import Nodes, pause_s
 
 # Well within the time for which a reply is awaited.
@@ -61,7 +60,7 @@ class Removals:
         while True:
             steps += 1
             step = f"{name},{steps}"
-            reply = self._ask("POST", path, jobs, counted, self._deadline(), changes=True, begun=count > 0, step=step)
+            reply = self._ask(path, jobs, counted, self._deadline(), changes=True, begun=count > 0, step=step)
             count += reply[counted]
             if "cursor" not in reply:
                 return count
@@ -71,7 +70,7 @@ class Removals:
         """No job is as late as this `from_ms`, so a node that asks for no bound removes nothing."""
         no_jobs = {**names, "from_ms": AFTER_EVERY_JOB_MS, "run_ms": 1}
         try:
-            self._ask("POST", path, no_jobs, counted, self._deadline(), changes=False)
+            self._ask(path, no_jobs, counted, self._deadline(), changes=False)
         except BoundRequired as refusal:
             return refusal.to_ms
         raise NotDone("unsupported", "the node runs a release before 0.3.0")
@@ -80,20 +79,17 @@ class Removals:
         return time.monotonic() + self._timeout
 
     def _ask_about(self, method: str, job_id: str, query: dict[str, str], deadline: float) -> Json | None:
-        path = f"/v1/jobs/{quote(job_id, safe='')}?{urlencode(query)}"
         try:
-            return self._ask(method, path, None, "key", deadline, changes=method != "GET")
+            return _persist(lambda _: try_job(self._nodes, method, job_id, query, deadline), deadline, method != "GET")
         except NotDone as error:
-            # An address with a wrong path gets the same code, and says nothing of the job.
-            if error.code == "not_found" and not error.message.startswith("no such path"):
+            if is_no_such_job(error):
                 return None
             raise
 
     def _ask(
         self,
-        method: str,
         path: str,
-        body: Json | None,
+        body: Json,
         field: str,
         deadline: float,
         *,
@@ -102,32 +98,29 @@ class Removals:
         step: str = "",
     ) -> Json:
         """With a `step`, the count includes the tries whose replies were lost."""
-        text = b"" if body is None else json.dumps(body).encode()
-        may_be_done, failures = begun, 0
-        while True:
-            headers = {"Tidewater-Step": f"{step},{min(failures + 1, TRIES_MAX)}"} if step else None
-            try:
-                return _try(partial(self._nodes.post, path, text, answer_has=field, deadline=deadline), method, headers)
-            except TidewaterError as error:
-                may_be_done |= changes and isinstance(error, Unknown)
-                if error.may_pass():
-                    time.sleep(max(0, min(pause_s(failures), deadline - time.monotonic())))
-                if not error.may_pass() or time.monotonic() >= deadline:
-                    if may_be_done and isinstance(error, NotDone):
-                        raise Unknown(error.code, error.message) from error
-                    raise
-            failures += 1
+        text = json.dumps(body).encode()
+
+        def attempt(number: int) -> Json:
+            headers = {"Tidewater-Step": f"{step},{min(number, TRIES_MAX)}"} if step else None
+            return self._nodes.post(path, text, answer_has=field, deadline=deadline, headers=headers)
+
+        return _persist(attempt, deadline, changes, begun)
 
 
-def _try(post: Callable[..., Json], method: str, headers: dict[str, str] | None) -> Json:
-    """A proxy repeats a DELETE unseen, and the copy finds nothing. So it goes as a POST, except to a node of 0.3.0."""
-    if method == "DELETE":
+def _persist(attempt: Callable[[int], Json], deadline: float, changes: bool, begun: bool = False) -> Json:
+    may_be_done, failures = begun, 0
+    while True:
         try:
-            return post(headers={"Tidewater-Method": "DELETE"})
-        except NotDone as error:
-            if error.code != "method_not_allowed":
+            return attempt(failures + 1)
+        except TidewaterError as error:
+            may_be_done |= changes and isinstance(error, Unknown)
+            if error.may_pass():
+                time.sleep(max(0, min(pause_s(failures), deadline - time.monotonic())))
+            if not error.may_pass() or time.monotonic() >= deadline:
+                if may_be_done and isinstance(error, NotDone):
+                    raise Unknown(error.code, error.message) from error
                 raise
-    return post(method=method, headers=headers)
+        failures += 1
 
 
 def _time_ms(name: str, moment: datetime | None, if_none: int) -> int:

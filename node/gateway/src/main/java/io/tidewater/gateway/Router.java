@@ -125,14 +125,10 @@ final class Router implements Route.Picker {
     return PROBES.contains(head.uri());
   }
 
-  private Route routeTo(Endpoint endpoint, List<String> names, HttpRequest head) {
+  private Route routeTo(Endpoint endpoint, List<String> inPath, HttpRequest head) {
     Token token = authenticate(head);
     Map<String, String> parameters = PercentCoding.parametersOf(head.uri());
-    for (String name : parameters.keySet()) {
-      if (!endpoint.parameters().contains(name)) {
-        throw HttpError.invalid("unknown parameter " + name);
-      }
-    }
+    List<String> names = endpoint.namesOf(inPath, parameters);
     return new PlainRoute(
         endpoint.kind(),
         request -> {

@@ -3,7 +3,10 @@ package io.tidewater.gateway.api;
 import io.tidewater.gateway.http.PercentCoding;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.http.Route;
+import io.tidewater.gateway.http.HttpError;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -100,6 +103,28 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   private static String nameOf(String segment) {
     boolean dots = segment.equals("=.") || segment.equals("=..");
     return dots ? segment.substring(1) : PercentCoding.decode(segment, false);
+  }
+
+  /**
+   * Replaces each {@code -} that the query gives a name for, and refuses unknown parameters. A proxy
+   * may decode and tidy a path, but passes a query on as it is.
+   */
+  public List<String> namesOf(List<String> inPath, Map<String, String> query) {
+    List<String> names = new ArrayList<>(inPath);
+    query.forEach((parameter, value) -> {
+      if (!parameters.contains(parameter)) {
+        int place = placeOf(parameter);
+        if (place < 0 || !inPath.get(place).equals("-")) {
+          throw HttpError.invalid("unknown parameter " + parameter);
+        }
+        names.set(place, value);
+      }
+    });
+    return names;
+  }
+
+  private int placeOf(String name) {
+    return Stream.of(path.split("/", -1)).filter(part -> part.startsWith("{")).toList().indexOf("{" + name + "}");
   }
 
   /** The decoded names in a request's path, or null if it is not this endpoint's. */

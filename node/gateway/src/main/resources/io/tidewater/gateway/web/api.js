@@ -19,8 +19,16 @@ function signIn(refused) {
   return signingIn;
 }
 
-/** A name as one segment of a path. A browser would resolve one that is only dots. */
-export const segment = (name) => (/^\.\.?$/.test(name) ? `=${name}` : encodeURIComponent(name));
+/** A browser or a proxy may turn one name in a path into another, so all but plain ones go in the query. */
+export function targetOf(collection, names, parameters = {}) {
+  const query = new URLSearchParams(parameters);
+  const segments = Object.entries(names).map(([parameter, name]) => {
+    if (/^[\w*][\w.-]*$/.test(name)) return name;
+    query.set(parameter, name);
+    return '-';
+  });
+  return `${collection}/${segments.join('/')}?${query}`.replace(/\?$/, '');
+}
 
 /** Calls the HTTP API. Throws the server's message, with its `status`. */
 export async function call(method, path, body, signal = AbortSignal.timeout(30_000)) {

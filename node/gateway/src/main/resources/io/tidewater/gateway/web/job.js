@@ -1,4 +1,4 @@
-import { call, segment } from './api.js';
+import { call, targetOf } from './api.js';
 import { $, el, link, pill } from './dom.js';
 import { dateAndTime } from './format.js';
 
@@ -81,7 +81,7 @@ export function showJob(job, onCancelled) {
 /** With a `key`, no later job that has the ID will do. */
 export function lookUp(id, queue, { orderKey, key, onCancelled } = {}) {
   const query = new URLSearchParams({ queue, ...(orderKey && { order_key: orderKey }) });
-  call('GET', `jobs/${segment(id)}?${query}`).then(
+  call('GET', targetOf('jobs', { id }, query)).then(
     (job) => (key && job.key !== key ? show(`The ID ${givenId(job)} now stands for another job`) : showJob(job, onCancelled)),
     ({ message }) => show(message),
   );

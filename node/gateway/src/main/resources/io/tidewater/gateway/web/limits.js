@@ -1,4 +1,4 @@
-import { call, segment } from './api.js';
+import { call, targetOf } from './api.js';
 import { $ } from './dom.js';
 
 const FIELDS = ['rate_per_s', 'concurrency'];
@@ -6,7 +6,7 @@ const dialog = $('#limits');
 const form = dialog.querySelector('form');
 const say = (text) => (dialog.querySelector('p').textContent = text);
 
-const pathOf = ({ queue, type }) => `policies/${segment(queue)}/${segment(type)}`;
+const pathOf = ({ queue, type }) => targetOf('policies', { queue, type });
 
 export async function pause(name) {
   if (confirm(`Pause ${name.type} in ${name.queue}? Its jobs will wait until it is resumed.`)) {
@@ -23,7 +23,7 @@ export async function resume(name) {
 
 /** Reading a shared limit takes a wider right than naming it. */
 async function describeShared(name) {
-  const { rate_per_s, concurrency } = await call('GET', `limits/${segment(name)}`).catch(() => ({}));
+  const { rate_per_s, concurrency } = await call('GET', targetOf('limits', { name })).catch(() => ({}));
   const figures = [rate_per_s && `${rate_per_s} a second`, concurrency && `${concurrency} at once`].filter(Boolean);
   return `It is also under the shared limit ${name}${figures.length ? `: ${figures.join(', ')}` : ''}.`;
 }
