@@ -4,6 +4,7 @@ import { Fence, RESEND_MS_MAX } from './fence.js';
 import { mayPass, type Nodes, pauseMs, type Result } from './nodes.js';
 import { timer } from './timer.js';
 import { outsideTraces } from './trace.js';
+import type { Window } from './window.js';
 
 const BATCH_ITEMS_MAX = 1000;
 
@@ -19,14 +20,22 @@ const HURRIED_BATCHES_MAX = 8;
 /** A batch of outcomes that takes longer no longer counts, so that it holds up no renewal. */
 const STRAGGLER_MS = 500;
 
-interface Item {
+interface Sending {
+  /** With this, an outcome waits for no other batch. It is called once a socket has it. */
+  written?: () => void;
+  /** After so long with no result, a copy goes out beside it. */
+  patienceMs?: number;
+  /** What it adds to the backlog. */
+  weight?: number;
+}
+
+interface Item extends Sending {
   json: string;
   serial: number;
   deadline: number;
   mayBeDone: boolean;
   /** By the calendar, which also counts the time for which the machine was suspended. */
   resendUntil: number;
-  written: (() => void) | undefined;
   resolve(result: Result): void;
   reject(error: Error): void;
 }
@@ -42,28 +51,46 @@ export class Batcher {
   #trouble: TidewaterError | undefined;
   #taken = 0;
   #lastSerial = 0;
+  /** The weight of the items that no node has answered for. One for a stopped shard soon counts no more. */
+  backlog = 0;
+  onLighter = () => {};
 
   constructor(
     private readonly nodes: Nodes,
     private readonly field: 'jobs' | 'outcomes',
     private readonly timeoutMs: number,
+    private readonly window?: Window,
   ) {
     this.#fence = field === 'jobs' ? new Fence() : undefined;
   }
 
-  /** With `written`, an outcome waits for no other batch, and that is called once a socket has it. */
-  send(value: object, written?: () => void): Promise<Result> {
+  send(value: object, { written, patienceMs, weight = 0 }: Sending = {}): Promise<Result> {
     const json = JSON.stringify(value);
     const deadline = performance.now() + this.timeoutMs;
     let item!: Item;
     const result = new Promise<Result>((resolve, reject) => {
-      item = { json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, written, resolve, reject };
+      item = {
+        json,
+        serial: ++this.#lastSerial,
+        deadline,
+        mayBeDone: false,
+        resendUntil: Infinity,
+        written,
+        patienceMs,
+        weight,
+        resolve,
+        reject,
+      };
     });
     this.#waiting.push(item);
+    this.backlog += weight;
     this.#open.set(item, result);
     if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) outsideTraces(() => this.#startSender());
     if (this.#fence && !this.#expiry) outsideTraces(() => this.#expire());
-    const forget = () => this.#open.delete(item);
+    const forget = () => {
+      this.#open.delete(item);
+      this.#discount(item);
+    };
     result.then(forget, forget);
     return result;
   }
@@ -88,6 +115,7 @@ export class Batcher {
     // Starting after the caller's turn lets all that it sends share a batch.
     const sender: Promise<void> = Promise.resolve().then(async () => {
       for (let batch: Item[] = []; this.#fill(batch); batch = []) {
+        if (this.window) await this.window.room();
         await (this.#fence ? this.#settle(batch) : this.#settleOrLeave(batch));
       }
       this.#senders.delete(sender);
@@ -97,9 +125,14 @@ export class Batcher {
 
   #settleOrLeave(batch: Item[]): Promise<void> {
     return new Promise((goOn) => {
-      const timer = setTimeout(goOn, STRAGGLER_MS);
+      let alarm = setTimeout(() => {
+        goOn();
+        // A proxy may have given the batch to a hung node, and the probes to others. The first answer counts.
+        const patienceMs = Math.min(...batch.map((item) => item.patienceMs ?? Infinity));
+        if (patienceMs < Infinity) alarm = timer(() => void this.#settle(batch), Math.max(0, patienceMs - STRAGGLER_MS));
+      }, STRAGGLER_MS);
       void this.#settle(batch).then(() => {
-        clearTimeout(timer);
+        clearTimeout(alarm);
         goOn();
       });
     });
@@ -127,10 +160,11 @@ export class Batcher {
 
   /** Adds waiting items as far as they fit, and returns whether the batch has any. */
   #fill(batch: Item[]): boolean {
-    let bytes = batch.reduce((sum, { json }) => sum + Buffer.byteLength(json) + 1, this.#bodyOf([]).length);
+    const bytesMax = Math.min(BATCH_BYTES_MAX, (this.window?.size ?? Infinity) / 2);
+    let bytes = bytesOf(batch) + this.#bodyOf([]).length;
     for (const item of this.#waiting.slice(this.#taken, this.#taken + BATCH_ITEMS_MAX - batch.length)) {
       bytes += Buffer.byteLength(item.json) + 1;
-      if (batch.length > 0 && bytes > BATCH_BYTES_MAX) break;
+      if (batch.length > 0 && bytes > bytesMax) break;
       batch.push(item);
       this.#taken++;
     }
@@ -143,12 +177,13 @@ export class Batcher {
 
   /** Returns the items that are to be sent again. */
   async #try(items: Item[]): Promise<Item[]> {
-    const batch = this.#fence ? items.filter((item) => !this.#giveUpIfLate(item)) : items;
+    const batch = items.filter((item) => (this.#fence ? !this.#giveUpIfLate(item) : this.#open.has(item)));
     if (batch.length === 0) return [];
     const sentAt = Date.now();
     let verdicts: (Result | TidewaterError)[];
     try {
-      verdicts = await this.#post(batch);
+      verdicts = await (this.window?.carry(bytesOf(batch), () => this.#post(batch)) ?? this.#post(batch));
+      this.#noteAnswered(batch, verdicts);
     } catch (thrown) {
       const error = thrown instanceof TidewaterError ? thrown : new Unknown('unavailable', String(thrown));
       if (batch.length > 1 && error instanceof NotDone && ['invalid', 'too_large'].includes(error.code)) {
@@ -168,6 +203,21 @@ export class Batcher {
       item.reject(new Unknown('unavailable', trouble.message));
     }
     return open;
+  }
+
+  #noteAnswered(batch: Item[], verdicts: (Result | TidewaterError)[]): void {
+    for (const item of batch) this.#discount(item);
+    if (!this.window || verdicts.every(mayPass)) return;
+    // The line moves, so those that wait in it lose no time.
+    const deadline = performance.now() + this.timeoutMs;
+    for (const item of this.#open.keys()) if (!item.mayBeDone) item.deadline = deadline;
+  }
+
+  #discount(item: Item): void {
+    if (!item.weight) return;
+    this.backlog -= item.weight;
+    item.weight = 0;
+    this.onLighter();
   }
 
   #bodyOf(batch: Item[]): string {
@@ -210,6 +260,8 @@ export class Batcher {
     return true;
   }
 }
+
+const bytesOf = (batch: Item[]): number => batch.reduce((sum, { json }) => sum + Buffer.byteLength(json) + 1, 0);
 
 function verdictOf(result: Result): Result | TidewaterError {
   const { status, code = status, message = status } = result;

@@ -1,14 +1,18 @@
 import { Batcher } from './batcher.js';
 import type { Outcome } from './errors.js';
 import type { Nodes, Result } from './nodes.js';
+import { Window } from './window.js';
 
 const BULKY_CHARS_MIN = 1000;
 
 /** Enough to keep every sender busy. */
 const BACKLOG_CHARS_MAX = 4 << 20;
 
-/** One that takes longer may be for a stopped shard, which must not stop the workers. */
-const BACKLOG_MS_MAX = 15_000;
+/** Renewals wait behind these. */
+const SMALL_BACKLOG_CHARS_MAX = 256 << 10;
+
+/** Two thirds of a lease are left when an outcome is sent, so its copy is still in time. */
+export const patienceFor = (leaseMs: number): number => leaseMs / 4;
 
 const sizeOf = ({ result, result_base64, error }: Outcome): number => (result ?? result_base64 ?? error ?? '').length;
 
@@ -20,23 +24,23 @@ export class Outcomes {
   readonly #small: Batcher;
   readonly #bulky: Batcher;
   readonly #waiters = new Set<() => void>();
-  #backlog = 0;
 
   constructor(nodes: Nodes, timeoutMs: number) {
     this.#small = new Batcher(nodes, 'outcomes', timeoutMs);
-    this.#bulky = new Batcher(nodes, 'outcomes', timeoutMs);
+    this.#bulky = new Batcher(nodes, 'outcomes', timeoutMs, new Window());
+    for (const line of [this.#small, this.#bulky]) line.onLighter = () => this.#wakeIfRoom();
   }
 
-  send(lease: string, outcome: Outcome, written?: () => void): Promise<Result> {
-    if (!isBulky(outcome)) return this.#small.send({ lease, ...outcome }, written);
-    const result = this.#bulky.send({ lease, ...outcome });
-    void this.#countUntil(result, sizeOf(outcome));
-    return result;
+  send(lease: string, leaseMs: number, outcome: Outcome, written?: () => void): Promise<Result> {
+    const weight = sizeOf(outcome);
+    return isBulky(outcome)
+      ? this.#bulky.send({ lease, ...outcome }, { weight })
+      : this.#small.send({ lease, ...outcome }, { weight, written, patienceMs: patienceFor(leaseMs) });
   }
 
   /** Whether workers may take more jobs. If not, `wake` is called once they may. */
   hasRoom(wake: () => void): boolean {
-    if (this.#backlog <= BACKLOG_CHARS_MAX) return true;
+    if (!this.#isFull()) return true;
     this.#waiters.add(wake);
     return false;
   }
@@ -45,16 +49,12 @@ export class Outcomes {
     await Promise.all([this.#small.flush(), this.#bulky.flush()]);
   }
 
-  async #countUntil(result: Promise<Result>, size: number): Promise<void> {
-    this.#backlog += size;
-    let limit: NodeJS.Timeout | undefined;
-    await new Promise((end) => {
-      limit = setTimeout(end, BACKLOG_MS_MAX);
-      result.then(end, end);
-    });
-    clearTimeout(limit);
-    this.#backlog -= size;
-    if (this.#backlog > BACKLOG_CHARS_MAX) return;
+  #isFull(): boolean {
+    return this.#bulky.backlog > BACKLOG_CHARS_MAX || this.#small.backlog > SMALL_BACKLOG_CHARS_MAX;
+  }
+
+  #wakeIfRoom(): void {
+    if (this.#isFull()) return;
     for (const wake of this.#waiters) wake();
     this.#waiters.clear();
   }

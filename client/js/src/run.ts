@@ -243,7 +243,7 @@ export class Run {
 
   async #report(outcome: Outcome, written?: () => void): Promise<string | undefined> {
     try {
-      return (await this.outcomes.send(this.delivery.lease, outcome, written)).status;
+      return (await this.outcomes.send(this.delivery.lease, this.#extensionMs, outcome, written)).status;
     } catch (error) {
       this.warn(error as Error);
       return undefined;

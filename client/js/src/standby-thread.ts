@@ -2,6 +2,7 @@
 import { parentPort, workerData } from 'node:worker_threads';
 import { Batcher } from './batcher.js';
 import { Nodes } from './nodes.js';
+import { patienceFor } from './outcomes.js';
 import { BEAT_MS, COVER_END, type Cover, LEASE_END, type Setup, sharedNow } from './standby.js';
 
 const RENEWAL_TIMEOUT_MS = 1000;
@@ -14,7 +15,9 @@ const covers = new Set<Cover>();
 async function renew(cover: Cover, now: number): Promise<void> {
   const { lease, extensionMs, times } = cover;
   covers.delete(cover);
-  const result = await outcomes.send({ lease, action: 'extend', lease_ms: extensionMs }).catch(() => undefined);
+  const result = await outcomes
+    .send({ lease, action: 'extend', lease_ms: extensionMs }, { patienceMs: patienceFor(extensionMs) })
+    .catch(() => undefined);
   if (result?.status === 'ok') times[LEASE_END] = Math.max(times[LEASE_END] ?? 0, now + extensionMs);
   if (result?.status !== 'stale') covers.add(cover);
 }

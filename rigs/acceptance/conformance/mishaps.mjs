@@ -50,6 +50,10 @@ const cases = {
     await tell(() => client.purge({ queue }));
   },
   cancel: () => tell(() => client.cancel('j', { queue })),
+  async twins() {
+    for (const id of ['a', '.', '/a', 'b/../a', '=.']) await client.enqueue({ type: 't', queue, id });
+    for (const id of ['/a', 'b/../a', '=.', 'a', '.']) await tell(() => client.cancel(id, { queue }));
+  },
   async results() {
     client.work((job) => job.setResult('x'.repeat(60_000)), { queue });
     await text(process.stdin);

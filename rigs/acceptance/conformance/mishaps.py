@@ -56,6 +56,11 @@ match case:
         tell(lambda: client.purge(queue))
     case "cancel":
         tell(lambda: client.cancel("j", queue=queue))
+    case "twins":
+        for job_id in ("a", ".", "/a", "b/../a", "=."):
+            client.enqueue("t", queue=queue, id=job_id)
+        for job_id in ("/a", "b/../a", "=.", "a", "."):
+            tell(lambda: client.cancel(job_id, queue=queue))
     case "results":
         client.work(lambda job: job.set_result("x" * 60_000), queue=queue)
         sys.stdin.read()

@@ -14,6 +14,7 @@ from itertools import takewhile
 from ._errors import Json, NotDone, TidewaterError, Unknown
 from ._fence import RESEND_S_MAX, Fence
 from ._nodes import Nodes, pause_s
+from ._window import Window
 
 BATCH_ITEMS_MAX = 1000
 
@@ -46,6 +47,9 @@ class _Item:
     deadline: float
     done: Callable[[Verdict], None]
     written: threading.Event | None
+    patience: float
+    # What it adds to the backlog.
+    weight: int
     may_be_done: bool = False
     has_ended: bool = False
     # By the calendar, which also counts the time for which the machine was suspended.
@@ -59,7 +63,10 @@ class _Sender(threading.Thread):
 class Batcher:
     """Sends an item at once when idle and in batches when busy, and again until its result is known."""
 
-    def __init__(self, nodes: Nodes, field: str, timeout: float) -> None:
+    def __init__(self, nodes: Nodes, field: str, timeout: float, window: Window | None = None) -> None:
+        # The weight of the items that no node has answered for. One for a stopped shard soon counts no more.
+        self.backlog = 0
+        self._window = window
         self._nodes = nodes
         self._field = field
         self._timeout = timeout
@@ -81,10 +88,18 @@ class Batcher:
         if self._fence:
             self._start(self._expire)
 
-    def send(self, value: Json, done: Callable[[Verdict], None], written: threading.Event | None = None) -> None:
+    def send(
+        self,
+        value: Json,
+        done: Callable[[Verdict], None],
+        written: threading.Event | None = None,
+        patience: float = math.inf,
+        weight: int = 0,
+    ) -> None:
         """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait.
 
         With `written`, an outcome waits for no other batch, and that is set once a socket has it.
+        After `patience` seconds with no result, a copy goes out beside it.
         """
         text = json.dumps(value).encode()
         if len(text) > ITEM_BYTES_MAX:
@@ -98,7 +113,8 @@ class Batcher:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
             self._last_serial += 1
-            item = _Item(text, self._last_serial, time.monotonic() + self._timeout, done, written)
+            item = _Item(text, self._last_serial, time.monotonic() + self._timeout, done, written, patience, weight)
+            self.backlog += weight
             self._open[item.serial] = item
             self._waiting.append(item)
             self._added.notify()
@@ -133,9 +149,24 @@ class Batcher:
                 self._settle(batch)
                 continue
             try:
-                self._start(partial(self._settle, batch)).join(STRAGGLER_S)
+                if self._window:
+                    self._window.await_room()
+                self._settle_or_leave(batch)
             except RuntimeError:  # No thread can be had, as when the interpreter is exiting.
                 self._settle(batch)
+
+    def _settle_or_leave(self, batch: list[_Item]) -> _Sender:
+        patience = min(item.patience for item in batch)
+        first = self._start(partial(self._settle, batch))
+        first.join(STRAGGLER_S)
+        if first.is_alive() and patience < math.inf:
+            self._start(partial(self._copy, batch, first, patience - STRAGGLER_S))
+        return first
+
+    def _copy(self, batch: list[_Item], first: _Sender, wait: float) -> None:
+        """A proxy may have given the batch to a hung node, and the probes to others. The first answer counts."""
+        first.join(wait)
+        self._settle(batch)
 
     def _expire(self) -> None:
         """Ends each job at its deadline, even amid a try. Nobody waits for an outcome, so those get a whole one."""
@@ -154,8 +185,12 @@ class Batcher:
         self._end([(item, Unknown("unavailable", message)) for item in items])
 
     def _hurry(self) -> None:
+        batch = self._fill([], wait=False)
         try:
-            self._settle(self._fill([], wait=False))
+            if batch:
+                self._settle_or_leave(batch).join()
+        except RuntimeError:  # No thread can be had.
+            self._settle(batch)
         finally:
             self._hurried.release()
 
@@ -180,21 +215,24 @@ class Batcher:
         size = len(self._body_of(batch))
         with self._added:
             self._added.wait_for(lambda: not wait or batch or self._waiting or self._closed)
+            size_max = min(BATCH_BYTES_MAX, self._window.size // 2) if self._window else BATCH_BYTES_MAX
             while self._waiting and len(batch) < BATCH_ITEMS_MAX:
                 size += len(self._waiting[0].text) + 1
-                if batch and size > BATCH_BYTES_MAX:
+                if batch and size > size_max:
                     break
                 batch.append(self._waiting.popleft())
         return batch
 
     def _try(self, batch: list[_Item]) -> list[_Item]:
         """Returns the items that are to be sent again."""
-        batch = self._without_late(batch) if self._fence else batch
+        batch = self._without_late(batch) if self._fence else [item for item in batch if not item.has_ended]
         if not batch:
             return []
         sent_at = time.time()
         try:
-            verdicts = self._post(batch)
+            post = partial(self._post, batch)
+            verdicts = self._window.carry(sum(len(item.text) for item in batch), post) if self._window else post()
+            self._note_answered(batch, verdicts)
         except TidewaterError as error:
             if len(batch) > 1 and isinstance(error, NotDone) and error.code in ("invalid", "too_large"):
                 # A value of the wrong type, or a proxy's limit, refuses the whole request. Its parts may pass.
@@ -217,11 +255,27 @@ class Batcher:
         self._end(ended)
         return [item for item, word in words if word is None]
 
+    def _note_answered(self, batch: list[_Item], verdicts: list[Verdict]) -> None:
+        with self._added:
+            for item in batch:
+                self._discount(item)
+            if self._window and not all(isinstance(verdict, Unknown) for verdict in verdicts):
+                # The line moves, so those that wait in it lose no time.
+                deadline = time.monotonic() + self._timeout
+                for item in self._open.values():
+                    if not item.may_be_done:
+                        item.deadline = deadline
+
+    def _discount(self, item: _Item) -> None:
+        self.backlog -= item.weight
+        item.weight = 0
+
     def _end(self, ended: list[tuple[_Item, Verdict]]) -> None:
         with self._settled:
             ended = [(item, word) for item, word in ended if not item.has_ended]
             for item, _ in ended:
                 item.has_ended = True
+                self._discount(item)
         for item, word in ended:
             try:
                 item.done(word)

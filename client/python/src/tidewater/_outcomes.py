@@ -1,20 +1,23 @@
 from __future__ import annotations
 
 import threading
-import time
 from collections.abc import Callable
 
 from ._batcher import Batcher, Verdict
 from ._errors import Json
 from ._nodes import Nodes
+from ._window import Window
 
 BULKY_CHARS_MIN = 1000
 
 # Enough to keep every sender busy.
 BACKLOG_CHARS_MAX = 4 << 20
 
-# One that takes longer may be for a stopped shard, which must not stop the workers.
-BACKLOG_S_MAX = 15
+# Renewals wait behind these.
+SMALL_BACKLOG_CHARS_MAX = 256 << 10
+
+# Of a lease. Two thirds are left when an outcome is sent, so its copy is still in time.
+PATIENCE_SHARE = 1 / 4
 
 
 def _size_of(outcome: Json) -> int:
@@ -31,31 +34,19 @@ class Outcomes:
 
     def __init__(self, nodes: Nodes, timeout: float) -> None:
         self._small = Batcher(nodes, "outcomes", timeout)
-        self._bulky = Batcher(nodes, "outcomes", timeout)
-        self._lock = threading.Lock()
-        # The size of each unconfirmed one, and until when it counts.
-        self._backlog: dict[object, tuple[int, float]] = {}
+        self._bulky = Batcher(nodes, "outcomes", timeout, Window())
 
-    def send(self, outcome: Json, done: Callable[[Verdict], None], written: threading.Event | None = None) -> None:
-        if not is_bulky(outcome):
-            self._small.send(outcome, done, written)
-            return
-        key = object()
-
-        def ended(verdict: Verdict) -> None:
-            with self._lock:
-                del self._backlog[key]
-            done(verdict)
-
-        with self._lock:
-            self._backlog[key] = _size_of(outcome), time.monotonic() + BACKLOG_S_MAX
-        self._bulky.send(outcome, ended)
+    def send(
+        self, outcome: Json, lease_ms: int, done: Callable[[Verdict], None], written: threading.Event | None = None
+    ) -> None:
+        if is_bulky(outcome):
+            self._bulky.send(outcome, done, weight=_size_of(outcome))
+        else:
+            self._small.send(outcome, done, written, PATIENCE_SHARE * lease_ms / 1000, _size_of(outcome))
 
     def has_room(self) -> bool:
         """Whether workers may take more jobs."""
-        now = time.monotonic()
-        with self._lock:
-            return sum(size for size, until in self._backlog.values() if until > now) <= BACKLOG_CHARS_MAX
+        return self._bulky.backlog <= BACKLOG_CHARS_MAX and self._small.backlog <= SMALL_BACKLOG_CHARS_MAX
 
     def flush(self) -> None:
         self._bulky.flush()

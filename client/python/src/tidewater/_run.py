@@ -189,6 +189,7 @@ class Run:
         holds: Future[bool] = Future()
         self._outcomes.send(
             {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms},
+            self._extension_ms,
             partial(self._renewed, time.monotonic() + self._extension_ms / 1000, holds),
             written,
         )
@@ -213,7 +214,9 @@ class Run:
         renews_on = False
         try:
             bulky = is_bulky(outcome)
-            self._outcomes.send({"lease": self._lease, **outcome}, self._reported_last if bulky else self._reported)
+            self._outcomes.send(
+                {"lease": self._lease, **outcome}, self._extension_ms, self._reported_last if bulky else self._reported
+            )
             renews_on = bulky
         finally:
             if not renews_on:

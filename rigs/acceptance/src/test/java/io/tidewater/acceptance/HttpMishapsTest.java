@@ -26,6 +26,11 @@ import tools.jackson.databind.JsonNode;
 class HttpMishapsTest {
   private static final Path INSTALLED =
       Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
+  private static final String JOB =
+      """
+      {"id":"j","lease":"lease-#","queue":"q","type":"t","payload":"","attempt":1,
+       "lease_ms":3000,"max_run_ms":600000}\
+      """;
 
   enum Client {
     NODE,
@@ -150,27 +155,57 @@ class HttpMishapsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aProxyThatTidiesPathsTurnsNoIdIntoAnother(Client client) throws Exception {
+    try (var proxy = new ReverseProxy(node)) {
+      String tidying = proxy.underAPath();
+      assertThat(resultsOf(start(client, "twins", tidying))).containsOnly("true");
+      proxy.playsOldNode = true;
+      assertThat(resultsOf(start(client, "twins", proxy.atRoot()))).containsOnly("true");
+      assertThat(resultsOf(start(client, "twins", tidying)))
+          .containsExactly("NotDone", "NotDone", "NotDone", "true", "true");
+    }
+  }
+
+  /** The result and the first renewal get no answer, while every probe gets one. */
+  @ParameterizedTest
+  @EnumSource
+  void aRenewalThatHangsBehindAProxyIsSentAgainBeforeItsTryEnds(Client client) throws Exception {
+    var renewals = new CountDownLatch(2);
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.next(_ -> new FaultyProxy.Reply(200, "{\"jobs\":[" + JOB + "]}"));
+      proxy.always(post -> {
+        if (post.body().contains("extend")) {
+          renewals.countDown();
+        }
+        renewals.await();
+        return null;
+      });
+      try (var _ = start(client, "results", proxy.address())) {
+        assertThat(renewals.await(25, TimeUnit.SECONDS)).isTrue();
+      }
+    }
+  }
+
   /** No result is confirmed until a job that has ended is renewed for the second time. */
   @ParameterizedTest
   @EnumSource
   void aWorkerWhoseResultsLagTakesNoMoreJobsAndKeepsItsLeases(Client client) throws Exception {
     var given = new AtomicInteger();
     var renewed = new CountDownLatch(2);
-    String job =
-        """
-        {"id":"j","lease":"lease-#","queue":"q","type":"t","payload":"","attempt":1,
-         "lease_ms":3000,"max_run_ms":600000}\
-        """;
+    var charsUnderWay = new AtomicInteger();
     try (var proxy = new FaultyProxy(node)) {
       proxy.always(post -> {
         JsonNode request = Api.json(post.body());
         if (!request.has("outcomes")) {
           var jobs =
-              Stream.generate(() -> job.replace("#", "" + given.incrementAndGet()))
+              Stream.generate(() -> JOB.replace("#", "" + given.incrementAndGet()))
                   .limit(given.get() > 200 ? 0 : request.get("max").asInt());
           return new FaultyProxy.Reply(200, "{\"jobs\":" + jobs.toList() + "}");
         }
         if (post.body().contains("complete")) {
+          charsUnderWay.addAndGet(renewed.getCount() > 0 ? post.body().length() : 0);
           renewed.await();
           return null;
         }
@@ -183,6 +218,7 @@ class HttpMishapsTest {
       try (var _ = start(client, "results", proxy.address())) {
         boolean wasRenewed = renewed.await(30, TimeUnit.SECONDS);
         assertThat(given.get()).isLessThan(200);
+        assertThat(charsUnderWay.get()).as("on a link that may be thin").isLessThan(500_000);
         assertThat(wasRenewed).isTrue();
       }
     }

@@ -1,5 +1,7 @@
 package io.tidewater.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.concurrent.Executors;
 /** Serves a node under a path, and refuses large bodies with no JSON, as nginx can. */
 final class ReverseProxy implements AutoCloseable {
   private static final String PREFIX = "/queue";
+  private static final String UNKNOWN_ID = "{\"error\":{\"code\":\"invalid\",\"message\":\"unknown parameter id\"}}";
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -22,6 +25,7 @@ final class ReverseProxy implements AutoCloseable {
   volatile int bodyBytesMax = 1 << 20;
   volatile boolean hasRefused;
   volatile boolean repeatsDeletes;
+  volatile boolean playsOldNode;
   volatile String droppedHeader = "";
 
   ReverseProxy(String node) throws IOException {
@@ -53,6 +57,14 @@ final class ReverseProxy implements AutoCloseable {
         return;
       }
       String target = exchange.getRequestURI().toString().substring(path.length());
+      if (!path.isEmpty()) {
+        target = tidied(target);
+      }
+      if (playsOldNode && target.matches(".*[?&]id=.*")) {
+        exchange.sendResponseHeaders(400, 0);
+        exchange.getResponseBody().write(UNKNOWN_ID.getBytes(UTF_8));
+        return;
+      }
       HttpRequest.Builder request =
           HttpRequest.newBuilder(URI.create(node + target))
               .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
@@ -70,6 +82,13 @@ final class ReverseProxy implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Where nginx strips a path, it passes on the rest decoded and normalised. */
+  private static String tidied(String target) {
+    URI uri = URI.create(target);
+    String path = uri.getRawPath().replace("%2F", "/").replace("%3D", "=").replaceAll("/+", "/");
+    return URI.create(path).normalize() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
   }
 
   @Override
