@@ -1,10 +1,14 @@
+import { randomUUID } from 'node:crypto';
 import http from 'node:http';
 import https from 'node:https';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { BoundRequired, NotDone, Unknown } from './errors.js';
 import { timer } from './timer.js';
 
 const PROBE_MS = 1000;
 const POLL_PROBE_MS = 5000;
+const END_REPLY_MS_MAX = 2000;
+const END_PAUSE_MS_MAX = 250;
 
 /** A node answers everything but a poll within 15 s, and a poll's wait is as long. */
 const REPLY_MS_MAX = 30_000;
@@ -67,10 +71,12 @@ export class Nodes {
     const { method = 'POST', isAnswer, headers, heard, written, deadline } = extras;
     const turn = this.#turn;
     const node = this.#urls[turn % this.#urls.length] as URL;
-    const request = this.#open(under(node, path), method, REPLY_MS_MAX, headers);
+    const pollName = endWait && { 'tidewater-poll': randomUUID() };
+    const request = this.#open(under(node, path), method, REPLY_MS_MAX, { ...headers, ...pollName });
     if (written) request.once('finish', written);
-    const halfClose = () => request.end(() => request.socket?.end());
-    endWait?.addEventListener('abort', halfClose);
+    let isOpen = true;
+    const end = () => void this.#endWait(node, request, pollName, () => isOpen);
+    endWait?.addEventListener('abort', end);
     // A busy node still answers a probe, and a resend would only add to its load.
     // The probe's own error would pass for this request's, and could say that nothing was sent.
     const giveUp = ({ message }: Error) => request.destroy(new Error(message));
@@ -103,14 +109,27 @@ export class Nodes {
       const unsent = syscall === 'connect' || syscall === 'getaddrinfo';
       throw unsent ? new NotDone('unreachable', `${node.host}: ${message}`) : new Unknown('unavailable', `${node.host}: ${message}`);
     } finally {
+      isOpen = false;
       clearInterval(probing);
       clearTimeout(limit);
-      endWait?.removeEventListener('abort', halfClose);
+      endWait?.removeEventListener('abort', end);
     }
   }
 
   close(): void {
     for (const agent of Object.values(this.#agents)) agent.destroy();
+  }
+
+  /** Asks again and again, as the request may overtake the poll, or be given to another node. */
+  async #endWait(node: URL, poll: http.ClientRequest, name: Extras['headers'], isOpen: () => boolean): Promise<void> {
+    for (let tries = 1; isOpen(); tries++) {
+      const reply = await exchange(this.#open(under(node, '/v1/leases/end'), 'POST', END_REPLY_MS_MAX, name)).catch(() => undefined);
+      if (Math.floor((reply?.[0].statusCode ?? 0) / 100) === 4) break;
+      await sleep(Math.min(pauseMs(tries), END_PAUSE_MS_MAX), undefined, { ref: false });
+    }
+    // A node of 0.3.0 knows only a half-close, at which a proxy may drop a reply. So one gets time to arrive.
+    await sleep(PROBE_MS, undefined, { ref: false });
+    if (isOpen()) poll.end(() => poll.socket?.end());
   }
 
   #closeIdle(): void {

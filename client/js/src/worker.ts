@@ -50,6 +50,7 @@ export class Worker {
   readonly #runs = new Set<Run>();
   readonly #slots: number;
   readonly #warn: (error: Error) => void;
+  #grace: NodeJS.Timeout | undefined;
   #wake = () => {};
 
   /** @internal */
@@ -73,7 +74,7 @@ export class Worker {
 
   /** Takes no more jobs, and waits for the running ones and their outcomes. */
   close(): Promise<void> {
-    this.#closing.abort();
+    this.#stop();
     this.#wake();
     return this.closed;
   }
@@ -172,12 +173,18 @@ export class Worker {
     return run;
   }
 
-  async #finishJobs(): Promise<void> {
-    const grace = timer(() => {
+  #stop(): void {
+    if (this.#closing.signal.aborted) return;
+    this.#closing.abort();
+    this.#grace = timer(() => {
       for (const run of this.#runs) run.release();
     }, this.options.graceMs ?? 30_000);
+  }
+
+  async #finishJobs(): Promise<void> {
+    this.#stop();
     while (this.#runs.size > 0) await this.#change();
-    clearTimeout(grace);
+    clearTimeout(this.#grace);
     await this.outcomes.flush();
   }
 

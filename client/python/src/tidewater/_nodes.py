@@ -4,6 +4,7 @@ import contextlib
 import json
 import math
 import random
+import secrets
 import socket
 import ssl
 import threading
@@ -19,6 +20,7 @@ from ._errors import BoundRequired, Json, NotDone, Unknown
 PROBE_S = 1.0
 POLL_PROBE_S = 5.0
 CONNECT_S = 2.0
+END_PAUSE_S_MAX = 0.25
 
 # A node answers everything but a poll within 15 s, and a poll's wait is as long.
 REPLY_S_MAX = 30.0
@@ -37,6 +39,8 @@ class _Exchange:
     end_wait: threading.Event | None
     heard_at: float
     deadline: float
+    poll_name: str
+    is_ending: bool = False
 
     def shut(self, how: int) -> None:
         # The TLS socket's own method would drop its session, and the reply with it.
@@ -83,7 +87,10 @@ class Nodes:
         except (OSError, HTTPException, ValueError) as cause:
             self._turn = turn + 1
             raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
-        exchange = _Exchange(node, connection.sock, end_wait, time.monotonic(), deadline)
+        poll_name = secrets.token_hex(8) if end_wait else ""
+        if poll_name:
+            headers = {**(headers or {}), "Tidewater-Poll": poll_name}
+        exchange = _Exchange(node, connection.sock, end_wait, time.monotonic(), deadline, poll_name)
         target = method, node.path + path
         try:
             response, reply = self._exchange(exchange, connection, target, body, headers or {}, written)
@@ -115,14 +122,41 @@ class Nodes:
     def end_waits(self) -> None:
         """Asks polls whose `end_wait` is set to reply now. Hanging up could lose jobs on their way."""
         with self._lock:
-            for exchange in self._open:
-                if exchange.end_wait and exchange.end_wait.is_set():
-                    exchange.shut(socket.SHUT_WR)
+            polls = [e for e in self._open if e.end_wait and e.end_wait.is_set() and not e.is_ending]
+            for poll in polls:
+                poll.is_ending = True
+        for poll in polls:
+            try:
+                threading.Thread(target=self._end_wait, args=[poll], name="tidewater-stop", daemon=True).start()
+            except RuntimeError:  # No thread can be had, as when the interpreter is exiting.
+                self._ask_to_end(poll)
 
     def close(self) -> None:
         self._closed.set()
         for node in self._nodes:
             self._close_idle(node)
+
+    def _end_wait(self, poll: _Exchange) -> None:
+        """Asks again and again, as the request may overtake the poll, or be given to another node."""
+        tries = 0
+        while poll in self._open and self._ask_to_end(poll):
+            tries += 1
+            time.sleep(min(pause_s(tries), END_PAUSE_S_MAX))
+        # A node of 0.3.0 knows only a half-close, at which a proxy may drop a reply. So one gets time to arrive.
+        time.sleep(PROBE_S)
+        with self._lock:
+            if poll in self._open:
+                poll.shut(socket.SHUT_WR)
+
+    def _ask_to_end(self, poll: _Exchange) -> bool:
+        """False if that is refused."""
+        headers = {**self._headers, "Tidewater-Poll": poll.poll_name}
+        try:
+            with contextlib.closing(self._connect(poll.node, CONNECT_S)) as connection:
+                connection.request("POST", f"{poll.node.path}/v1/leases/end", b"", headers)
+                return connection.getresponse().status // 100 != 4
+        except (OSError, HTTPException, ValueError):
+            return True
 
     def _close_idle(self, node: SplitResult) -> None:
         while connection := self._take_idle(node):

@@ -55,14 +55,17 @@ class Worker:
         self._sooner = threading.Condition(lock)
         self._tick_at = math.inf
         self._stopping = threading.Event()
+        self._polls_ended = threading.Event()
         self._closed = threading.Event()
         self._failure: BaseException | None = None
         try:
             # Jobs are taken last, once all that they need is running.
-            for task in [*[self._handle] * slots, self._renew, self._live]:
+            for task in [*[self._handle] * slots, self._renew, self._live, self._take]:
                 # Daemons, so that a handler that never returns cannot keep the process alive.
                 threading.Thread(target=self._or_fail, args=[task], name="tidewater-worker", daemon=True).start()
         except RuntimeError:  # No thread can be had.
+            self._stopping.set()
+            self._polls_ended.set()
             self._end_threads()
             raise
 
@@ -106,10 +109,17 @@ class Worker:
 
     def _live(self) -> None:
         try:
-            self._or_fail(self._take_jobs)
+            self._stopping.wait()
             self._finish_jobs()
         finally:
             self._end_threads()
+
+    def _take(self) -> None:
+        try:
+            self._or_fail(self._take_jobs)
+        finally:
+            self._stopping.set()
+            self._polls_ended.set()
 
     def _take_jobs(self) -> None:
         failures = 0
@@ -191,6 +201,7 @@ class Worker:
             self._release_all()
             # A handler that ended just then may still be handing in its outcome.
             self._freed.wait_for(lambda: not self._runs)
+        self._polls_ended.wait()
         self._outcomes.flush()
 
     def _release_all(self) -> None:

@@ -168,6 +168,29 @@ class HttpMishapsTest {
     }
   }
 
+  /** Unlike a half-close, at which nginx drops a reply that is on its way. */
+  @ParameterizedTest
+  @EnumSource
+  void aClosingWorkerEndsItsPollByARequest(Client client) throws Exception {
+    var polled = new CountDownLatch(1);
+    var ended = new CountDownLatch(1);
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        polled.countDown();
+        FaultyProxy.Reply reply = post.deliver();
+        if (Api.json(reply.body()).path("ended").asBoolean(false)) {
+          ended.countDown();
+        }
+        return reply;
+      });
+      try (Program worker = start(client, "results", proxy.address())) {
+        assertThat(polled.await(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(resultsOf(worker)).isEmpty();
+        assertThat(ended.await(10, TimeUnit.SECONDS)).isTrue();
+      }
+    }
+  }
+
   /** The result and the first renewal get no answer, while every probe gets one. */
   @ParameterizedTest
   @EnumSource

@@ -16,7 +16,8 @@ import java.util.concurrent.Executors;
 /** Serves a node under a path, and refuses large bodies with no JSON, as nginx can. */
 final class ReverseProxy implements AutoCloseable {
   private static final String PREFIX = "/queue";
-  private static final String UNKNOWN_ID = "{\"error\":{\"code\":\"invalid\",\"message\":\"unknown parameter id\"}}";
+  private static final String UNKNOWN_ID =
+      "{\"error\":{\"code\":\"invalid\",\"message\":\"unknown parameter id\"}}";
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -88,7 +89,8 @@ final class ReverseProxy implements AutoCloseable {
   private static String tidied(String target) {
     URI uri = URI.create(target);
     String path = uri.getRawPath().replace("%2F", "/").replace("%3D", "=").replaceAll("/+", "/");
-    return URI.create(path).normalize() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
+    return URI.create(path).normalize()
+        + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.tidewater.gateway.api;
 
+import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.PercentCoding;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.http.Route;
-import io.tidewater.gateway.http.HttpError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(String method, String path, Set<String> parameters, Handler handler) {
   private static final Set<String> PATHS_OF_A_JOB =
-      Set.of("/v1/jobs", "/v1/leases", "/v1/outcomes");
+      Set.of("/v1/jobs", "/v1/leases", "/v1/leases/end", "/v1/outcomes");
 
   /** Must not block. */
   public interface Handler {
@@ -35,9 +35,11 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   /** Every endpoint under {@code /v1}. */
   public static List<Endpoint> all(Executor heavyWork) {
     BackupApi backups = new BackupApi();
+    NamedPolls polls = new NamedPolls();
     return List.of(
         new Endpoint("POST", "/v1/jobs", call -> JobsApi.enqueue(call, heavyWork)),
-        new Endpoint("POST", "/v1/leases", LeasesApi::lease),
+        new Endpoint("POST", "/v1/leases", polls::lease),
+        new Endpoint("POST", "/v1/leases/end", polls::end),
         new Endpoint("POST", "/v1/outcomes", OutcomesApi::report),
         new Endpoint(
             "GET", "/v1/jobs/{id}", Set.of("queue", "order_key", "key", "wait_ms"), JobsApi::get),
@@ -106,8 +108,8 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   }
 
   /**
-   * Replaces each {@code -} that the query gives a name for, and refuses unknown parameters. A proxy
-   * may decode and tidy a path, but passes a query on as it is.
+   * Replaces each {@code -} that the query gives a name for, and refuses unknown parameters. A
+   * proxy may decode and tidy a path, but passes a query on as it is.
    */
   public List<String> namesOf(List<String> inPath, Map<String, String> query) {
     List<String> names = new ArrayList<>(inPath);
@@ -124,7 +126,10 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   }
 
   private int placeOf(String name) {
-    return Stream.of(path.split("/", -1)).filter(part -> part.startsWith("{")).toList().indexOf("{" + name + "}");
+    return Stream.of(path.split("/", -1))
+        .filter(part -> part.startsWith("{"))
+        .toList()
+        .indexOf("{" + name + "}");
   }
 
   /** The decoded names in a request's path, or null if it is not this endpoint's. */

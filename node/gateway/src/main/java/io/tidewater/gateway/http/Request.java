@@ -142,7 +142,7 @@ public final class Request {
     var _ = hurried.thenRun(action);
   }
 
-  void hurry() {
+  public void hurry() {
     hurried.complete(null);
   }
 

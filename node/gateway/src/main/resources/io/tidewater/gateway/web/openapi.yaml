@@ -61,6 +61,7 @@ paths:
       operationId: lease
       summary: Lease jobs, as soon as there is one
       parameters:
+        - {name: Tidewater-Poll, in: header, description: A random name by which this wait can be ended, schema: {type: string}}
         - {name: Tidewater-Queues, in: header, description: How many queues this process works on. Only for a named worker that extends all its leases, schema: {type: integer, minimum: 1}}
       requestBody:
         content:
@@ -89,6 +90,24 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/LeasedJob"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases/end:
+    post:
+      operationId: endPoll
+      summary: Have a poll that is open at this node reply now
+      parameters:
+        - {name: Tidewater-Poll, in: header, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Whether this node had such a poll
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [ended]
+                properties:
+                  ended: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/outcomes:
     post:
