@@ -16,4 +16,6 @@
 
 **Tests.** `BackupTest.aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem` and `soIsOneWhoseQuotaKeepsItFromMakingAny`.
 
-The first had 24,000 ticks, so that the node would still be behind. It twice passed its 180 s on a starved machine. The second time its stack showed the backup among the look-ups of the ticks that had been made meanwhile. It now has 7,200. A model-run review objected that a node might make those before the backup, and asked for the second test, in which it can make none.
+**The look-ups were too slow.** The first test has 24,000 ticks, and twice passed its 180 s on a starved machine. Each 32 ticks took a round of look-ups and then a read, and each of those waited for a commit. Now the backup lists only the owed ticks, and then reads all jobs that were saved since it began. In one run each on a busy machine, that test's backup fell from 24.3 s and 604 parts to 2.6 s and 18. The test had been cut to 7,200 ticks, and has its 24,000 again.
+
+**Still open.** Below format 6 a node of 0.3.0 may lead a shard, and cannot be asked. `BackupTest.alsoBelowFormatSix` is expected to fail.

@@ -6,6 +6,4 @@
 
 **Cause.** `Export` sent up to 4,096 look-ups at once, whose timeouts all started together.
 
-**Fix.** It sends 32 at a time.
-
-**Test.** `JobFinderTest`.
+**Fix.** At first it sent 32 at a time. Now a backup [makes no look-ups](backup-leaves-gap-in-order-key.md), so that code and its test are gone.

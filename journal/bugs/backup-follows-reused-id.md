@@ -13,3 +13,5 @@
 **Cost.** A queue whose ordered jobs finish during a backup is read once more. The time was not measured.
 
 **Test.** `BackupOfReusedIdsTest`.
+
+The reading has [since changed](backup-leaves-gap-in-order-key.md): it covers only later jobs, and finds salvaged ones too.

@@ -14,4 +14,12 @@
 
 **What that left.** A job that was redriven meanwhile stayed in its old place, and so did every message that had gone from a queue with an SQS `RedrivePolicy`. Both could still make a hole. Now they are left out, and what carries on for them is copied at the end: a redriven job by its ID, and moved messages by reading the policy's target queues again, each after its sources (`MoveTargets`). So those queues are read twice. `BackupTest.aGroupHasNoHoleThoughItsMessagesMayHaveMoved` shows it.
 
-**Still open.** If the policies form a loop, no order of reading is sure to find a moved message. There the old copy is kept, as a hole is better than a loss. `BackupTest.norHasOneInALoopOfQueues` is expected to fail.
+**What that left in turn.** If the policies formed a loop, no order of reading was sure to find a moved message, so the old copy was kept, with its hole. Two leads of a tester proved true as well. A message that moved to another queue and back was [in neither](backup-misses-message-moved-back.md). And a redriven job that finished before it was sought was left out, while those ahead of it stayed.
+
+Now a backup asks each shard at the start where its later jobs will begin, and seeks successors by reading from there, in all queues at once. The shard follows moves during such a reading, so the policies no longer matter and `MoveTargets` is gone. Afterwards it checks again each line that has gained a job, and each line of the same key that has lost its last. That repeats until no job has left.
+
+**Cost.** Each round reads the jobs that were saved since the backup began, and below cluster format 6 all jobs.
+
+**Tests.** In `BackupTest`: `norHasOneInALoopOfQueues` and `aKeyHasNoHoleThoughItsRedrivenJobFinishesBeforeItIsFound`.
+
+**The limit.** There are at most eight rounds, so that a message which never stops moving cannot hold up the backup. What the last one finds is kept unchecked.

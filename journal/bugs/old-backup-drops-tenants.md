@@ -10,8 +10,10 @@
 
 **Cost.** The two releases send the same request, so 0.3.0's backup of such jobs is refused as well.
 
-**Test.** `ExportTest.aClientThatMayDropATenantIsRefused`.
+**Test.** `ExportTest.atFormatSixOnlyAClientThatWouldDropATenantGetsNoBackup`.
 
 **What that left (K6).** At format 5, or with no such job, a 0.2.0 backup still succeeded, without the settings, sequences and finished records that it does not know.
 
 The two releases ask alike, but they read differently. Wherever something would be lost, a shard now sends a `Bound` that answers nothing before its page. Release 0.3.0 ignores it. Release 0.2.0 ends the connection, and after 30 s fails with "needs a newer version of Tidewater". Both were tried with the built releases. Other calls of that 0.2.0 client to that node break meanwhile. `ExportTest.aClientThatWouldDropSomethingGetsNoBackup` shows it.
+
+That stops 0.2.0 at format 6 too, so the refusal only kept 0.3.0 from a backup that it can take. It is gone.

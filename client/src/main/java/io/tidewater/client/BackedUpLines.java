@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.message.ShardRequest.Restore;
 import io.tidewater.protocol.wire.Codec;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class BackedUpLines implements Closeable {
   private static final Codec<Page> PAGES = Codec.of(Page.class);
 
+  /** A job that never stops moving must not keep the backup from ending. */
+  private static final int ROUNDS_MAX = 8;
+
   record Page(List<JobView> jobs) {}
 
   /** The cluster as it is now. */
@@ -33,8 +38,8 @@ final class BackedUpLines implements Closeable {
     /** Those of the jobs that are still there, as they stand. */
     List<JobView> readAgain(List<JobKey> keys);
 
-    /** Traces what carries on for jobs that have gone, and returns those whose copies must stay. */
-    List<JobView> trace(List<JobView> gone) throws IOException;
+    /** Gives the jobs that carry on for these, and that have not been read before. */
+    void readSuccessors(Departures gone, Backups.PartVisitor visitor) throws IOException;
   }
 
   private final Path folder;
@@ -53,26 +58,117 @@ final class BackedUpLines implements Closeable {
 
   /** Gives the pages in their first order. Before that it gives empty ones, as a sign of life. */
   void drain(Source source, Backups.PartVisitor out) throws IOException {
-    for (int i = pageStarts.size() - 1; i >= 0; i--) {
-      List<JobView> page = read(pageStarts.get(i));
-      List<JobView> left = withoutHoles(page, source);
-      if (!left.equals(page)) {
-        pageStarts.set(i, append(left));
+    try (var gone = new Departures(folder);
+        var keysLeft = new FiledSet(folder)) {
+      int checkedPages = 0;
+      for (int number = 0; number < ROUNDS_MAX; number++) {
+        try (var doubted = new FiledSet(folder)) {
+          if (!new Round(number, source, gone, keysLeft, doubted).run(checkedPages, out)) {
+            break;
+          }
+        }
+        checkedPages = pageStarts.size();
+        source.readSuccessors(
+            gone,
+            page -> {
+              add(page);
+              out.visit(List.of());
+            });
       }
-      out.visit(List.of());
     }
     for (long start : pageStarts) {
       out.visit(read(start));
     }
   }
 
-  /** A job stays only if it is seen after each one behind it that has gone was seen to be gone. */
-  private static List<JobView> withoutHoles(List<JobView> page, Source source) throws IOException {
-    Map<JobKey, JobView> kept = new LinkedHashMap<>();
-    page.forEach(view -> kept.put(view.key(), view));
-    Map<JobKey, JobView> inLine = new LinkedHashMap<>(kept);
+  /**
+   * One look at the lines. A job that left in the round before may have come to the end of any line
+   * of its key, and finished there before it was sought. It has not if that line's last job waits.
+   */
+  private final class Round {
+    private final int number;
+    private final Source source;
+    private final Departures gone;
+
+    /** Each order key that a job has left, with the number of the round that saw it. */
+    private final FiledSet keysLeft;
+
+    private final FiledSet doubtedLines;
+
+    Round(int number, Source source, Departures gone, FiledSet keysLeft, FiledSet doubtedLines) {
+      this.number = number;
+      this.source = source;
+      this.gone = gone;
+      this.keysLeft = keysLeft;
+      this.doubtedLines = doubtedLines;
+    }
+
+    /** Returns whether any job has left. */
+    boolean run(int checkedPages, Backups.PartVisitor out) throws IOException {
+      boolean hasAnyLeft = false;
+      try (var linesMet = new FiledSet(folder)) {
+        for (int i = pageStarts.size() - 1; i >= 0; i--) {
+          List<JobView> page = read(pageStarts.get(i));
+          List<JobView> doubted = page.stream().filter(JobView::isInLine).toList();
+          if (number > 0) {
+            doubted =
+                inLinesOf(i < checkedPages ? lostEndsAmong(doubted, linesMet) : doubted, doubted);
+          }
+          Map<JobKey, JobView> kept = new LinkedHashMap<>();
+          page.forEach(view -> kept.put(view.key(), view));
+          for (JobView view : removeGone(kept, doubted, source)) {
+            gone.add(view);
+            keysLeft.add(FiledSet.hashOf(view.key().hash(), number));
+            hasAnyLeft = true;
+          }
+          List<JobView> left = List.copyOf(kept.values());
+          if (!left.equals(page)) {
+            pageStarts.set(i, append(left));
+          }
+          out.visit(List.of());
+        }
+      }
+      return hasAnyLeft;
+    }
+
+    private List<JobView> lostEndsAmong(List<JobView> jobs, FiledSet linesMet) throws IOException {
+      Map<JobKey, JobView> ends = new LinkedHashMap<>();
+      for (int i = jobs.size() - 1; i >= 0; i--) {
+        JobView view = jobs.get(i);
+        if (keysLeft.contains(FiledSet.hashOf(view.key().hash(), number - 1))
+            && !linesMet.contains(Restore.lineOf(view))) {
+          linesMet.add(Restore.lineOf(view));
+          ends.put(view.key(), view);
+        }
+      }
+      if (!ends.isEmpty()) {
+        source.readAgain(List.copyOf(ends.keySet())).stream()
+            .filter(JobView::isInLine)
+            .forEach(view -> ends.remove(view.key()));
+      }
+      return List.copyOf(ends.values());
+    }
+
+    /** Those of the jobs that share a line with a suspect, of this page or a later one. */
+    private List<JobView> inLinesOf(List<JobView> suspects, List<JobView> jobs) throws IOException {
+      for (JobView view : suspects) {
+        doubtedLines.add(Restore.lineOf(view));
+      }
+      Set<Long> lines = doubtedLines.among(Restore.linesOf(jobs));
+      return jobs.stream().filter(view -> lines.contains(Restore.lineOf(view))).toList();
+    }
+  }
+
+  /**
+   * A job stays only if it is seen after each one behind it that has gone was seen to be gone.
+   * Returns those that it removes.
+   */
+  private static List<JobView> removeGone(
+      Map<JobKey, JobView> kept, List<JobView> jobs, Source source) {
+    Map<JobKey, JobView> inLine = new LinkedHashMap<>();
+    jobs.forEach(view -> inLine.put(view.key(), view));
     List<JobView> gone = new ArrayList<>();
-    for (List<JobKey> doubted = List.copyOf(kept.keySet()); !doubted.isEmpty(); ) {
+    for (List<JobKey> doubted = List.copyOf(inLine.keySet()); !doubted.isEmpty(); ) {
       Map<JobKey, JobView> present = new HashMap<>();
       source.readAgain(doubted).forEach(view -> present.put(view.key(), view));
       Map<Long, Long> lastToLeave = new HashMap<>();
@@ -94,9 +190,8 @@ final class BackedUpLines implements Closeable {
               .filter(key -> key.sequence() < lastToLeave.getOrDefault(key.hash(), 0L))
               .toList();
     }
-    gone.removeAll(source.trace(gone));
     gone.forEach(view -> kept.remove(view.key()));
-    return List.copyOf(kept.values());
+    return gone;
   }
 
   private long append(List<JobView> page) throws IOException {

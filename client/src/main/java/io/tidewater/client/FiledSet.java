@@ -1,6 +1,8 @@
 package io.tidewater.client;
 
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Lineage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,6 +50,11 @@ final class FiledSet implements Closeable {
   static long hashOf(long hash, long number) {
     byte[] both = ByteBuffer.allocate(2 * Long.BYTES).putLong(hash).putLong(number).array();
     return JobKey.hashOf(both, 0, both.length);
+  }
+
+  /** The same through redrives and salvages, but not for a later job with its ID. */
+  static long hashOf(Job job) {
+    return hashOf(JobKey.hashOf("/" + job.queue() + "/" + job.id()), Lineage.of(job).first());
   }
 
   boolean contains(long hash) throws IOException {

@@ -1,14 +1,15 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ShardReply.TickPage;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,57 +20,77 @@ import org.jspecify.annotations.Nullable;
 final class PendingTicks {
   private record Span(long lastHash, Map<String, Long> madeThroughMillis) {}
 
-  interface Visitor {
-    void visit(List<Job> made, List<Job> owed) throws IOException;
-  }
-
   private final Engine engine;
   private final TreeMap<Long, Span> byFirstHash = new TreeMap<>();
-  private final Set<JobName> copied = new HashSet<>();
 
-  PendingTicks(Engine engine) {
+  /** Those of their jobs that the backup has. */
+  private final FiledSet copied;
+
+  PendingTicks(Engine engine, FiledSet copied) {
     this.engine = engine;
+    this.copied = copied;
   }
 
-  /** Comes before any job is read. */
-  void begin() {
+  /** Comes before any job is read. Returns a cursor for all the jobs that are added after it. */
+  String begin() {
+    TreeMap<Long, byte[]> laterJobs = new TreeMap<>();
     for (long last = -1; last < Long.MAX_VALUE; ) {
       TickPage page = list(last + 1, Long.MAX_VALUE, null, 0);
       byFirstHash.put(last + 1, new Span(page.lastHash(), page.afterMillis()));
+      laterJobs.put(last + 1, page.laterJobs());
       last = page.lastHash();
     }
+    return Sweep.cursorOf(laterJobs);
   }
 
-  void noteCopied(JobView view) {
+  boolean hasSchedules() {
+    return byFirstHash.values().stream().anyMatch(span -> !span.madeThroughMillis.isEmpty());
+  }
+
+  /** Notes the jobs of such ticks up to a time as copied, and returns those that were not yet. */
+  List<JobView> noteCopied(List<JobView> page, long throughMillis) throws IOException {
+    List<JobView> fresh = new ArrayList<>();
+    for (JobView view : page) {
+      if (isPending(view, throughMillis) && !copied.contains(FiledSet.hashOf(view.job()))) {
+        copied.add(FiledSet.hashOf(view.job()));
+        fresh.add(view);
+      }
+    }
+    return fresh;
+  }
+
+  private boolean isPending(JobView view, long throughMillis) {
     Schedule.Tick tick = Schedule.tickOf(view.job().id());
     Map.Entry<Long, Span> span = tick == null ? null : byFirstHash.floorEntry(view.key().hash());
-    if (tick != null
+    return tick != null
         && span != null
+        && tick.atMillis() <= throughMillis
         && tick.atMillis()
-            > span.getValue().madeThroughMillis.getOrDefault(tick.name(), Long.MAX_VALUE)) {
-      copied.add(JobName.of(view.job()));
-    }
+            > span.getValue().madeThroughMillis.getOrDefault(tick.name(), Long.MAX_VALUE);
   }
 
-  void forEachUncopied(long throughMillis, Visitor visitor) throws IOException {
-    while (!byFirstHash.isEmpty()) {
-      Map.Entry<Long, Span> span = byFirstHash.pollFirstEntry();
+  /** Gives those that have still made no job, each as a waiting one. */
+  void forEachOwed(long throughMillis, Backups.PartVisitor visitor) throws IOException {
+    TreeMap<Long, Span> left = new TreeMap<>(byFirstHash);
+    while (!left.isEmpty()) {
+      Map.Entry<Long, Span> span = left.pollFirstEntry();
       long last = span.getValue().lastHash;
       for (Map<String, Long> after = span.getValue().madeThroughMillis; !after.isEmpty(); ) {
         TickPage page = list(span.getKey(), last, after, throughMillis);
         if (page.lastHash() < last) {
           // The shard has split.
-          byFirstHash.put(page.lastHash() + 1, new Span(last, after));
+          left.put(page.lastHash() + 1, new Span(last, after));
           last = page.lastHash();
         }
-        visitor.visit(uncopied(page.made()), uncopied(page.owed()));
+        visitor.visit(page.owed().stream().map(PendingTicks::asWaiting).toList());
         after = page.afterMillis();
       }
     }
   }
 
-  private List<Job> uncopied(List<Job> jobs) {
-    return jobs.stream().filter(job -> !copied.contains(JobName.of(job))).toList();
+  private static JobView asWaiting(Job job) {
+    JobKey key = new JobKey(JobKey.hashOf(job.id()), 0);
+    return new JobView(key, job, JobView.State.WAITING, 0, job.dueAtMillis(), "");
   }
 
   private TickPage list(

@@ -3,6 +3,7 @@ package io.tidewater.client.core;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
 import java.util.Objects;
+import java.util.SortedMap;
 
 /**
  * An operation on many jobs, taken through the shards in the order of their hashes. A split only
@@ -23,6 +24,15 @@ public record Sweep(
 
   public Sweep(Operation operation, Selection selection, boolean dryRun) {
     this(operation, selection, dryRun, Caller.PATIENT);
+  }
+
+  /** Joins shards' own cursors, which are given by their first hashes. */
+  public static String cursorOf(SortedMap<Long, byte[]> ofShards) {
+    return Sweeps.print(
+        ofShards.entrySet().stream()
+            .map(each -> new Sweeps.Position(each.getKey(), each.getValue()))
+            .toList(),
+        null);
   }
 
   public Sweep boundedAt(long millis) {

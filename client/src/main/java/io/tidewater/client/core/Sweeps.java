@@ -103,7 +103,7 @@ final class Sweeps {
     return freeNames.isEmpty() ? new CallName(cluster.random.nextLong()) : freeNames.pop();
   }
 
-  private static String print(List<Position> left, @Nullable Long boundMillis) {
+  static String print(List<Position> left, @Nullable Long boundMillis) {
     Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
     return left.stream()
         .map(position -> encoder.encodeToString(POSITIONS.encode(position)))

@@ -13,7 +13,6 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import java.util.ArrayList;
@@ -91,17 +90,15 @@ class ExportTest {
   }
 
   @Test
-  void aClientThatMayDropATenantIsRefused() {
-    var undeclared =
-        new Sweep(2, 1, Operation.EXPORT, ALL, false, 9, new byte[0], Long.MAX_VALUE, null, null);
+  void atFormatSixOnlyAClientThatWouldDropATenantGetsNoBackup() {
     user.enqueue("plain", "");
-    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(ShardReply.Page.class);
+    assertThat(servesFormatFour()).isTrue();
 
     var standing = new Standing("acme", Priority.NORMAL);
     user.cluster.enqueue(
         new NewJob("owned", "q", "rare", 0, 0, Map.of(), new byte[0], 0, 0, false, standing));
 
-    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
+    assertThat(servesFormatFour()).isFalse();
     assertThat(user.contents()).hasSize(2);
   }
 

@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -828,7 +829,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "backup-leaves-gap-in-order-key", withExceptions = AssertionError.class)
   void norHasOneInALoopOfQueues() throws Exception {
     checkBackupOfAGroupThatMovesOnTo("a");
   }
@@ -864,6 +864,46 @@ class BackupTest {
       assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(2);
       assertThat(nextOf(fresh, "a").type()).isEqualTo("t3");
       assertThat(nextOf(fresh, "b").type()).isEqualTo("t1");
+    }
+  }
+
+  @Test
+  void aMessageThatMovesToAnotherQueueAndBackIsNotMissed() throws Exception {
+    try (DatedNode old = start("old")) {
+      Tidewater client = old.client();
+      redrive(client, "a", "b");
+      client.enqueue(JobRequest.of("t", "").queue("a").orderKey("row"));
+      LongConsumer move =
+          _ -> {
+            boolean isHome = hasJobs(old, "a");
+            var leased = client.leases().lease(isHome ? "a" : "b", List.of(), 1, 30_000, 30_000);
+            var lease = leased.jobs().join().getFirst().lease();
+            client.leases().move(lease, isHome ? "b" : "a", Map.of()).join();
+          };
+
+      assertThat(client.admin().backups().write(OutputStream.nullOutputStream(), move).jobs())
+          .isOne();
+    }
+  }
+
+  @Test
+  void aKeyHasNoHoleThoughItsRedrivenJobFinishesBeforeItIsFound() throws Exception {
+    try (DatedNode old = start("old")) {
+      Tidewater client = old.client();
+      enqueue(client, 3, _ -> JobRequest.of("t", "").queue("o").orderKey("row"));
+      var calls = new AtomicInteger();
+      LongConsumer meanwhile =
+          _ -> {
+            if (calls.incrementAndGet() == 1) {
+              report(client, "o", Outcome.Action.FAIL_PERMANENTLY, 0);
+              client.admin().redrive(Selections.all()).run();
+            } else if (calls.get() == 2) {
+              IntStream.range(0, 3).forEach(_ -> report(client, "o", Outcome.Action.COMPLETE, 0));
+            }
+          };
+
+      assertThat(client.admin().backups().write(OutputStream.nullOutputStream(), meanwhile).jobs())
+          .isIn(0L, 3L);
     }
   }
 
@@ -910,7 +950,7 @@ class BackupTest {
   @Test
   void aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem() throws Exception {
     NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
-    Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(22));
+    Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(50));
     long setAtMillis;
     try (DatedNode old = start("old")) {
       old.client().admin().putSchedule("s", new Schedule("", "UTC", 100, tick));

@@ -46,13 +46,18 @@ public sealed interface ShardReply extends Reply {
   record Bound(long requestId, long millis) implements ShardReply {}
 
   /**
-   * Some ticks, each as the job that it makes.
+   * Some ticks that have yet to make their jobs, each as that job.
    *
    * @param lastHash any higher ones that were asked for are another shard's
+   * @param laterJobs a cursor from which an export gives all jobs that are added from now on
    * @param afterMillis where to go on; empty at the end
    */
   @Tag(2111)
   record TickPage(
-      long requestId, long lastHash, List<Job> made, List<Job> owed, Map<String, Long> afterMillis)
+      long requestId,
+      long lastHash,
+      byte[] laterJobs,
+      List<Job> owed,
+      Map<String, Long> afterMillis)
       implements ShardReply {}
 }

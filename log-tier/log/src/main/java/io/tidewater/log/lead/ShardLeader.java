@@ -377,7 +377,10 @@ public final class ShardLeader implements Issuer.Host {
             .receive(salvaged ? call : call.answeredThrough(relay::afterDrops), restore);
       }
       case ShardRequest.ListTicks ticks ->
-          new TickListing(proposals, policies.get().topology().map().defined().schedules())
+          new TickListing(
+                  proposals,
+                  Sweeps.cursorOfLaterJobs(store),
+                  policies.get().topology().map().defined().schedules())
               .answer(call, ticks);
       case ShardRequest.GetBound bound -> {
         // A queue's deletion begins here, and an earlier use must not seem to be later.

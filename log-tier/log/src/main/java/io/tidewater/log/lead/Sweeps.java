@@ -112,14 +112,26 @@ final class Sweeps {
             reads.findWithVersions(listed.sequences(), found -> take(step, cursor, listed, found)));
   }
 
+  /** Its end is left to the first step. */
+  static byte[] cursorOfLaterJobs(ShardStore store) {
+    return new Cursor(store.nextSequence(), Long.MAX_VALUE, null, lifeOf(store)).toBytes();
+  }
+
+  private static @Nullable Long lifeOf(ShardStore store) {
+    long first = new Sequences(store).firstOfLife();
+    return first == 0 ? null : first;
+  }
+
   /** A salvage numbers everything anew, so a backup then reads the shard from its start. */
   private Cursor cursorOf(Sweep request, boolean ofFinished) {
-    long first = new Sequences(store).firstOfLife();
     long end = ofFinished ? store.finished().nextNumber() : store.nextSequence();
-    var start = new Cursor(0, end, null, first == 0 ? null : first);
+    var start = new Cursor(0, end, null, lifeOf(store));
     Cursor given = request.cursor().length == 0 ? start : CURSOR.decode(request.cursor());
     boolean exports = ofFinished || request.operation() == Operation.EXPORT;
-    return exports && !Objects.equals(given.life(), start.life()) ? start : given;
+    if (exports && !Objects.equals(given.life(), start.life())) {
+      return start;
+    }
+    return given.to() == Long.MAX_VALUE ? given.between(given.from(), end) : given;
   }
 
   /** Here the cursor has the numbers of records, and not of jobs. */
@@ -152,15 +164,10 @@ final class Sweeps {
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next =
         cursor.between(choose(step, listed, found, chosen), endOf(step.request(), cursor));
-    if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
-      if (proposals.hasFormat(6) && chosen.stream().anyMatch(job -> hasStanding(job.job()))) {
-        String reason = "this program's backup may lack tenants and priorities; upgrade it";
-        step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
-        return;
-      }
-      if (needsFormatFive(chosen)) {
-        step.call().sendAhead(ONLY_IN_FORMAT_FIVE);
-      }
+    if (step.request().operation() == Operation.EXPORT
+        && step.request().clientFormat() == null
+        && needsFormatFive(chosen)) {
+      step.call().sendAhead(ONLY_IN_FORMAT_FIVE);
     }
     step.runBetween(cursor, next);
     act(step, chosen);

@@ -18,8 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Tells a backup which ticks have made their jobs here, and which are still owed. */
-record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
+/**
+ * Tells a backup which ticks are still owed here, and where to find the jobs that they will make.
+ */
+record TickListing(Proposals proposals, byte[] laterJobs, Map<String, Scheduled> schedules) {
   private static final int TICKS_PER_PAGE = 2_048;
   private static final int BYTES_PER_PAGE = 1 << 20;
 
@@ -34,7 +36,7 @@ record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
     Map<String, Long> after = request.afterMillis();
     TickPage page =
         after == null
-            ? new TickPage(call.id(), lastHash, List.of(), List.of(), madeThrough)
+            ? new TickPage(call.id(), lastHash, laterJobs, List.of(), madeThrough)
             : pageOf(request, after, lastHash, madeThrough);
     proposals.afterCommit(() -> call.reply(page));
   }
@@ -51,7 +53,6 @@ record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
       ListTicks request, Map<String, Long> after, long lastHash, Map<String, Long> madeThrough) {
     TreeMap<String, Long> left = new TreeMap<>(after);
     left.keySet().retainAll(schedules.keySet());
-    List<Job> made = new ArrayList<>();
     List<Job> owed = new ArrayList<>();
     Map<String, Ticks> parsed = new HashMap<>();
     long bytes = 0;
@@ -62,7 +63,7 @@ record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
       long at =
           parsed
               .computeIfAbsent(name, _ -> Ticks.of(scheduled.schedule()))
-              .after(Math.max(next.getValue(), scheduled.sinceMillis()));
+              .after(Math.max(next.getValue(), madeThrough.getOrDefault(name, 0L)));
       if (at > request.throughMillis() || at == Ticks.NEVER) {
         continue;
       }
@@ -72,10 +73,10 @@ record TickListing(Proposals proposals, Map<String, Scheduled> schedules) {
       if (hash >= request.firstHash() && hash <= lastHash) {
         Job job =
             Job.of(asked, at, at + asked.delayMillis()).with(Lineage.ofTick(at, asked.type()));
-        (at <= madeThrough.getOrDefault(name, 0L) ? made : owed).add(job);
+        owed.add(job);
         bytes += job.weightBytes();
       }
     }
-    return new TickPage(request.requestId(), lastHash, made, owed, left);
+    return new TickPage(request.requestId(), lastHash, laterJobs, owed, left);
   }
 }
