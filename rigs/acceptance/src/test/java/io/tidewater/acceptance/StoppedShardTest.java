@@ -7,12 +7,14 @@ import io.tidewater.client.Tidewater;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,51 @@ class StoppedShardTest {
           assertThat(latch.await(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
         }
       }
+    }
+  }
+
+  @Test
+  void anSqsRetryConfirmsNoSettingThatThatShardLacks(@TempDir Path directory) throws Exception {
+    var settings =
+        new LocalCluster.Settings(directory).nodes(4).memoryBytes(512 << 20).quotaBytes(300 << 20);
+    try (LocalCluster cluster = LocalCluster.start(settings);
+        Tidewater client = Tidewater.connect(String.join(",", cluster.addresses()));
+        HttpClient http = HttpClient.newHttpClient()) {
+      var map = client.connected().join().map();
+      // Two replicas of a shard, of which the first is not in the control group.
+      List<Integer> victims =
+          map.shards().stream()
+              .filter(shard -> !map.controlNodes().containsAll(shard.replicas()))
+              .findFirst()
+              .orElseThrow()
+              .replicas()
+              .stream()
+              .sorted(Comparator.comparing(map.controlNodes()::contains))
+              .limit(2)
+              .toList();
+      var survivor =
+          cluster.nodes().stream()
+              .filter(node -> !victims.contains(node.id()))
+              .findFirst()
+              .orElseThrow();
+      Function<Integer, Api.Reply> create =
+          attempt ->
+              new Api(
+                      http,
+                      List.of(survivor.http()),
+                      List.of(
+                          "x-amz-target",
+                          "AmazonSQS.CreateQueue",
+                          "amz-sdk-request",
+                          "attempt=" + attempt))
+                  .post("/", "{'QueueName':%s}", queue);
+      for (int victim : victims) {
+        cluster.kill(victim);
+      }
+
+      // It succeeds once an earlier one has stored the queue.
+      Api.eventually(() -> create.apply(1).ok());
+      assertThat(create.apply(2).status()).isEqualTo(503);
     }
   }
 

@@ -54,21 +54,26 @@ final class Queues {
                     "the queue " + queue + " exists with other attributes");
               }
               return settings;
-            })
+            },
+            // Programs create their queues at every start, which a stopped shard must not prevent.
+            call.isRetry())
         .thenApply(_ -> urlReply(call, queue));
   }
 
   static CompletableFuture<Response> setAttributes(SqsCall call) {
     String queue = call.queue();
     return createOrUpdate(
-            call, queue, settings -> settings.withAttributes(queue, call.input().queueAttributes))
+            call,
+            queue,
+            settings -> settings.withAttributes(queue, call.input().queueAttributes),
+            true)
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
   private static CompletableFuture<QueueSettings> createOrUpdate(
-      SqsCall call, String queue, UnaryOperator<QueueSettings> edit) {
+      SqsCall call, String queue, UnaryOperator<QueueSettings> edit, boolean mayBeRepeat) {
     return Deleting.freeLastIds(call, queue)
-        .thenCompose(_ -> StoredSettings.update(call, queue, edit));
+        .thenCompose(_ -> StoredSettings.update(call, queue, edit, mayBeRepeat));
   }
 
   static CompletableFuture<Response> attributes(SqsCall call) {

@@ -31,6 +31,12 @@ record SqsCall(
     return clock.getAsLong();
   }
 
+  /** By the SDK's count of its tries. */
+  boolean isRetry() {
+    String tries = request.header("amz-sdk-request");
+    return tries != null && tries.matches(".*\\battempt=(?!1\\b).*");
+  }
+
   String queue() {
     String url = input.optional("QueueUrl");
     if (url == null && request.head().uri().equals("/")) {

@@ -41,30 +41,51 @@ final class StoredSettings {
   /** {@code edit} is called again whenever another change has come first. */
   static CompletableFuture<QueueSettings> update(
       SqsCall call, String queue, UnaryOperator<QueueSettings> edit) {
-    return update(call, queue, edit, TRIES_MAX);
+    return update(call, queue, edit, true);
+  }
+
+  /**
+   * With {@code mayBeRepeat}, settings that are already stored are awaited until they are in force.
+   */
+  static CompletableFuture<QueueSettings> update(
+      SqsCall call, String queue, UnaryOperator<QueueSettings> edit, boolean mayBeRepeat) {
+    return update(call, queue, edit, mayBeRepeat, TRIES_MAX);
   }
 
   private static CompletableFuture<QueueSettings> update(
-      SqsCall call, String queue, UnaryOperator<QueueSettings> edit, int tries) {
+      SqsCall call,
+      String queue,
+      UnaryOperator<QueueSettings> edit,
+      boolean mayBeRepeat,
+      int tries) {
     return of(call, queue)
-        .thenCompose(before -> replace(call, queue, before, edit.apply(before)))
+        .thenCompose(before -> {
+          QueueSettings after = edit.apply(before);
+          return mayBeRepeat || !after.equals(before)
+              ? replace(call, queue, before, after)
+              : completedFuture(after);
+        })
         .exceptionallyCompose(failure ->
-            tries > 1
-                    && Failures.causeOf(failure) instanceof TidewaterException e
-                    && e.code().equals(PolicyChange.CONFLICT)
-                ? update(call, queue, edit, tries - 1)
+            tries > 1 && hasCode(failure, PolicyChange.CONFLICT)
+                ? update(call, queue, edit, mayBeRepeat, tries - 1)
                 : failedFuture(failure));
   }
 
   private static CompletableFuture<QueueSettings> replace(
       SqsCall call, String queue, QueueSettings before, QueueSettings after) {
-    if (after.equals(before)) {
-      return completedFuture(after);
-    }
     return call.cluster()
         .admin()
         .changePolicy(queue, TypeName.ANY, PolicyChange.replacing(before.policy(), after.policy()))
-        .thenApply(_ -> after);
+        .thenApply(_ -> after)
+        // A caller without the right to change them has no change to wait for.
+        .exceptionallyCompose(failure ->
+            after.equals(before) && hasCode(failure, "forbidden")
+                ? completedFuture(after)
+                : failedFuture(failure));
+  }
+
+  private static boolean hasCode(Throwable failure, String code) {
+    return Failures.causeOf(failure) instanceof TidewaterException e && e.code().equals(code);
   }
 
   /**
