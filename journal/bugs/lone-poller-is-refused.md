@@ -23,3 +23,7 @@ At seed 507482954823, a poll got nothing for 1.1 s after a failover.
 ## Left: the last slot of a small pool
 
 A type whose job is overdue still leaves a pool's last slot to the pool's other types. Two promises conflict there: if its next job hung too, they would starve. So the model keeps that excuse, but now only for workers that take every type.
+
+**Tried (K65).** A type on trial took that slot for a single job that had waited half a second. Of 60 seeds, `hung-tiny` then passed 56 and not 60, with healthy waits of 68 s, and `any-fleet-few-types` on four slots 12 and not 57.
+
+`BlindSpotsTest.aTypeWithOneLongJobStartsItsNextOnThePoolsLastSlot` is expected to fail.

@@ -15,7 +15,9 @@ import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -100,7 +102,11 @@ final class Scheduler {
         while (pool.freeSlots() > 0
             && type.canStart(now)
             && pool.controller().admits(claim.flow(), now)) {
-          startNext(claim, now);
+          Taker taker = leases.failedTypes().takerFor(claim, now);
+          if (taker == null) {
+            break;
+          }
+          start(type.next(now), claim, taker, now);
           if (limited) {
             return true;
           }
@@ -113,18 +119,24 @@ final class Scheduler {
   private void fill(Pool pool, long now) {
     pool.slotCounts().count(now);
     pool.controller().review(now);
+    List<Flow<Claim>> passed = new ArrayList<>();
     while (pool.freeSlots() > 0) {
       Flow<Claim> flow = pool.controller().next(now);
       if (flow == null) {
         break;
       }
-      if (pool.key().polled() && !flow.isQuick(now) && sparesPoll(pool)) {
-        continue;
+      Claim claim = flow.demand();
+      Taker taker = leases.failedTypes().takerFor(claim, now);
+      if (taker == null) {
+        pool.controller().withdraw(flow);
+        passed.add(flow);
+      } else if (!pool.key().polled() || flow.isQuick(now) || !sparesPoll(taker)) {
+        start(claim.type().next(now), claim, taker, now);
+        pool.controller().offer(flow, now);
+        noteProbing(claim.type(), now);
       }
-      startNext(flow.demand(), now);
-      pool.controller().offer(flow, now);
-      noteProbing(flow.demand().type(), now);
     }
+    passed.forEach(flow -> pool.controller().offer(flow, now));
     if (pool.queue().peers().wide() && pool.controller().backoff() != null) {
       agenda.backingOff().add(pool);
     }
@@ -138,8 +150,8 @@ final class Scheduler {
    * Many pollers ask again only once their whole batch is done, so slow jobs go in the same polls
    * as each other. Returns true if the next poll has quick jobs, and was closed for that reason.
    */
-  private static boolean sparesPoll(Pool pool) {
-    Taker poll = pool.nextTaker();
+  private static boolean sparesPoll(Taker poll) {
+    Pool pool = poll.pool();
     boolean othersExist = pool.running() > poll.busy() || pool.takersWithRoom() > 1;
     if (poll.busy() > 0
         && !poll.hasSlowJob()
@@ -153,10 +165,6 @@ final class Scheduler {
     return false;
   }
 
-  private void startNext(Claim claim, long now) {
-    start(claim.type().next(now), claim, claim.pool().nextTaker(), now);
-  }
-
   private Lease startSuspect(BufferedJob job, Claim claim, Taker taker, long now) {
     Lease lease = start(job, claim, taker, now);
     // A start takes the type out of line, though its other jobs may still be waiting.
@@ -168,6 +176,7 @@ final class Scheduler {
     JobType type = job.type();
     boolean isProbeOfNewest = type.breaker().isOpen() && job == job.lane().newest();
     Lease lease = leases.start(job, claim, taker, now);
+    leases.failedTypes().started(taker, type, now);
     type.started(job, now);
     outbox.add(lease, job, now);
     if (isProbeOfNewest) {

@@ -59,7 +59,6 @@ class BlindSpotsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "worker-fails-one-type", withExceptions = AssertionError.class)
   void aWorkerThatFailsOneOfItsTypesIsSparedThatType() {
     assertThat(failuresAtOneOfTenWorkers(List.of("a"))).isLessThan(100);
   }
@@ -106,6 +105,37 @@ class BlindSpotsTest {
   @ExpectedToFail(value = "mild-overload-passes-for-normal", withExceptions = AssertionError.class)
   void aMildOverloadIsFoundFromTheFirstJob() {
     assertThat(sharesOfBest(Map.of("a", new Database(50)), false)).allMatch(share -> share > 0.7);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lone-poller-is-refused", withExceptions = AssertionError.class)
+  void aTypeWithOneLongJobStartsItsNextOnThePoolsLastSlot() {
+    new FakeWorker(
+        rig,
+        List.of(),
+        2,
+        false,
+        (job, done) -> FakeWorker.sleeping(rig, job.payloadBytes).run(job, done));
+    List.of("a", "b").forEach(type -> shard.enqueue(type, 5, 0));
+    rig.runMillis(1_000);
+    shard.enqueue("a", 5_000, 0);
+    rig.runMillis(1_000);
+    FakeJob next = shard.enqueue("a", 5, 0);
+    rig.runMillis(1_000);
+
+    assertThat(next.finished).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-suspects-clear-slowly", withExceptions = AssertionError.class)
+  void harmlessSlowSuspectsTakeNoMoreThanTwiceAsLongOnALoneWorker() {
+    List<FakeJob> jobs = IntStream.range(0, 64).mapToObj(_ -> shard.enqueue("a", 10, 0)).toList();
+    jobs.forEach(job -> job.sharedLosses = 2);
+    rig.runMillis(1_000);
+    new FakeWorker(rig, List.of(), 16, false, FakeWorker.sleeping(rig, 3_000));
+    rig.runMillis(24_000);
+
+    assertThat(jobs.stream().filter(job -> job.finished).count()).isEqualTo(jobs.size());
   }
 
   /** Of 10,000 jobs, a fifth of which are of type "a". */

@@ -22,6 +22,7 @@ final class FaultyWorkers {
   private static final long WARN_AFTER = Nanos.SECOND;
 
   private final Agenda agenda;
+  private final FailedTypes failedTypes = new FailedTypes();
   private final Set<Worker> resting = new LinkedHashSet<>();
 
   private long warnedAt = Nanos.NEVER;
@@ -30,8 +31,13 @@ final class FaultyWorkers {
     this.agenda = agenda;
   }
 
+  FailedTypes failedTypes() {
+    return failedTypes;
+  }
+
   /** A pause makes all of a worker's jobs a little late at once, which counts as one. */
   void completed(Lease lease, long now) {
+    failedTypes.completed(lease, now);
     boolean late = lease.run().isOverdue(now);
     if (!late || !lease.taker().worker().health().hasCountedSince(lease.startedAt())) {
       ran(lease, !late, now);
@@ -47,8 +53,10 @@ final class FaultyWorkers {
     Taker taker = lease.sentTo();
     taker.countFailure();
     int othersJobs = lease.claim().pool().controller().runsLike(lease.run()) - taker.busy();
-    if (lease.hasTakerFailedMost()
-        && othersJobs > (lease.haveOthersFailed() ? taker.busy() : taker.busy() / 2)) {
+    boolean isToBlame = failedTypes.failed(lease, now);
+    if (isToBlame
+        || (lease.hasTakerFailedMost()
+            && othersJobs > (lease.haveOthersFailed() ? taker.busy() : taker.busy() / 2))) {
       lease.run().ignoreAsLoad();
     }
     ran(lease, false, now);

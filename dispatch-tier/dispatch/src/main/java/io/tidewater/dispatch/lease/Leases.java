@@ -216,6 +216,10 @@ public final class Leases {
     return new NodeStats.LeaseTimes(waits.counts(), runs.counts());
   }
 
+  public FailedTypes failedTypes() {
+    return faultyWorkers.failedTypes();
+  }
+
   public void tick(long now) {
     while (!young.isEmpty() && now - young.first().startedAt() >= RECORD_AFTER) {
       Lease lease = young.first();

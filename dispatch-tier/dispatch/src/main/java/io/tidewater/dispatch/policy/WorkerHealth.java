@@ -18,6 +18,15 @@ public final class WorkerHealth {
     private double badShare;
     private long goodAt = NEVER;
     private long goodBy;
+
+    /** Only a streak's first run counts, or one broken worker would make failure look normal. */
+    public void add(long worker, boolean good, boolean isInStreak, long now) {
+      badShare += isInStreak ? 0 : ((good ? 0 : 1) - badShare) / JOBS_AVERAGED;
+      if (good) {
+        goodAt = now;
+        goodBy = worker;
+      }
+    }
   }
 
   private final long id;
@@ -32,6 +41,14 @@ public final class WorkerHealth {
   /** The ID only tells it from its peers. */
   public WorkerHealth(long id) {
     this.id = id;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public boolean isInStreak() {
+    return chance < 1;
   }
 
   /** A faulty worker gets one job at a time, with a rest after each that goes badly. */
@@ -49,15 +66,13 @@ public final class WorkerHealth {
   }
 
   public void ran(PeerResults type, long startedAt, boolean good, long now) {
-    if (chance == 1) {
-      // Only a streak's first run counts, or one broken worker would make failure look normal.
-      type.badShare += ((good ? 0 : 1) - type.badShare) / JOBS_AVERAGED;
-      streakSince = now;
-    }
-    if (good) {
-      type.goodAt = now;
-      type.goodBy = id;
-    }
+    type.add(id, good, isInStreak(), now);
+    judge(type, startedAt, good, now);
+  }
+
+  /** Like {@link #ran}, for a run that is in the type's results already. */
+  public void judge(PeerResults type, long startedAt, boolean good, long now) {
+    streakSince = isInStreak() ? streakSince : now;
     if (good || (isFaulty() && now - type.goodAt > MEMORY)) {
       chance = 1;
       restsUntil = NEVER;
@@ -65,7 +80,11 @@ public final class WorkerHealth {
         && type.goodAt > Math.max(Math.min(startedAt, countedAt), now - MEMORY)) {
       chance *= Math.max(type.badShare, 1.0 / JOBS_AVERAGED);
       countedAt = now;
-      restsUntil = isFaulty() ? now + Math.clamp((now - streakSince) / 4, NOISE, MEMORY) : NEVER;
+      restIfFaulty(now);
     }
+  }
+
+  public void restIfFaulty(long now) {
+    restsUntil = isFaulty() ? now + Math.clamp((now - streakSince) / 4, NOISE, MEMORY) : NEVER;
   }
 }

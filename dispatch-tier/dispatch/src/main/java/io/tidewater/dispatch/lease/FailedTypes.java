@@ -1,0 +1,109 @@
+package io.tidewater.dispatch.lease;
+
+import io.tidewater.dispatch.policy.WorkerHealth;
+import io.tidewater.dispatch.state.Claim;
+import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lease;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Taker;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerTag;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each type from the workers and pollers that fail it, while their peers complete it. */
+public final class FailedTypes {
+  private static final int STREAKS_MAX = 1_024;
+
+  /** If only such workers are free, a job with none ahead of it still starts within its second. */
+  private static final long HELD_MAX = 500 * Nanos.MILLI;
+
+  private record Pair(long worker, TypeName type) {}
+
+  /** The one that has gone longest without a failure comes first. */
+  private final SequencedMap<Pair, WorkerHealth> streaks = new LinkedHashMap<>();
+
+  private int faulty;
+
+  void completed(Lease lease, long now) {
+    Pair pair = pairOf(lease.sentTo(), lease.type());
+    if (pair != null) {
+      countIfPolled(lease, pair, true, remove(pair), now);
+    }
+  }
+
+  /** Returns whether the worker is to blame. */
+  boolean failed(Lease lease, long now) {
+    Pair pair = pairOf(lease.sentTo(), lease.type());
+    if (pair == null) {
+      return false;
+    }
+    WorkerHealth health = remove(pair);
+    countIfPolled(lease, pair, false, health, now);
+    health = health == null ? new WorkerHealth(pair.worker()) : health;
+    health.judge(lease.type().peerResults(), lease.startedAt(), false, now);
+    streaks.put(pair, health);
+    faulty += health.isFaulty() ? 1 : 0;
+    if (streaks.size() > STREAKS_MAX) {
+      remove(streaks.firstEntry().getKey());
+    }
+    return health.isFaulty();
+  }
+
+  /** Who is to have the type's next job, of those with a free slot; null if it is to wait. */
+  public @Nullable Taker takerFor(Claim claim, long now) {
+    Taker first = claim.pool().nextTaker();
+    if (!isSpared(first, claim.type(), now)) {
+      return first;
+    }
+    return claim
+        .pool()
+        .takersOfferingSlots()
+        .filter(taker -> !isSpared(taker, claim.type(), now))
+        .findFirst()
+        .orElse(now - claim.type().startedAt() >= HELD_MAX ? first : null);
+  }
+
+  /** A rest ends with a single job. */
+  public void started(Taker taker, JobType type, long now) {
+    WorkerHealth health = healthOf(taker, type);
+    if (health != null) {
+      health.restIfFaulty(now);
+    }
+  }
+
+  private boolean isSpared(Taker taker, JobType type, long now) {
+    WorkerHealth health = healthOf(taker, type);
+    return health != null && health.isResting(now);
+  }
+
+  /** Null also while none is faulty. */
+  private @Nullable WorkerHealth healthOf(Taker taker, JobType type) {
+    return faulty == 0 ? null : streaks.get(pairOf(taker, type));
+  }
+
+  private @Nullable WorkerHealth remove(Pair pair) {
+    WorkerHealth health = streaks.remove(pair);
+    faulty -= health != null && health.isFaulty() ? 1 : 0;
+    return health;
+  }
+
+  /** {@link FaultyWorkers} counts the runs of subscriptions. */
+  private static void countIfPolled(
+      Lease lease, Pair pair, boolean good, @Nullable WorkerHealth health, long now) {
+    if (lease.sentTo().pool().key().polled()) {
+      boolean isInStreak = health != null && health.isInStreak();
+      lease.type().peerResults().add(pair.worker(), good, isInStreak, now);
+    }
+  }
+
+  /** Null for a poll that does not say whose it is, as one connection may carry those of many. */
+  private static @Nullable Pair pairOf(Taker taker, JobType type) {
+    if (!taker.pool().key().polled()) {
+      return new Pair(taker.worker().health().id(), type.fullName());
+    }
+    WorkerTag tag = taker.tag();
+    return tag == null ? null : new Pair(tag.id(), type.fullName());
+  }
+}
