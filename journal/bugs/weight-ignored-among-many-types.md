@@ -30,4 +30,18 @@ These are one seed of the dispatcher's model, with jobs of 100 ms unless it says
 
 **Test.** `WeightTest`. Its shares failed before, but for the one with equal weights.
 
-**Open: long-jobs-miss-their-weight.** `WeightTest.aTypeGetsItsShareOfASmallPoolWithLongJobs` is expected to fail. It is the fourth row with jobs of 5 s.
+## Long jobs (K86)
+
+A light type with jobs of 5 s was starved as soon as each ended, so it always held a whole slot. Where weights differ, a type that runs nothing is now starved only after its run time over its share, and at most 16 run times.
+
+| Slots, other types, weight | Owed | Before | After | A light type's longest gap, s |
+|---|---|---|---|---|
+| 4, 3, 20 | 86% | 48% | 82% | From 15 to 30 |
+| 2, 1, 9 | 90% | 50% | 90% | From 5 to 30 |
+| 16, 20, 20 | 50% | 35% | 38% | 30 |
+| 16, 15, 1,000 | 98% | 67% | 67% | From 30 to 83 |
+| 4, 100, 100 | 50% | 4% | 4% | 160 |
+
+These are one seed, over ten minutes. `WeightTest.aTypeGetsItsShareOfASmallPoolWithLongJobs` is the first row.
+
+**Open: long-jobs-miss-their-weight.** The last three rows were not traced. `WeightTest.soItDoesAmongFarMoreTypesThanSlots` is the last, and is expected to fail.
