@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An overload is not blamed on a broken worker, however few or uneven the workers are. */
 class CollapseTest {
@@ -31,7 +30,6 @@ class CollapseTest {
   }
 
   @Test
-  @ExpectedToFail(value = "retries-hide-a-collapse", withExceptions = AssertionError.class)
   void soIsOneThatANewBurstBringsDown() {
     check(32, 7, 32, 0);
   }

@@ -97,10 +97,15 @@ class MovedHangTest {
   /** A poll says nothing of the jobs that its worker, or any other, is running. */
   @Test
   void pollersKeepTheirReserveAtTheNextDispatcher() {
-    assertPollersKeepTheirReserve(32);
+    assertPollersKeepTheirReserve(32, false);
   }
 
-  private static void assertPollersKeepTheirReserve(int pollers) {
+  @Test
+  void aReserveOfOnePollerIsKeptForATypeWhoseJobsKeepComing() {
+    assertPollersKeepTheirReserve(12, true);
+  }
+
+  private static void assertPollersKeepTheirReserve(int pollers, boolean healthyJobsKeepComing) {
     var moving = new Rig(1, 4 << 20, 2, 1, 1);
     FakeShard first = moving.shards.getFirst();
     FakeWorker.Handler handler =
@@ -118,6 +123,9 @@ class MovedHangTest {
     moving.runMillis(1_000);
     if (!before.finished) {
       throw new IllegalStateException("there was no reserve to lose");
+    }
+    if (healthyJobsKeepComing) {
+      moving.every(300 * Nanos.MILLI, () -> first.enqueue(HEALTHY, 10, 0));
     }
 
     moving.drain(moving.nodeFor(0).id);
@@ -154,7 +162,7 @@ class MovedHangTest {
       value = "restart-gives-reserve-to-hung-type",
       withExceptions = AssertionError.class)
   void theLastPollerIsKeptFromAHungTypeAtTheNextDispatcher() {
-    assertPollersKeepTheirReserve(12);
+    assertPollersKeepTheirReserve(12, false);
   }
 
   private List<FakeJob> oldBacklogOf(String type) {

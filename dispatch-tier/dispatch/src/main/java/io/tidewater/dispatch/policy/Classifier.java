@@ -80,7 +80,11 @@ final class Classifier {
     Flow<?> flow = run.flow();
     Conduct conduct = flow.conduct();
     long took = run.took(now);
-    boolean onTime = !run.isOverdue(now) || slowdown.dwarfs(took, now);
+    // Overtaking is not enough, as a slow downstream's own calls may overtake each other.
+    boolean onTime =
+        !run.isOverdue(now)
+            || (slowdown.overtook(took, now) && conduct.mayTakeByChance(took))
+            || (slowdown.dwarfs(took, now) && conduct.isLittleKnown());
     boolean behind = run.wasBehind() || flow.demand().waitedFor(now) > BEHIND;
     if (behind) {
       watchForOverload(run, completed, onTime, now);

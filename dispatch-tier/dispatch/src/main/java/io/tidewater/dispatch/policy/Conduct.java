@@ -22,9 +22,12 @@ final class Conduct {
   /** Averages go by at least so many jobs, which evens out one outlier. */
   static final int JOBS_AVERAGED = 16;
 
+  /** Hardly any healthy job lasts so many times as long as it takes to be overdue. */
+  private static final int CHANCE_FACTOR = 8;
+
   private static final long NONE = Long.MAX_VALUE;
 
-  private final Average habit = new Average(MEMORY);
+  private Average habit = new Average(MEMORY);
   private Average recentRun = new Average(LASTING);
   private int running;
 
@@ -92,6 +95,15 @@ final class Conduct {
     return overdueAfter(habit());
   }
 
+  boolean mayTakeByChance(long took) {
+    return took < CHANCE_FACTOR * overdueAfter();
+  }
+
+  /** A habit that rests on few jobs may be too short. */
+  boolean isLittleKnown() {
+    return habit.samples() < STRIKES_MAX;
+  }
+
   boolean isOverdue(long now) {
     return unconfirmedSince != NONE && now - unconfirmedSince > overdueAfter();
   }
@@ -126,7 +138,7 @@ final class Conduct {
    * proves no more than one that stood in it, and a habit that rests on few jobs may be too short.
    */
   double suspicion(long lineLength, long now) {
-    if (extraStarts == 0 && habit.samples() < STRIKES_MAX) {
+    if (extraStarts == 0 && isLittleKnown()) {
       // So little is known that it must have a second try.
       return 0;
     }
@@ -148,6 +160,10 @@ final class Conduct {
     adoptedSince = adopted == 0 ? now : adoptedSince;
     adopted += change;
     running += change;
+  }
+
+  int adopted() {
+    return adopted;
   }
 
   /** Its adopted jobs, unless a job that started after they came has been on time. */
@@ -182,6 +198,11 @@ final class Conduct {
 
   void learn(long took, long now) {
     habit.add(hasHabit() ? Math.min((double) took, overdueAfter()) : (double) took, now);
+  }
+
+  /** A type that began with a backlog has only its first job to go by. */
+  void forgetHabitOfOneJob() {
+    habit = habit.samples() == 1 ? new Average(MEMORY) : habit;
   }
 
   /** Takes over the strikes that it has had elsewhere, if they are more; none acquits it. */

@@ -76,6 +76,11 @@ public final class Flow<D extends Demand> {
     hasHabitElsewhere = true;
   }
 
+  /** If its one good job only just beat a timeout, the timeouts would pass for usual runs. */
+  public void beganToFail() {
+    conduct.forgetHabitOfOneJob();
+  }
+
   boolean isSluggish() {
     return sluggish;
   }

@@ -37,6 +37,11 @@ final class Headroom<D extends Demand> {
     this.slowdown = slowdown;
   }
 
+  /** While there are adopted jobs, they count as one more. */
+  int flows() {
+    return flows;
+  }
+
   void flowsChanged(int change) {
     flows += change;
   }

@@ -62,6 +62,11 @@ final class Slowdown {
     return now - running.mostStartedAt(now);
   }
 
+  /** Whether a job of this length has passed those that clog the pool. */
+  boolean overtook(long run, long now) {
+    return isClogged(now) && run < lineLength(now);
+  }
+
   /** Whether a job of this length is too short to have stood in line. */
   boolean dwarfs(long run, long now) {
     return isClogged(now) && run < lineLength(now) / 2;

@@ -352,6 +352,7 @@ public final class JobType implements Throttle.Owner {
     breaker.firstAttemptFailed(now);
     if (!wasOpen && breaker.isOpen()) {
       lanes.forEach(Lane::putRetriesFirst);
+      claims.forEach(claim -> claim.flow().beganToFail());
     }
   }
 
