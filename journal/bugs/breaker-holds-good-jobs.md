@@ -13,4 +13,6 @@ Each success lets at least 20 more of the oldest jobs fail, so the bad batch dra
 
 **Left.** A good job cannot be told from a bad one without running it. Starting each within a second means starting all of them, which is to have no breaker. The newest job is also found only while it is in the shard's memory, and was not delayed.
 
+**Tried (K80).** With probes at most 5 ms apart, the good job amid 200 starts in time. But `outage` then failed all of six seeds, with 3 failed calls a job against 0.053.
+
 **Tests.** `BadBatchTest`, and in `BlindSpotsTest` the good job behind many. The one amid many is expected to fail.

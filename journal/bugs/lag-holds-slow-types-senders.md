@@ -14,3 +14,5 @@ The median keeps a few long jobs from switching the protection off. With hung jo
 **Also open, and not shown.** A request that another node passes on needs no credit at the leader, and a node that only keeps the log holds no sender for its own lag.
 
 **Test.** `PastCapacityTest.aLagSlowsNoEnqueueWhereOnlySomeTypesAreSlow` and `twiceTheCapacityIsStillServedWhereHungJobsHoldMostSlots`.
+
+**Open (K95).** `PastCapacityTest.norDoesALongerLag` has a lag of 400 ms, and is expected to fail. It passes without the bound of 250 ms. That was not kept, since hung jobs could then switch off the protection from a real overload, by reasoning.

@@ -47,4 +47,5 @@ So these runs show no gain in the jobs' waits.
 - One queue's recall ends the round for all the session's queues, and voids their pulls.
 - A shard is handed back to a returned node while the jobs of the first change of leader still wait.
 
-**Test.** None shows what is left, as the simulator has no such loop.
+**Test.** `NodeLoopTest.pullsGetHalfOfALoopWhoseFlushesAreSlow` shows the first of these, and is expected to fail. Beside flushes of 100 ms, 300 ms of that line's work took 31 rounds on a busy machine.
+With turns as long as the last flush, up to 100 ms, it took 17. That was not kept, as it was not run on real nodes. The other two causes have no test.

@@ -9,6 +9,6 @@ On a cold node, a severe overload in a type's first second has also gone unfound
 
 **Cause.** The search runs only for types whose jobs take longer than their habit, and here the habit is learnt under the overload.
 
-**Considered, not built.** Searching for every backlog. Each healthy one would then pay the search's 2%, and leave slots idle, against the promise that a lone type gets every slot.
+**Tried, not kept (K85).** Searching for every backlog that runs 16 jobs passes the test. But each healthy one then leaves slots idle, against the promise that a lone type gets every slot. On six seeds `dump` fell from 93 to 91.5% of the slots, and `lone-backlog` failed one.
 
 **Test.** `BlindSpotsTest.aMildOverloadIsFoundFromTheFirstJob`, which is expected to fail.

@@ -79,3 +79,13 @@ Now a pull ends at a gap in its shard's due times of over a second and a quarter
 Both tests are expected to fail.
 
 [A later check](../outside-check.md#every-run) saw such bursts after other failovers too. On nodes that were starved of CPU, new jobs took up to 395 of 756 starts, all through a run.
+
+## Tried, not kept
+
+| Row | Tried | Result |
+|---|---|---|
+| K87 | A dispatcher is owed workers in proportion to its backlog's age | 149 of 490 starts were new. The test wants under 24, which would leave the other dispatcher no worker for any type |
+| K88 | A new leader with a backlog on disk pushes no fresh job of a lane until it has read that lane | All 128 first starts were new jobs. They may be pulled from a shard that is back sooner, which was not traced |
+| K89 | Lanes with tenants pull by age too | It passes `DueOrderTest.aTenantsNewBacklogWaitsBehindItsOldOneInAnotherShard`, which has 386 new jobs in 580 starts and is expected to fail. But a shard does not say whose jobs wait, so by reasoning a small tenant would wait out a large one's backlog in another shard |
+
+The small tenants' 46% of K89 was not run again.

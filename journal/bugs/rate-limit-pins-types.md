@@ -13,3 +13,5 @@
 **Cost.** Pinned types were what bounded the issuer's buckets, so it now has a bound of its own: 100,000 slow rates at a time. Past it, a further slow type's first job waits. From cluster format 4 the shards keep those starts, under the same bound. That part stays open, with a test that is expected to fail. An evicted type may start one job early after the issuer's failover, as the manual allows.
 
 **Test.** `SlowRatesTest`, whose `firstJobsRunAmongMoreTypesThanAnIssuerKeepsTrackOf` is expected to fail.
+
+No fix for that bound (K94) has been built. The issuer's buckets and the shards' last starts are both in memory, and would have to move to the index.

@@ -28,3 +28,21 @@ On seeds 8101 to 8103 the fix took the median from 337 to 3.6 s. On those seeds 
 **What is left.** With the database at 40 calls a second for that dispatcher, a fair share is under twice what the rare types need. In a shorter and smaller workload, their p90 was then 8 to 12 s in the median under all four rules.
 
 **Test.** `SlowTurnsTest` has 100 backlogged types with jobs of 3 s on 40 slots. Before the fix, only 36 to 64 of them started a job in the time of three rounds.
+
+## Open: rare types wait for whole rounds (K78)
+
+A type saves nothing by leaving its share unused, so its second job within a round waits for the next. And a job is charged only as it ends, so a backlog can start several in one turn.
+
+The rig had 200 backlogs and 20 rare types that need half of their share, on one seed. The last column is from another load, where 200 new backlogs join 50 old ones.
+
+| Tried | Rare types' p90, s | An old backlog's longest gap, s |
+|---|---|---|
+| As it is | 73 | 76 |
+| A type may save 1, 4 or 16 turns | 30, 14, 5 | Not run, 132, 316 |
+| 16, while its jobs have waited under four run times | 23 | 76 |
+| A starved type that runs a job ranks behind those that run none | 72 | |
+| The last two together | 3 | |
+
+The last was not kept. It raised the long type's worst wait in `rare-and-long` from 3.3 to 4.9 s, over three seeds. Sparing the types that keep up brought that to 3.4 s, but then the test below only went from 38 to 27 s.
+
+`SlowTurnsTest.rareTypesThatNeedLessThanTheirShareDoNotWaitForARound` is a smaller form of that load, and is expected to fail.

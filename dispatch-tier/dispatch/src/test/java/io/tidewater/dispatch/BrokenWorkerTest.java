@@ -7,6 +7,7 @@ import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -50,6 +51,14 @@ class BrokenWorkerTest {
   @Test
   void norDoesOneThatQuicklyFailsManyTypesOfLongJobs() {
     checkHealthyOnes(8, 50, 3_000, 30, false, true, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "broken-worker-passes-for-overload",
+      withExceptions = AssertionError.class)
+  void norDoesOneOfTwoThatIsSlowToFailManyTypes() {
+    checkHealthyOnes(1, 50, 1_000, 100, false, true, 1);
   }
 
   private static void checkHealthyOnes(

@@ -67,6 +67,17 @@ class DueOrderTest {
   }
 
   @Test
+  @ExpectedToFail(value = "new-jobs-pass-backlog", withExceptions = AssertionError.class)
+  void aTenantsNewBacklogWaitsBehindItsOldOneInAnotherShard() {
+    rig.shards.forEach(shard -> shard.hasTenants = true);
+    leaveBacklogIn(first);
+    fill(others);
+    rig.runMillis(1_000);
+
+    assertTheBacklogGoesFirst();
+  }
+
+  @Test
   void aShardThatAnswersNoPullHoldsUpNoOther() {
     leaveBacklogIn(first);
     first.getFirst().stallReads(60 * Nanos.SECOND);

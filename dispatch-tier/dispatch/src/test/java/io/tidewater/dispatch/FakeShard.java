@@ -67,6 +67,9 @@ final class FakeShard {
   /** While set, messages are lost both ways. */
   boolean cut;
 
+  /** Whether all of its jobs are of one tenant. */
+  boolean hasTenants;
+
   boolean recall;
 
   private final Rig rig;
@@ -392,7 +395,12 @@ final class FakeShard {
   }
 
   private Waiting waitingIn(String type) {
-    return new Waiting(new TypeName(queue, type), lineOf(type).jobs.element().dueAtMillis());
+    return new Waiting(
+        new TypeName(queue, type),
+        lineOf(type).jobs.element().dueAtMillis(),
+        hasTenants ? true : null,
+        null,
+        null);
   }
 
   private void announce(String type, Line line) {

@@ -62,6 +62,20 @@ class IsolationTest {
     }
   }
 
+  /** About one seed in six misses. */
+  @Test
+  @ExpectedToFail(value = "pause-holds-healthy-types", withExceptions = AssertionError.class)
+  void healthyTypesCatchUpAtOnceAfterAPauseBesideLongJobs() {
+    Scenario scenario =
+        Scenario.small().stream()
+            .filter(each -> each.name().equals("takeover-paused"))
+            .findAny()
+            .orElseThrow();
+    for (long seed = 920_011; seed < 920_051; seed++) {
+      assertThat(new Model(scenario, seed).run().conditions()).allMatch(Verdict.Measured::ok);
+    }
+  }
+
   @Test
   void healthyTypesRecoverFromAStallAsASlowdownBegins() {
     Scenario scenario = Scenario.isolation("collapse-and-early-hiccup");

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.Outcome;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backlogged types that outnumber the slots take turns, also where a job takes seconds. */
 class SlowTurnsTest {
@@ -39,5 +41,42 @@ class SlowTurnsTest {
     rig.runMillis(3 * ROUND_MILLIS);
 
     assertThat(started).hasSize(TYPES);
+  }
+
+  /** A round of all types takes 16 s, and a rare one has a job every 28 s. */
+  @Test
+  @ExpectedToFail(value = "running-types-keep-the-slots", withExceptions = AssertionError.class)
+  void rareTypesThatNeedLessThanTheirShareDoNotWaitForARound() {
+    long[] freeAt = {0};
+    new FakeWorker(
+        rig,
+        List.of(),
+        12,
+        false,
+        (_, done) -> {
+          long callMillis = rig.now < 100 * Nanos.SECOND ? 5 : 280;
+          freeAt[0] = Math.max(freeAt[0], rig.now) + callMillis * Nanos.MILLI;
+          rig.after(freeAt[0] - rig.now, () -> done.accept(Outcome.Action.COMPLETE));
+        });
+    List<FakeJob> rare = new ArrayList<>();
+    rig.every(
+        100 * Nanos.MILLI,
+        () -> {
+          FakeShard shard = rig.shards.get(rig.random.nextInt(3));
+          shard.enqueue("t" + rig.random.nextInt(50), 100, 0);
+          if (rig.random.nextInt(35) == 0) {
+            rare.add(shard.enqueue("rare" + rig.random.nextInt(8), 100, 0));
+          }
+        });
+    rig.runMillis(200_000);
+    rare.clear();
+    rig.runMillis(600_000);
+
+    long[] waits =
+        rare.stream()
+            .mapToLong(job -> (job.starts > 0 ? job.firstStartAt : rig.now) - job.firstDueAt)
+            .sorted()
+            .toArray();
+    assertThat(waits[waits.length * 9 / 10] / Nanos.MILLI).isLessThan(10_000);
   }
 }

@@ -8,8 +8,10 @@ import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.NodeLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeLoopTest {
   private static class Idle implements Component {
@@ -82,5 +84,36 @@ class NodeLoopTest {
 
     assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
         .isGreaterThan(4 * Component.RESTING_TICK_MILLIS);
+  }
+
+  /** A busy machine only adds rounds. */
+  @Test
+  @ExpectedToFail(value = "late-jobs-on-starved-nodes", withExceptions = AssertionError.class)
+  void pullsGetHalfOfALoopWhoseFlushesAreSlow() {
+    int[] rounds = {0};
+    for (int i = 0; i < 300; i++) {
+      loop.executeWhenFree(() -> spendMillis(1));
+    }
+    loop.executeWhenFree(loop::stop);
+
+    loops.run(
+        new Idle() {
+          @Override
+          public void flush() {
+            rounds[0]++;
+            spendMillis(100);
+            loop.execute(() -> {});
+          }
+        },
+        new Idle());
+
+    assertThat(rounds[0]).as("rounds for 300 ms of pulls, with some to adapt").isLessThan(10);
+  }
+
+  private static void spendMillis(long millis) {
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose work takes time, under many producers that each send little. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -68,7 +69,7 @@ class PastCapacityTest {
     World world = new World(1);
     Traffic traffic = start(world, 3);
     traffic.runMillis = runMillis;
-    assertLagSlowsNoEnqueue(world, traffic);
+    assertLagSlowsNoEnqueue(world, traffic, 200);
   }
 
   @Test
@@ -76,7 +77,16 @@ class PastCapacityTest {
     World world = new World(1);
     Traffic traffic = start(world, 3);
     traffic.hungTenths = 7;
-    assertLagSlowsNoEnqueue(world, traffic);
+    assertLagSlowsNoEnqueue(world, traffic, 200);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lag-holds-slow-types-senders", withExceptions = AssertionError.class)
+  void norDoesALongerLag() {
+    World world = new World(1);
+    Traffic traffic = start(world, 3);
+    traffic.hungTenths = 7;
+    assertLagSlowsNoEnqueue(world, traffic, 400);
   }
 
   @Test
@@ -98,10 +108,10 @@ class PastCapacityTest {
         .isGreaterThan(30 * capacity * 9 / 10);
   }
 
-  private static void assertLagSlowsNoEnqueue(World world, Traffic traffic) {
+  private static void assertLagSlowsNoEnqueue(World world, Traffic traffic, long lagMillis) {
     for (int id = 1; id <= 3; id++) {
       var node = (CostlyNode) Objects.requireNonNull(world.host(id)).program();
-      node.neighbourLagNanos = 200_000_000;
+      node.neighbourLagNanos = lagMillis * 1_000_000;
     }
     traffic.setRate(100);
     world.runFor(2_000);
