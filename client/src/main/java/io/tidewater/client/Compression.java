@@ -76,7 +76,8 @@ final class Compression {
         job.redrivenFromMillis(),
         job.lineage(),
         job.standing(),
-        job.sequence());
+        job.sequence(),
+        job.ownerMillis());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     payload that replaced another
  * @param sequence only for a job with an {@linkplain OrderedId order key}. It rises with each job
  *     of that key, and is below 2^53
+ * @param ownerMillis only for a later payload: when its job's own record was enqueued, by which a
+ *     salvage knows whose it is. Stored from cluster format 6
  */
 public record Job(
     String id,
@@ -35,7 +37,8 @@ public record Job(
     @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis,
     @Extension(value = 570, advisory = true) @Nullable Lineage lineage,
     @Extension(value = 740, advisory = true) @Nullable Standing standing,
-    @Extension(value = 700, advisory = true) @Nullable Long sequence) {
+    @Extension(value = 700, advisory = true) @Nullable Long sequence,
+    @Extension(value = 2470, advisory = true) @Nullable Long ownerMillis) {
   /** What a tenant's objects and its line at a dispatcher take, counted as characters. */
   private static final int TENANT_CHARS = 96;
 
@@ -58,6 +61,7 @@ public record Job(
         headers,
         payload,
         plainBytes,
+        null,
         null,
         null,
         null,
@@ -94,6 +98,7 @@ public record Job(
         null,
         null,
         job.standing(),
+        null,
         null);
   }
 
@@ -124,7 +129,8 @@ public record Job(
         redrivenFromMillis,
         lineage,
         standing,
-        sequence);
+        sequence,
+        ownerMillis);
   }
 
   public Job redrivenFrom(@Nullable Long millis) {
@@ -142,7 +148,8 @@ public record Job(
         millis,
         lineage,
         standing,
-        sequence);
+        sequence,
+        ownerMillis);
   }
 
   public Job with(@Nullable Lineage other) {
@@ -160,7 +167,8 @@ public record Job(
         redrivenFromMillis,
         other,
         standing,
-        sequence);
+        sequence,
+        ownerMillis);
   }
 
   public Job withSequence(long number) {
@@ -178,12 +186,32 @@ public record Job(
         redrivenFromMillis,
         lineage,
         standing,
-        number);
+        number,
+        ownerMillis);
+  }
+
+  public Job withOwner(@Nullable Long millis) {
+    return new Job(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        version,
+        redrivenFromMillis,
+        lineage,
+        standing,
+        sequence,
+        millis);
   }
 
   /** This later payload, made to say whose place it has taken, for when it goes on alone. */
   public Job replacing(Job earlier, long clusterId) {
-    return with(Lineage.of(earlier).replacedBy(Lineage.of(this), clusterId));
+    return with(Lineage.of(earlier).replacedBy(Lineage.of(this), clusterId)).withOwner(null);
   }
 
   /**
@@ -217,7 +245,8 @@ public record Job(
         null,
         lineage,
         standing,
-        sequence);
+        sequence,
+        null);
   }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */

@@ -188,6 +188,25 @@ class SalvagedLettersTest {
         .containsExactly("third WAITING", "first DEAD", "second DEAD", "fourth WAITING");
   }
 
+  @ParameterizedTest(name = "edited since: {0}")
+  @ValueSource(booleans = {false, true})
+  void anEditedLetterAndAnotherJobWithItsIdBothStay(boolean isEdited) {
+    user.enqueue("doc", "survives");
+    stopSurvivor();
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    user.enqueue("doc", "old");
+    user.edit("doc", "new", 0);
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    List<Drive.Snapshot> disks = loseDisks();
+    if (isEdited) {
+      user.edit("doc", "survives", 0);
+    }
+
+    putBack(disks);
+
+    assertThat(user.contents()).containsExactly("survives WAITING", "new DEAD");
+  }
+
   @ParameterizedTest(name = "spilled: {0}")
   @ValueSource(booleans = {false, true})
   void aReplacedJobMakesOneLetterOfItsNewestPayload(boolean spilled) {

@@ -6,11 +6,17 @@ import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvagedPayloadTest {
   private static final long QUOTA_BYTES = 16_000_000;
@@ -37,5 +43,70 @@ class SalvagedPayloadTest {
     JobView salvaged = user.show("doc");
     assertThat(ShardUser.payloadOf(salvaged)).isEqualTo(payload);
     assertThat(salvaged.state()).isEqualTo(JobView.State.WAITING);
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {5, 6})
+  void anEditThatIsReadBeforeItsJobGoesToNoOther(int format) {
+    ShardUser user = userAt(format);
+    user.enqueue("doc", "failed");
+    JobView letterWithoutItsStatus = user.show("doc");
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    user.enqueue("doc", "v1");
+    JobView first = user.show("doc");
+    user.edit("doc", "v2", 0);
+
+    ShardUser emptied = userAt(format);
+    emptied.cluster.world.runFor(1_000);
+    emptied.salvage(letterWithoutItsStatus, user.show("doc"), first);
+
+    assertThat(emptied.contents())
+        .containsExactlyInAnyOrderElementsOf(
+            format == 6
+                ? List.of("failed DEAD", "v2 WAITING")
+                : List.of("failed DEAD", "v1 DEAD", "v2 WAITING"));
+  }
+
+  @Test
+  void belowFormatSixTheIndexSaysWhoseAnEditIs() {
+    ShardUser user = userAt(5);
+    user.enqueue("doc", "v1");
+    user.edit("doc", "v2", 0);
+
+    assertThat(afterSalvage(user, true)).containsExactly("v2 WAITING");
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {5, 6})
+  void ofTwoEditsInOneMillisecondTheLaterCarriesOn(int format) {
+    ShardUser user = userAt(format);
+    user.enqueue("doc", "v1");
+    var edits =
+        Stream.of("v2", "v3").map(each -> ShardUser.job("doc", each, 0).withOptions(0, true));
+    var batch = new ShardRequest.Enqueue(1, 1, 8, 1, new long[] {1, 2}, edits.toList());
+    user.cluster.ask("doc", _ -> batch);
+
+    assertThat(afterSalvage(user, false)).contains("v3 WAITING").hasSize(format == 6 ? 1 : 3);
+  }
+
+  private static ShardUser userAt(int format) {
+    ShardUser user = new ShardUser(Disasters.cluster(1, 1));
+    user.cluster.setFormat(format);
+    return user;
+  }
+
+  private static List<String> afterSalvage(ShardUser user, boolean isIndexReadable) {
+    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    Host<LogNode> host = user.cluster.host(1);
+    if (!isIndexReadable) {
+      host.drive().index().damage();
+    }
+    Disasters.loseIndex(host);
+    host.start();
+    user.cluster.world.await("the salvage ends", () -> !Disasters.hasSetAside(host), 60_000);
+    return user.sweep(Operation.EXPORT, ShardUser.ALL).stream()
+        .filter(view -> view.job().id().equals("doc"))
+        .map(view -> ShardUser.payloadOf(view) + " " + view.state())
+        .toList();
   }
 }

@@ -12,13 +12,19 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard with one copy still has after it has lost its index. */
@@ -66,6 +72,53 @@ class SalvagedStateTest {
     assertThat(user.show("doc").state()).isEqualTo(JobView.State.DELAYED);
     user.edit("doc", "third", 0);
     assertThat(user.show("doc").state()).isEqualTo(JobView.State.WAITING);
+  }
+
+  @Test
+  void theWaitForALeaseIsNoBackoff() {
+    user.enqueue("doc", "runs");
+    user.report(user.lease("doc"), Action.EXTEND, HOUR);
+    spillAndLoseIndex(true);
+
+    user.sweep(Operation.RETRY_NOW, ALL);
+
+    assertThat(user.show("doc").state()).isEqualTo(JobView.State.DELAYED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PURGE", "LIST_WAITING"})
+  void aSweepThatBeganBeforeDoesNotEndWell(Operation operation) {
+    user.enqueue("a", "");
+    user.enqueue("b", "");
+    var first = new ShardRequest.Sweep(2, 1, operation, ALL, false, 1, new byte[0], Long.MAX_VALUE);
+    byte[] cursor = ((ShardReply.Page) cluster.ask("", _ -> first)).cursor();
+
+    spillAndLoseIndex(true);
+
+    assertThat(cluster.ask("", _ -> ShardUser.step(operation, ALL, cursor)))
+        .isInstanceOf(Refusal.Rejected.class);
+  }
+
+  @Test
+  void aRecordThatALaterJobHidStaysHidden() {
+    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
+    for (int i = 0; i < 100; i++) {
+      user.enqueue("invoice" + i, "old");
+      user.report(new Outcome(user.lease("invoice" + i), Action.FAIL, "x".repeat(2_000), HOUR));
+      cluster.cancel("invoice" + i);
+    }
+    cluster.enqueue(new NewJob("invoice0", "q", "unkept", 0, 0, Map.of(), new byte[1]));
+    cluster.cancel("invoice0");
+
+    spillAndLoseIndex(true);
+
+    assertThat(endsOf("invoice1")).hasSize(1);
+    assertThat(endsOf("invoice0")).isEmpty();
+  }
+
+  private List<JobView> endsOf(String id) {
+    var lookUp = new ShardRequest.Lookup(1, 1, List.of(), id, true, true, null);
+    return ((ShardReply.Page) cluster.ask(id, _ -> lookUp)).jobs();
   }
 
   @Test

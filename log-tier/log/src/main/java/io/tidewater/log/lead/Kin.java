@@ -28,8 +28,8 @@ final class Kin {
   }
 
   /** A damaged record has no lineage, and nor has a stand-in from before cluster format 5. */
-  private record Known(@Nullable Lineage lineage, boolean redriven) {
-    static final Known NOTHING = new Known(null, false);
+  private record Known(@Nullable Lineage lineage, boolean redriven, @Nullable Long ownerMillis) {
+    static final Known NOTHING = new Known(null, false, null);
 
     boolean hasPayloadOf(Lineage other) {
       return lineage != null && lineage.payload() == other.payload();
@@ -79,7 +79,7 @@ final class Kin {
   }
 
   private static Known knownOf(Job job) {
-    return new Known(Lineage.of(job), job.redrivenFromMillis() != null);
+    return new Known(Lineage.of(job), job.redrivenFromMillis() != null, job.ownerMillis());
   }
 
   /** The schedule of whose tick this is the job, unless it has been edited. */
@@ -127,6 +127,21 @@ final class Kin {
     return !record.isStandIn() && known(record).hasPayloadOf(Lineage.of(job));
   }
 
+  /**
+   * Whether a salvaged record is known to be of the job here. They come in any order, so a later
+   * payload may have become that job's own record.
+   */
+  boolean isRecordOf(JobRef job, Job arrived) {
+    Long owner = known(job).ownerMillis;
+    long first =
+        arrived.version() != null && arrived.ownerMillis() != null
+            ? arrived.ownerMillis()
+            : arrived.enqueuedAtMillis();
+    return job.name().type().equals(arrived.type())
+        && ((owner != null && owner == first)
+            || (first < arrived.enqueuedAtMillis() && first == job.enqueuedAtMillis()));
+  }
+
   /** Whether what arrives shows that this job has completed with its newest payload, or a later. */
   boolean isCompletedBy(CurrentJob here, JobView arrived) {
     Known newest = known(here.newest());
@@ -136,7 +151,7 @@ final class Kin {
             && here.job().version() == null
             && isSameTick(here, arrived.job());
     if (arrived.end() != null) {
-      var job = new Known(present, newest.redriven);
+      var job = new Known(present, newest.redriven, null);
       return here.newest() != null
           && completes(arrived, job, here.job().name().type(), here.enqueuedAtMillis(), isTick);
     }

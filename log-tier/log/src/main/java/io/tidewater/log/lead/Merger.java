@@ -95,7 +95,7 @@ final class Merger {
     }
 
     boolean livesHere = !salvaged && earlierStages.stream().anyMatch(JobRef::isUnfinished);
-    fitIn(livesHere ? unexpired(view) : view, others);
+    fitIn(livesHere ? unexpired(view) : view, others, kin);
     earlierStages.forEach(this::supersede);
     idHolders.forgetStandIns(completions);
   }
@@ -200,7 +200,7 @@ final class Merger {
   /** It changes no job here, and is left out only if one has its very payload. */
   private void takeLetter(JobView view, List<JobRef> sameId, Kin kin) {
     if (!needsNoLetterFor(view, sameId, kin)) {
-      proposals.restore(view.job(), stateOf(view, List.of()));
+      proposals.restore(view.job().withOwner(null), stateOf(view, List.of()));
     }
   }
 
@@ -213,8 +213,9 @@ final class Merger {
     transitions.apply(record, new Supersede(relay.get().mayBeDispatched(record.sequence())));
   }
 
-  private void fitIn(JobView view, List<CurrentJob> here) {
-    Job job = view.job();
+  private void fitIn(JobView view, List<CurrentJob> here, Kin kin) {
+    Job job = salvaged && proposals.hasFormat(6) ? view.job() : view.job().withOwner(null);
+    Predicate<CurrentJob> isSameJob = other -> salvaged && kin.isRecordOf(other.job(), view.job());
     JobState state = stateOf(view, here);
     long time = job.enqueuedAtMillis();
     for (CurrentJob other : here) {
@@ -225,15 +226,18 @@ final class Merger {
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
     if (!(state instanceof Whole arrived)) {
       takeStandIn(job, state, unfinished, here);
-    } else if (here.stream().noneMatch(other -> accountsFor(other, job, arrived))) {
-      CurrentJob owner = salvaged && job.version() != null ? ownerOf(job, arrived, here) : null;
-      if (owner != null) {
-        takePayload(job, arrived, owner.job());
-      } else if (arrived instanceof Dead) {
+    } else if (here.stream()
+        .noneMatch(other -> accountsFor(other, job, arrived, isSameJob.test(other)))) {
+      if (arrived instanceof Dead) {
         proposals.restore(job, arrived);
+        supersedeAll(
+            here, other -> salvaged && job.version() != null && diedTogether(other, arrived));
+      } else if (unfinished != null && isSameJob.test(unfinished)) {
+        takePayload(job, arrived, unfinished.job());
       } else if (here.stream()
           .anyMatch(other -> !other.job().isDead() && other.enqueuedAtMillis() > time)) {
         proposals.restore(job, gaveWay(arrived));
+        supersedeAll(here, isSameJob.and(other -> other.job().isDead()));
       } else {
         if (unfinished != null) {
           displace(unfinished.job());
@@ -244,18 +248,28 @@ final class Merger {
     }
   }
 
+  private void supersedeAll(List<CurrentJob> jobs, Predicate<CurrentJob> test) {
+    jobs.stream().filter(test).map(CurrentJob::job).forEach(this::supersede);
+  }
+
   private static @Nullable CurrentJob find(List<CurrentJob> jobs, Predicate<CurrentJob> test) {
     return jobs.stream().filter(test).findAny().orElse(null);
   }
 
-  /** A salvage undoes no removal, and its later payloads do not say whose they are. */
-  private boolean accountsFor(CurrentJob other, Job job, Whole arrived) {
+  /** A salvage undoes no removal and no edit. */
+  private boolean accountsFor(CurrentJob other, Job job, Whole arrived, boolean isSameJob) {
     long time = job.enqueuedAtMillis();
-    boolean isLaterPayload = job.version() != null && other.job().enqueuedAtMillis() < time;
+    // An ID has one job at a time, but a letter may be from a history that the shard has lost.
+    boolean wasMadeInItsLife =
+        job.version() != null
+            && !(arrived instanceof Dead)
+            && other.job().enqueuedAtMillis() < time;
+    // Edits of one millisecond lie side by side, and so arrive in order.
+    boolean wasReplaced = time < other.enqueuedAtMillis() && (isSameJob || wasMadeInItsLife);
     return salvaged
-        && ((other.job().isStandIn() && other.hasTimeOf(job))
-            || (time <= other.enqueuedAtMillis()
-                && (isLaterPayload || diedTogether(other, arrived))));
+        && (wasReplaced
+            || (other.job().isStandIn() && other.hasTimeOf(job))
+            || (time <= other.enqueuedAtMillis() && diedTogether(other, arrived)));
   }
 
   private static boolean diedTogether(CurrentJob other, Whole arrived) {
@@ -264,20 +278,8 @@ final class Merger {
         && other.job().atMillis() == dead.diedAtMillis();
   }
 
-  /** The job here that has an earlier payload than this one, which replaced it. */
-  private static @Nullable CurrentJob ownerOf(Job payload, Whole arrived, List<CurrentJob> here) {
-    return find(
-        here,
-        other ->
-            other.enqueuedAtMillis() < payload.enqueuedAtMillis()
-                && (other.job().isUnfinished() || diedTogether(other, arrived)));
-  }
-
   private void takePayload(Job payload, Whole arrived, JobRef owner) {
-    if (arrived instanceof Dead) {
-      proposals.restore(payload, arrived);
-      supersede(owner);
-    } else if (owner.isLeased() || arrived.equals(Waiting.of(payload))) {
+    if (owner.isLeased() || arrived.equals(Waiting.of(payload))) {
       // Its job runs here, or the payload has no past that could be read.
       transitions.apply(owner, new Replace(payload, proposals.nextSequence()));
     } else {

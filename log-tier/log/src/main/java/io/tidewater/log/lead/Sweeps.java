@@ -104,6 +104,13 @@ final class Sweeps {
       exportFinished(step, cursor);
       return;
     }
+    // To start again would count or list jobs twice, and forget where a removal had to stop.
+    if (request.operation() != Operation.EXPORT
+        && !new Sequences(store).isOfThisLife(cursor.to())) {
+      String reason = "a shard has been salvaged since this began; start it again";
+      call.reply(new Refusal.Rejected(call.id(), "invalid", reason));
+      return;
+    }
     StoreReads reads = new StoreReads(store);
     list(
         step,

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -52,6 +51,9 @@ final class OldStates {
   /** A tick that was due this long before a job was added had been made by then. */
   private static final long TICK_LAG_MILLIS = 1_000;
 
+  /** The job that has a later payload. */
+  private record Owner(long enqueuedAtMillis, Status status) {}
+
   private final Authenticity authenticity = new Authenticity();
   private final OldFences fences = new OldFences();
   private final @Nullable ShardIndex index;
@@ -62,7 +64,7 @@ final class OldStates {
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
   private final Map<Long, JobRef> changedInLog = new HashMap<>();
   private final Roaring64Bitmap takenPayloads = new Roaring64Bitmap();
-  private @Nullable Map<Long, Status> statusesByPayload;
+  private @Nullable Map<Long, Owner> ownersByPayload;
 
   /** The index is known to list every unfinished job below this number. */
   private long listedBelow;
@@ -231,26 +233,37 @@ final class OldStates {
       return status;
     }
     takenPayloads.addLong(record.sequence());
-    return statusesByPayload().getOrDefault(record.sequence(), Status.of(Waiting.of(record.job())));
+    Owner owner = ownersByPayload().get(record.sequence());
+    return owner == null ? Status.of(Waiting.of(record.job())) : owner.status();
   }
 
-  private Map<Long, Status> statusesByPayload() {
-    if (statusesByPayload == null) {
-      Map<Long, Status> found = new HashMap<>();
-      Consumer<@Nullable Status> note =
-          status -> {
-            if (status != null && status.versionSequence() != null) {
-              found.put(status.versionSequence(), status);
-            }
-          };
+  /** A later payload from before cluster format 6 does not itself say whose it is. */
+  Job jobOf(RecordScan.Found record) {
+    Job job = record.job();
+    Owner owner = job.version() == null ? null : ownersByPayload().get(record.sequence());
+    return owner == null ? job : job.withOwner(owner.enqueuedAtMillis());
+  }
+
+  private Map<Long, Owner> ownersByPayload() {
+    if (ownersByPayload == null) {
+      Map<Long, Owner> found = new HashMap<>();
       for (SpillFile file : filesByFirst.values()) {
         RoaringBitmap.andNot(file.withStatus(), file.remembered()).stream()
-            .forEach(bit -> note.accept(storedStatusOf(file.first() + bit)));
+            .mapToObj(bit -> statusRowOf(file.first() + bit))
+            .filter(Objects::nonNull)
+            .forEach(row -> noteOwner(found, row.slot().enqueuedAtMillis(), row.status()));
       }
-      changedInLog.values().forEach(job -> note.accept(job.status()));
-      statusesByPayload = found;
+      changedInLog.values().forEach(job -> noteOwner(found, job.enqueuedAtMillis(), job.status()));
+      ownersByPayload = found;
     }
-    return statusesByPayload;
+    return ownersByPayload;
+  }
+
+  private static void noteOwner(
+      Map<Long, Owner> owners, long enqueuedAtMillis, @Nullable Status status) {
+    if (status != null && status.versionSequence() != null) {
+      owners.put(status.versionSequence(), new Owner(enqueuedAtMillis, status));
+    }
   }
 
   /** Null if the job had finished. */
@@ -267,10 +280,10 @@ final class OldStates {
     if (changed != null && changed.hash() == JobKey.hashOf(job.id())) {
       return changed.status();
     }
-    Status stored =
-        file == null || file.withStatus().contains(bit) ? storedStatusOf(sequence) : null;
-    if (stored != null) {
-      return stored;
+    Rows.Stored stored =
+        file == null || file.withStatus().contains(bit) ? statusRowOf(sequence) : null;
+    if (stored != null && stored.status() != null) {
+      return stored.status();
     }
 
     if (job.version() != null) {
@@ -314,10 +327,9 @@ final class OldStates {
     return Status.of(Dead.of(Waiting.of(job), Cause.SALVAGED, error, job.enqueuedAtMillis()));
   }
 
-  private @Nullable Status storedStatusOf(long sequence) {
+  private Rows.@Nullable Stored statusRowOf(long sequence) {
     try {
-      Rows.Stored row = index == null ? null : index.readStatus(sequence);
-      return row == null ? null : row.status();
+      return index == null ? null : index.readStatus(sequence);
     } catch (DamagedIndexException _) {
       return null;
     } catch (IOException e) {

@@ -394,7 +394,7 @@ public final class Remains {
     if (status == null) {
       return Optional.empty();
     }
-    JobView view = JobViews.exported(key, record.job(), withHoldStated(record, status));
+    JobView view = JobViews.exported(key, states.jobOf(record), withHoldStated(record, status));
     if (onlyCopy && isInNoOtherShard.test(key.hash())) {
       return Optional.of(view);
     }

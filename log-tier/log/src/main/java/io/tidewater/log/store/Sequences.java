@@ -88,6 +88,10 @@ public final class Sequences {
     return store.nextSequence() / LIFE_SPAN * LIFE_SPAN;
   }
 
+  public boolean isOfThisLife(long sequence) {
+    return sequence / LIFE_SPAN * LIFE_SPAN == firstOfLife();
+  }
+
   /** Up to {@code count} numbers, ascending, in a range; fewer only if there are no more. */
   public long[] list(Kind kind, long from, long to, int count) {
     return list(

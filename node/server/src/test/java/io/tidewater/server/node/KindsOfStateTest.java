@@ -74,7 +74,8 @@ class KindsOfStateTest {
           5L,
           new Lineage(4, 5, 6, Map.of(1L, 5L)),
           new Standing("acme", Priority.HIGH),
-          7L);
+          7L,
+          8L);
 
   private final Map<String, List<String>> table = new LinkedHashMap<>();
   private final List<String> operations;

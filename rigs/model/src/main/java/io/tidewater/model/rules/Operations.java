@@ -59,15 +59,14 @@ final class Operations {
     if (jobs.isEmpty()
         || !(jobs.getFirst().phase() instanceof Waiting waiting)
         || waiting.hold() == Hold.NONE
-        || waiting.hold() == Hold.SNOOZE) {
+        || waiting.hold() == Hold.SNOOZE
+        || waiting.hold() == Hold.OLD_LEASE) {
       return Stream.of(new Counted(state, 0));
     }
     Job job = jobs.getFirst();
     Span sooner = now.orLater(job.payload().due());
     return Stream.concat(
-        when(
-            waiting.until().mayBeBy(sooner) || waiting.hold() == Hold.OLD_LEASE,
-            new Counted(state, 0)),
+        when(waiting.until().mayBeBy(sooner), new Counted(state, 0)),
         when(
             waiting.until().mayBeAfter(now),
             new Counted(state.with(Life.hold(job, Hold.NONE, now, now)), 1)));

@@ -89,7 +89,8 @@ public record Finished(
             null,
             all.lineage,
             all.standing,
-            all.orderSequence);
+            all.orderSequence,
+            null);
     return JobView.finished(
         new JobKey(JobKey.hashOf(id), all.sequence),
         job,

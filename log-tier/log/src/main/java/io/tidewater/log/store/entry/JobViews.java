@@ -112,14 +112,16 @@ public final class JobViews {
             ? new Payload(null, job.expiresInMillis(), fellDueAt, sent.payload().begun())
             : Payload.first(job.expiresInMillis());
 
+    // Like a snooze, the wait for a lease to end is no backoff: the job may still be running.
+    boolean isSnooze = view.snoozed() != null || (view.state() == State.LEASED && !hadEarlierPlace);
     // Earlier backups have no holds. A retry also needs one, to keep to the payload's delay.
     boolean isHeld =
         view.heldUntilMillis() != null
-            || view.snoozed() != null
+            || isSnooze
             || (isUnstarted ? dueAt > job.dueAtMillis() : job.dueAtMillis() > nowMillis);
     long heldUntil =
         Math.clamp(Objects.requireNonNullElse(view.heldUntilMillis(), dueAt), 0, dueAt);
-    Hold hold = isHeld ? new Hold(heldUntil, view.snoozed() != null) : null;
+    Hold hold = isHeld ? new Hold(heldUntil, isSnooze) : null;
     Long place = hadEarlierPlace ? null : view.placeMillis();
     return new Waiting(
             dueAt,

@@ -9,6 +9,7 @@ import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.JobView;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The records of finished jobs in a set-aside index and log, from the newest back to any damage.
- * One from before that could pass for the latest of its ID. Blocking.
+ * The records of finished jobs in a set-aside index and log, as far as they follow the last damage.
+ * One from before that could pass for the latest of its ID. They are given oldest first, since a
+ * shard keeps one that has expired only to hide those that it already has. Blocking.
  */
 public final class OldEnds {
   private static final Logger LOG = LoggerFactory.getLogger(OldEnds.class);
@@ -30,12 +32,14 @@ public final class OldEnds {
 
   private final int shard;
   private final List<Read<List<Finished>>> unread = new ArrayList<>();
-  private final List<Finished> ready = new ArrayList<>();
+  private final ArrayDeque<Read<List<Finished>>> whole = new ArrayDeque<>();
+  private final ArrayDeque<Finished> ready = new ArrayDeque<>();
 
   /** The log and the index overlap, so only records under this number are new. */
   private long unmetBelow;
 
   private long unmet;
+  private long visitedBelow;
 
   public OldEnds(SetAside aside, @Nullable Index index, int shard) throws IOException {
     this.shard = shard;
@@ -76,26 +80,42 @@ public final class OldEnds {
   }
 
   public boolean hasNext() {
-    return !ready.isEmpty() || !unread.isEmpty();
+    return !ready.isEmpty() || !whole.isEmpty() || !unread.isEmpty();
   }
 
-  /** Visits one record at most, and returns about its bytes. */
+  /** Visits one record at most, and returns about the bytes that it has dealt with. */
   public int next(Consumer<JobView> visitor) throws IOException {
+    if (!unread.isEmpty()) {
+      return checkNewestUnread();
+    }
     if (ready.isEmpty()) {
-      try {
-        ready.addAll(unread.removeLast().get());
-      } catch (DamagedIndexException e) {
-        stopAt(e);
-      }
+      ready.addAll(whole.removeFirst().get());
       return 0;
     }
-    Finished record = ready.removeLast();
-    if (record.number() < unmetBelow) {
-      unmetBelow = record.number();
-      unmet--;
+    Finished record = ready.removeFirst();
+    if (record.number() >= visitedBelow) {
+      visitedBelow = record.number() + 1;
+      visitor.accept(record.toView());
     }
-    visitor.accept(record.toView());
     return record.heapBytes();
+  }
+
+  private int checkNewestUnread() throws IOException {
+    Read<List<Finished>> part = unread.removeLast();
+    int bytes = 0;
+    try {
+      for (Finished record : part.get().reversed()) {
+        bytes += record.heapBytes();
+        if (record.number() < unmetBelow) {
+          unmetBelow = record.number();
+          unmet--;
+        }
+      }
+      whole.addFirst(part);
+    } catch (DamagedIndexException e) {
+      stopAt(e);
+    }
+    return bytes;
   }
 
   /** After the last: how many the index had that were not visited. */
