@@ -415,7 +415,7 @@ final class Replica implements StateMachine {
         salvaged == 0 ? null : salvaged,
         openLeader().map(open -> open.hashRange().served().last()).orElse(null),
         store.finished().stats(),
-        leadsOpenShard() && hasStrays() && countsLag() ? true : null);
+        (leadsOpenShard() && hasStrays() && countsLag()) ? true : null);
   }
 
   /** Its totals then follow checkpoints, as its counts by type always do. */
