@@ -44,6 +44,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -156,8 +157,11 @@ public final class Lifecycle {
   /** A worker asks whether it may still start the job. If that is overdue, the lease ends. */
   private Decision checkStart(Leased job, Extend check) {
     Decision release = leases.judge(job, new JobEvent.Release(check.run(), 0));
+    // Noted as a release, it would make the give-back that follows pass for a resend.
     return release.change() instanceof Become(Waiting next) && isOverdue(next)
-        ? release.replying(false)
+        ? release
+            .endingLease(check.run().lease().leaseId(), Action.FAIL_PERMANENTLY)
+            .replying(false)
         : leases.judge(job, check);
   }
 
