@@ -124,6 +124,22 @@ class CrowdingTest {
   }
 
   @Test
+  @ExpectedToFail(value = "outsize-job-waits-for-room", withExceptions = AssertionError.class)
+  void aJobOfOverAQuarterOfTheMemoryStartsWithinASecondBesideRunningTypes() {
+    var rig = new Rig(1, MEMORY, 1, 5);
+    new FakeWorker(rig, "own", List.of(), 1, false, FakeWorker.sleeping(rig, 1));
+    new FakeWorker(rig, List.of(), 200, false, FakeWorker.sleeping(rig, 20_000));
+    IntStream.range(0, 40).forEach(i -> rig.shards.get(i % 5).enqueue("type" + i, 10, 0));
+    FakeShard own = addShard(rig, "own");
+    rig.runMillis(3_000);
+
+    FakeJob large = own.enqueue("large", 18_000, 0);
+    rig.runMillis(1_000);
+
+    assertThat(large.finished).isTrue();
+  }
+
+  @Test
   void aLimitedJobStartsThoughStuckJobsFillTheBuffer() {
     var rig = new Rig(1, LEAST, 1, 1);
     rig.setPolicy("limited", Policies.concurrency(1));

@@ -1,0 +1,12 @@
+# A job of over a quarter of dispatch memory waits beside an idle worker
+
+**Open.** **Found by** simulator seed 300821000031, with no fault and a dispatcher of 64 KB.
+
+**How it shows.** A job with 9,000 bytes of headers needed a pull of 18,633 bytes, which was sent only after 2.4 s. A worker got nothing meanwhile.
+
+**Cause,** by reading. Records and credit may take two thirds of the memory, and a sixteenth is kept back. That leaves 27% for one job, and clearing the buffer takes no credit back.
+It is enough for the largest payload at the least memory of 4 MiB. But headers weigh twice their length, so a job with very large ones needs more.
+
+No fix has been tried. One would take credit back from the shards while the buffer is being cleared.
+
+**Test.** `CrowdingTest.aJobOfOverAQuarterOfTheMemoryStartsWithinASecondBesideRunningTypes`, which is expected to fail.
