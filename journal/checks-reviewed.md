@@ -75,6 +75,36 @@ The first 2,800 scripts found three bugs: [a rerun](bugs/merge-reruns-earlier-jo
 - **K161.** `QueueQuotaFaultsTest` passed seeds 101 to 145, among them 125.
 - **K159, K160, K162** were not run again.
 
+### Later sweeps
+
+A seed cost about 1.8 s of a core, and a script 0.13 to 0.22 s. So these fall far short of the 30,000 seeds and 100,000 scripts that were wanted.
+
+| Code | Run | Failed |
+|---|---|---|
+| 28df08b5 | 1,647 seeds, from eight ranges | [4820000124](bugs/refused-listing-delays-idle-worker.md) |
+| | 1,500 scripts | None |
+| | 3,000 scripts with disasters | 78820001817 |
+| About the same, with the narrower excuses | 10,000 scripts | None |
+| | 938 seeds | [300821000031](bugs/outsize-job-waits-for-room.md), and [three with one cause](bugs/refused-start-is-not-final.md) |
+| 52b36cd7 | 5,000 scripts | None |
+
+Script 78820001817 lost both nodes' indexes 20 ms after a move, while the old replica was still there. Its job became a salvaged dead letter, as docs/damage.md says. The `salvage` step now waits for that replica to go. Nobody else has reviewed that change.
+
+**K149** stays. The only error that `check-upgrades.py` accepts is `not_found`, for exactly the jobs that are gone.
+
+**K165.** Each of these planted bugs was applied, and the named check was run.
+
+| Planted bug | Caught by |
+|---|---|
+| `shared-loss-charged` | `leases-lost-together.txt`, on all 24 seeds, with a new rule |
+| `lookup-during-redrive` | `look-during-redrive.txt`, on 7 of 24 |
+| `cancelled-job-frees-its-slot` | `young-job-frees-new-limit.txt` |
+| `replaced-payload-still-starts` | `RemovedJobTest`. A script aimed at it missed, probably as no script cuts a link |
+| `repeated-step-counts-too-few` | `BulkCountsTest`. Drawn scripts missed it for 70 s |
+| `cancel-leaves-id-held` | **Neither** `HeldIdTest` nor a script aimed at it. At format 6 the dead letter's own mark probably frees the ID too |
+
+`lease-past-horizon` needs a partition, which no script has. It was not run again.
+
 ## Changes from f3db0b48 to eac23ce0
 
 These verdicts are from an independent, model-run review, by reading alone. The rows that name `ExcusesTest` were rewritten afterwards, by the model that tightened those checks.

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Life {
   private static final String EXPIRED = "expired";
   private static final String LEASE_EXPIRED = "the lease expired";
+  private static final int LOSSES_SPARED_MAX = 8;
 
   private final String queue;
   private final Timeline timeline;
@@ -429,7 +430,11 @@ final class Life {
     // A shard that was late to record the lease keeps the job until the end that it recorded.
     Span until = timeline.isUpset(open) ? now : Span.LONG_AGO;
     State spared = state.with(lost.in(new Waiting(now, Hold.NONE, until)));
-    if (isOutdated(job, run)) {
+    boolean isSpared =
+        slots.surelyHasCompany(run.lease().token())
+            && job.tries().losses() < LOSSES_SPARED_MAX
+            && !timeline.isUpset(open);
+    if (isOutdated(job, run) || isSpared) {
       return Stream.of(spared);
     }
     boolean mayBeSpared =

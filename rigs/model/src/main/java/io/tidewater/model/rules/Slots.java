@@ -163,6 +163,24 @@ final class Slots {
             .anyMatch(slot -> !slot.offer.token().equals(token) && seemsOpen(slot).overlaps(open));
   }
 
+  /** Whether a named poller got another such lease in the same reply, and reported on neither. */
+  boolean surelyHasCompany(String token) {
+    return slots.stream()
+        .filter(own ->
+            own.offer.token().equals(token)
+                && own.poll.call() instanceof Call.Poll call
+                && call.taker() == Call.Taker.POLLER
+                && call.worker() != null
+                && reportsOn(token).isEmpty())
+        .anyMatch(own ->
+            slots.stream()
+                .anyMatch(other ->
+                    other.poll.number() == own.poll.number()
+                        && !other.offer.token().equals(token)
+                        && other.offer.leaseMillis() == own.offer.leaseMillis()
+                        && reportsOn(other.offer.token()).isEmpty()));
+  }
+
   /** A move goes straight to the shard, so the dispatcher hears of no end to that run. */
   private Span seemsOpen(Slot slot) {
     return forwarded.contains(slot.offer.token())

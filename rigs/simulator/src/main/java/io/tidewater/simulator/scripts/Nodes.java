@@ -114,6 +114,10 @@ final class Nodes {
 
   /** They can still be read, as when one block has failed its checksum. */
   CompletableFuture<?> loseIndexes() {
+    // Until then the jobs of a shard that has just moved are no only copies.
+    if (hasLeftoverReplica()) {
+      return until(() -> !hasLeftoverReplica()).thenCompose(_ -> loseIndexes());
+    }
     for (Host<HostedNode> host : hosts) {
       host.crash();
       host.drive().setAside(new DamagedIndexException("a block failed its checksum"), QUOTA_BYTES);
@@ -265,6 +269,16 @@ final class Nodes {
         && map.shards().stream().allMatch(shard -> shard.leaving().isEmpty())
         && hosts.stream()
             .allMatch(host -> nodeOf(host).topology().map().version() == map.version());
+  }
+
+  private boolean hasLeftoverReplica() {
+    return hosts.stream()
+        .anyMatch(host ->
+            map().shards().stream()
+                .filter(shard -> !shard.replicas().contains(host.id()))
+                .anyMatch(shard ->
+                    nodeOf(host).stats(false).replicas().stream()
+                        .anyMatch(replica -> replica.shard() == shard.id())));
   }
 
   private boolean holdsReplica(Host<HostedNode> host) {
