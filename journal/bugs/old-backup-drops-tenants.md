@@ -16,4 +16,4 @@
 
 The two releases ask alike, but they read differently. Wherever something would be lost, a shard now sends a `Bound` that answers nothing before its page. Release 0.3.0 ignores it. Release 0.2.0 ends the connection, and after 30 s fails with "needs a newer version of Tidewater". Both were tried with the built releases. Other calls of that 0.2.0 client to that node break meanwhile. `ExportTest.aClientThatWouldDropSomethingGetsNoBackup` shows it.
 
-That stops 0.2.0 at format 6 too, so the refusal only kept 0.3.0 from a backup that it can take. It is gone.
+That stops 0.2.0 at format 6 too, so e1bbe72e took the refusal out. It is back: without it 0.2.0 breaks its connections for 30 s before it fails, and the first reproduction, which wants to be told to upgrade, failed.

@@ -13,6 +13,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import java.util.ArrayList;
@@ -90,15 +91,17 @@ class ExportTest {
   }
 
   @Test
-  void atFormatSixOnlyAClientThatWouldDropATenantGetsNoBackup() {
+  void aClientThatMayDropATenantIsRefused() {
+    var undeclared =
+        new Sweep(2, 1, Operation.EXPORT, ALL, false, 9, new byte[0], Long.MAX_VALUE, null, null);
     user.enqueue("plain", "");
-    assertThat(servesFormatFour()).isTrue();
+    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(ShardReply.Page.class);
 
     var standing = new Standing("acme", Priority.NORMAL);
     user.cluster.enqueue(
         new NewJob("owned", "q", "rare", 0, 0, Map.of(), new byte[0], 0, 0, false, standing));
 
-    assertThat(servesFormatFour()).isFalse();
+    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
     assertThat(user.contents()).hasSize(2);
   }
 

@@ -171,10 +171,15 @@ final class Sweeps {
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next =
         cursor.between(choose(step, listed, found, chosen), endOf(step.request(), cursor));
-    if (step.request().operation() == Operation.EXPORT
-        && step.request().clientFormat() == null
-        && needsFormatFive(chosen)) {
-      step.call().sendAhead(ONLY_IN_FORMAT_FIVE);
+    if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
+      if (proposals.hasFormat(6) && chosen.stream().anyMatch(job -> hasStanding(job.job()))) {
+        String reason = "this program's backup may lack tenants and priorities; upgrade it";
+        step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
+        return;
+      }
+      if (needsFormatFive(chosen)) {
+        step.call().sendAhead(ONLY_IN_FORMAT_FIVE);
+      }
     }
     step.runBetween(cursor, next);
     act(step, chosen);
