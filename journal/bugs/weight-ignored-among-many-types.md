@@ -32,7 +32,7 @@ These are one seed of the dispatcher's model, with jobs of 100 ms unless it says
 
 ## Long jobs (K86)
 
-A light type with jobs of 5 s was starved as soon as each ended, so it always held a whole slot. Where weights differ, a type that runs nothing is now starved only after its run time over its share, and at most 16 run times.
+A light type with jobs of 5 s was starved as soon as each ended, so it always held a whole slot. Where weights differ, 69e3d8ad had a type that runs nothing starved only after its run time over its share, and at most 16 run times.
 
 | Slots, other types, weight | Owed | Before | After | A light type's longest gap, s |
 |---|---|---|---|---|
@@ -44,4 +44,4 @@ A light type with jobs of 5 s was starved as soon as each ended, so it always he
 
 These are one seed, over ten minutes. `WeightTest.aTypeGetsItsShareOfASmallPoolWithLongJobs` is the first row.
 
-**Open: long-jobs-miss-their-weight.** The last three rows were not traced. `WeightTest.soItDoesAmongFarMoreTypesThanSlots` is the last, and is expected to fail.
+**Open: long-jobs-miss-their-weight.** That change is undone. It kept the weights only by giving up the rule that a backlog unserved for 2 s goes next, and the last three rows still missed. The test is expected to fail.

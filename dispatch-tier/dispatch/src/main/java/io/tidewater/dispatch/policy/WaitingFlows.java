@@ -15,9 +15,6 @@ final class WaitingFlows<D extends Demand> {
   /** The part of its share that a type keeps, however many others are starved. */
   private static final double FIRM_PART = 0.75;
 
-  /** With less of a slot than this, even the lightest type is starved. */
-  private static final double SHARE_MIN = 1.0 / 16;
-
   // These ranks go before all that count slots.
   private static final double FAR_BELOW_SHARE = -2;
   private static final double STARVED = -1;
@@ -218,13 +215,8 @@ final class WaitingFlows<D extends Demand> {
   }
 
   /** Such a type goes next, however many slots its long jobs hold. */
-  private boolean isStarved(Flow<?> flow, long now) {
-    Conduct conduct = flow.conduct();
-    double share = flow.demand().weight() * slotsPerWeight;
-    // Without a gap between its long jobs, a type that is owed part of a slot would hold all of it.
-    double turn =
-        share > 0 && conduct.running() == 0 ? conduct.recentRun() / Math.max(share, SHARE_MIN) : 0;
-    return now - conduct.startedAt() > Math.max(LASTING, (long) turn);
+  private static boolean isStarved(Flow<?> flow, long now) {
+    return now - flow.conduct().startedAt() > LASTING;
   }
 
   private FlowLine<D> flowsIn(Tier tier) {
