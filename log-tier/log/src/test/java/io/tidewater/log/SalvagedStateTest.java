@@ -15,6 +15,7 @@ import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -72,6 +73,20 @@ class SalvagedStateTest {
     assertThat(user.show("doc").state()).isEqualTo(JobView.State.DELAYED);
     user.edit("doc", "third", 0);
     assertThat(user.show("doc").state()).isEqualTo(JobView.State.WAITING);
+  }
+
+  @Test
+  void aMessageWhoseDelayWasLoweredStaysVisible() {
+    long now = cluster.host(1).wallMillis();
+    var headers = Map.of(SqsMessage.ID_HEADER, "m");
+    var message = new Job("m", "q", "rare", now, now + 900_000, headers, new byte[1]);
+    var key = new JobKey(JobKey.hashOf("m"), 1);
+
+    user.restore(new JobView(key, message, JobView.State.WAITING, 0, now, ""));
+
+    assertThat(user.show("m").state()).isEqualTo(JobView.State.WAITING);
+    spillAndLoseIndex(true);
+    assertThat(user.show("m").state()).isEqualTo(JobView.State.WAITING);
   }
 
   @Test

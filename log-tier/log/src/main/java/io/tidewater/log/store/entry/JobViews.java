@@ -20,6 +20,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.State;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.SqsMessage;
 import java.util.Objects;
 
 /** A job's state outside its shard: as users see it, and as a backup or a salvage carries it. */
@@ -99,8 +100,13 @@ public final class JobViews {
         job.dueAtMillis() <= job.enqueuedAtMillis()
             && sent.dueAtMillis() <= nowMillis
             && view.expiresFromMillis() != null;
+    // A message falls due before its record says if its queue's delay is lowered.
+    boolean isDelayedMessage =
+        job.dueAtMillis() > job.enqueuedAtMillis()
+            && job.headers().containsKey(SqsMessage.ID_HEADER);
     boolean hadEarlierPlace =
         job.dueAtMillis() > sent.dueAtMillis()
+            && !isDelayedMessage
             && ((view.attempts() == 0 && !keepsPlace) || view.state() == State.LEASED);
     long dueAt = hadEarlierPlace ? job.dueAtMillis() : sent.dueAtMillis();
     Past past = hadEarlierPlace ? new Past(0, 0, view.lastError(), null, null) : sent.past();
