@@ -361,7 +361,8 @@ public final class Catalog {
       for (Pool pool : List.copyOf(queue.pools().values())) {
         // One whose workers have all been lent to its peers must keep what it is being told.
         if (pool.isUnused()
-            && now - Math.max(pool.usedAt(), queue.briefingAskedAt()) > POOL_LINGER) {
+            && now - Math.max(pool.usedAt(), queue.briefingAskedAt()) > POOL_LINGER
+            && (memory.isShortOfRecords() || !knowsWhoseTurnItIs(pool))) {
           forget(pool, now);
         }
       }
@@ -378,6 +379,20 @@ public final class Catalog {
       leaving.forEach(type -> evict(type, now));
       forgetIfUnused(queue);
     }
+  }
+
+  /**
+   * Whether it was the last to serve a type whose jobs still wait. A new pool would begin with the
+   * same types and tenants each time.
+   */
+  private static boolean knowsWhoseTurnItIs(Pool pool) {
+    return pool.hasStartedJobs()
+        && typesOf(pool).stream()
+            .filter(type -> type.hasJobs() || type.hasBacklog())
+            .anyMatch(type ->
+                type.claims().stream()
+                    .map(Claim::pool)
+                    .allMatch(other -> other.isUnused() && other.usedAt() <= pool.usedAt()));
   }
 
   void forgetIfUnused(JobQueue queue) {

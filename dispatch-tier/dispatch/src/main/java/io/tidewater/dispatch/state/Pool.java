@@ -57,6 +57,7 @@ public final class Pool {
   private boolean suspectStartedLast;
   private int freeSlots;
   private long usedAt;
+  private boolean hasStartedJobs;
 
   /** Whether the scheduler is to look at it in the next flush. */
   private boolean woken;
@@ -113,6 +114,10 @@ public final class Pool {
 
   public DownstreamLine line() {
     return line;
+  }
+
+  public boolean hasStartedJobs() {
+    return hasStartedJobs;
   }
 
   public long usedAt() {
@@ -175,6 +180,7 @@ public final class Pool {
 
   void leaseStarted(Lease lease) {
     suspectStartedLast = lease.isSuspect();
+    hasStartedJobs = true;
     running++;
   }
 

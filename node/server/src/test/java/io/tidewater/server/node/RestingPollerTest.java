@@ -1,0 +1,52 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Standing;
+import io.tidewater.server.rehearsal.HostedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A queue's only consumer takes a few jobs of a backlog, completes them, and stays away. */
+class RestingPollerTest {
+  private static final int POLLS = 12;
+
+  @ParameterizedTest(name = "{0} {1}, {2} a poll")
+  @CsvSource({"3,types,1", "20,types,10", "3,tenants,1"})
+  void allTakeTurns(int names, String kind, int jobsMax) {
+    var cluster = new SmallCluster(1, 1, HostedNode::on);
+    Map<String, Integer> starts = new TreeMap<>();
+    for (int i = 0; i < names; i++) {
+      String name = Character.toString('a' + i);
+      starts.put(name, 0);
+      cluster.enqueueAtOnce(IntStream.range(0, 100).mapToObj(n -> job(kind, name, n)).toList());
+      cluster.world.runFor(200);
+    }
+
+    for (int poll = 0; poll < POLLS; poll++) {
+      for (Delivery job : cluster.deliveries(List.of(), jobsMax, 30_000)) {
+        starts.merge(job.job().id().substring(0, 1), 1, Integer::sum);
+        cluster.tellDispatcher(Outcome.of(job.lease(), Outcome.Action.COMPLETE));
+      }
+      cluster.world.runFor(7_000);
+    }
+
+    int share = POLLS * jobsMax / names;
+    assertThat(starts.values()).as("%s", starts).allMatch(count -> count >= share / 2);
+  }
+
+  private static NewJob job(String kind, String name, int number) {
+    boolean isType = kind.equals("types");
+    return new NewJob(
+            name + number, SmallCluster.QUEUE, isType ? name : "t", 0, 0, Map.of(), new byte[1])
+        .with(Standing.of(isType ? null : name, Priority.NORMAL));
+  }
+}
