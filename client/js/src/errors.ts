@@ -39,6 +39,7 @@ export interface Outcome {
   retry_in_ms?: number;
   permanent?: boolean;
   lease_ms?: number;
+  precedes_start?: boolean;
   result?: string;
   result_base64?: string;
 }

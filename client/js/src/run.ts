@@ -14,6 +14,9 @@ const ERROR_END_CHARS = 2000;
 
 const RESULT_BYTES_MAX = 64 << 10;
 
+/** For a job that the cluster takes for begun, and would run again if it went back. */
+const EXPIRED: Outcome = { action: 'fail', error: 'expired', permanent: true };
+
 /** Higher ones go first within a type and within a shared limit. */
 export type Priority = 'high' | 'normal' | 'low';
 
@@ -55,6 +58,7 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
   lease_ms: number;
   max_run_ms: number;
   expires?: boolean;
+  start_within_ms?: number;
   turn_ms?: number;
   dispatcher?: number;
 }
@@ -89,7 +93,7 @@ export class Run {
     private readonly freeSlot: () => void,
   ) {
     this.#extensionMs = extensionOf(delivery);
-    this.#freshness = new Freshness(sentAt);
+    this.#freshness = new Freshness(sentAt, delivery.start_within_ms);
     times[LEASE_END] = sentAt + delivery.lease_ms;
     this.owesStart = delivery.expires === true;
     this.#renewIn(sentAt + this.#extensionMs / 3 - performance.now());
@@ -110,14 +114,16 @@ export class Run {
   /** Asks the cluster whether the job may still start, and gives it back if not. */
   async check(): Promise<boolean> {
     const askedAt = performance.now();
-    const holds = await this.#renew();
+    const holds = (await this.#renew()) && !this.#freshness.hasExpired();
     if (holds) this.#freshness.checked(askedAt);
+    else if (this.#freshness.hasExpired() && !this.owesStart) this.#end(EXPIRED);
     else this.release();
     return holds;
   }
 
   /** Resolves once a renewal has left, or the job is no longer fresh. */
   tellOfStart(): Promise<void> {
+    this.owesStart = false;
     return new Promise((resolve) => {
       setTimeout(resolve, FRESH_MS).unref();
       void this.#renew(resolve);
@@ -126,7 +132,8 @@ export class Run {
 
   async start(handler: Handler): Promise<void> {
     if (this.#ended) return endTurn(this.delivery.lease);
-    this.times[COVER_END] = performance.now() + this.delivery.max_run_ms;
+    const overrunsAt = performance.now() + this.delivery.max_run_ms;
+    this.times[COVER_END] = overrunsAt;
     this.#overrun = timer(() => this.#overran(), this.delivery.max_run_ms);
     this.#watchLeaseEnd();
     let outcome: Outcome;
@@ -137,6 +144,8 @@ export class Run {
       outcome = outcomeOf(thrown);
     }
     endTurn(this.delivery.lease);
+    // A handler that blocks keeps the timer from firing.
+    if (!this.#ended && performance.now() > overrunsAt) this.#overran();
     // A handler that was told to stop may have ended with its work half done.
     this.#end(this.#watched && this.#abort.signal.aborted ? { action: 'release' } : outcome);
   }
@@ -197,9 +206,9 @@ export class Run {
   async #renew(written?: () => void): Promise<boolean> {
     if (this.#stale || !this.#renews) return false;
     this.#renewing = true;
-    this.owesStart = false;
+    const precedes = this.owesStart && this.delivery.start_within_ms !== undefined ? { precedes_start: true } : {};
     const endsAt = performance.now() + this.#extensionMs;
-    const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs }, written);
+    const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs, ...precedes }, written);
     this.#renewing = false;
     if (this.#ended) return false;
     if (status === 'stale') {

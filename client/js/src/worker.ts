@@ -139,6 +139,8 @@ export class Worker {
         runs.shift();
         startedSinceCheck++;
         void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[run.delivery.type] as Handler));
+        // A handler that has returned ends its run now, before the next can block.
+        await Promise.resolve();
       }
     }
   }

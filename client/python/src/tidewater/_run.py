@@ -112,7 +112,8 @@ class Run:
         self._renewing = False
         self._stale = False
         self._owes_start = bool(delivery.get("expires"))
-        self._freshness = Freshness(sent_at)
+        self._freshness = Freshness(sent_at, delivery.get("start_within_ms", math.inf) / 1000)
+        self._has_deadline = "start_within_ms" in delivery
         self._max_run_s: float = delivery["max_run_ms"] / 1000
         self._renew_at = sent_at + self._extension_ms / 3000
         self._lease_ends_at: float = sent_at + delivery["lease_ms"] / 1000
@@ -169,26 +170,35 @@ class Run:
 
     def _may_start(self) -> bool:
         with contextlib.suppress(NotDone):
-            if self._owes_start and self._freshness.holds():
-                # Only a renewal keeps a job from expiring half done. It leaves first: the handler may end the process.
-                written = threading.Event()
-                self._renew(written)
-                written.wait(FRESH_S)
             while not self._has_outcome.locked():
                 if self._freshness.holds():
-                    return True
+                    if not self._owes_start:
+                        return True
+                    self._tell_of_start()
+                    continue
                 asked_at = time.monotonic()
-                if not self._renew().result():
+                if not self._renew().result() or self._freshness.has_expired():
                     break
                 self._renew_at = asked_at + self._extension_ms / 3000
                 self._freshness.checked(asked_at)
+            if self._freshness.has_expired() and not self._owes_start:
+                # The cluster takes it for begun, and would run it again if it went back.
+                self._end({"action": "fail", "error": "expired", "permanent": True})
         return False
+
+    def _tell_of_start(self) -> None:
+        """Only a renewal keeps a job from expiring half done. It leaves first: the handler may end the process."""
+        self._owes_start = False
+        written = threading.Event()
+        self._renew(written)
+        written.wait(FRESH_S)
 
     def _renew(self, written: threading.Event | None = None) -> Future[bool]:
         self._renewing = True
         holds: Future[bool] = Future()
+        precedes = {"precedes_start": True} if self._owes_start and self._has_deadline else {}
         self._outcomes.send(
-            {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms},
+            {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms, **precedes},
             self._extension_ms,
             partial(self._renewed, time.monotonic() + self._extension_ms / 1000, holds),
             written,

@@ -126,8 +126,18 @@ public final class Lease extends Chain.Member<Lease> {
     return Boolean.TRUE.equals(delivery.expires());
   }
 
+  /** Whether its time to start is surely over, however quick its delivery was. */
+  boolean hasExpired(long nowMillis) {
+    Long within = delivery.startWithinMillis();
+    return within != null && nowMillis - receivedAtMillis > within;
+  }
+
   boolean owesStart() {
     return owesStart;
+  }
+
+  void markStartTold() {
+    owesStart = false;
   }
 
   void startCheck() {
@@ -135,7 +145,6 @@ public final class Lease extends Chain.Member<Lease> {
   }
 
   void startRenewal(long nowMillis) {
-    owesStart = false;
     renewing = true;
     renewAtMillis = nowMillis + renewalMillis();
   }

@@ -87,7 +87,8 @@ public final class Subscription implements Part {
 
   /** Whether its handler may begin now, with no {@link #check}. Safe on any thread. */
   public boolean isFresh(Lease lease) {
-    return lease.freshness().holdsAt(scheduler.now());
+    long now = scheduler.now();
+    return lease.freshness().holdsAt(now) && !lease.hasExpired(now);
   }
 
   /** Asks the cluster whether a job may still start. If not, the caller gives it back. */
@@ -98,7 +99,12 @@ public final class Subscription implements Part {
         lease.freshness(),
         found -> {
           lease.answered();
-          if (found == null || !running.contains(lease)) {
+          boolean expired = lease.hasExpired(scheduler.now());
+          if (expired && !lease.owesStart()) {
+            // The cluster takes it for begun, and would run it again if it went back.
+            finish(lease, Outcome.Action.FAIL_PERMANENTLY, "expired", Outcome.BY_POLICY);
+          }
+          if (found == null || expired || !running.contains(lease)) {
             mayStart.accept(false);
           } else {
             lease.checked(found, scheduler.now());
@@ -110,7 +116,8 @@ public final class Subscription implements Part {
 
   /** Renews a lease whose job could expire, as nothing else shows the cluster that it has begun. */
   public void tellOfStart(Lease lease) {
-    if (lease.owesStart() && running.contains(lease) && !lease.isRenewing()) {
+    if (lease.owesStart() && running.contains(lease)) {
+      lease.markStartTold();
       renew(lease, scheduler.now());
     }
   }
@@ -312,8 +319,10 @@ public final class Subscription implements Part {
         lease.awaitsThread() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
     long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
+    Boolean precedesStart = lease.owesStart() ? true : null;
     settlements
-        .report(new Outcome(lease.delivery().lease(), Outcome.Action.EXTEND, "", millis))
+        .report(
+            new Outcome(lease.delivery().lease(), Outcome.Action.EXTEND, "", millis, precedesStart))
         .whenComplete((status, failure) -> {
           lease.answered();
           if (status == Outcome.Status.STALE) {

@@ -38,10 +38,14 @@ final class SubscriptionTest implements Subscription.Listener {
   private final Map<Integer, Arrival<Subscribe>> feeds = new HashMap<>();
   private Subscription worker;
   private long delivered;
+  private boolean lacksThread;
 
   @Override
   public void start(Lease lease) {
     started.add(lease);
+    if (lacksThread) {
+      lease.awaitThread();
+    }
   }
 
   @Override
@@ -328,6 +332,52 @@ final class SubscriptionTest implements Subscription.Listener {
 
   @Test
   void aJobThatExpiresOnItsWayDoesNotStartUnchecked() {
+    deliverExpiring(50, 600);
+
+    assertThat(started).isEmpty();
+    expectExtension(true, 1);
+  }
+
+  @ParameterizedTest(name = "with the renewal answered: {0}")
+  @CsvSource({"false", "true"})
+  void aRenewalDuringTheWaitForAThreadTellsOfNoStart(boolean answered) {
+    lacksThread = true;
+    deliverExpiring(5_000, 0);
+    Arrival<Report> renewal = expectExtension(true, 1_100);
+    if (answered) {
+      settle(renewal, Status.OK);
+    }
+
+    worker.tellOfStart(started.get(0));
+
+    expectExtension(null, 1);
+  }
+
+  @ParameterizedTest(name = "with {0} ms to start in")
+  @CsvSource({"850,false", "5000,true"})
+  void aJobThatIsHeldUpAfterItsStartWasToldStartsOnlyInTime(long withinMillis, boolean starts) {
+    deliverExpiring(withinMillis, 0);
+    settle(expectExtension(null, 1), Status.OK);
+    cluster.run(800);
+    List<Boolean> mayStart = new ArrayList<>();
+    worker.check(started.get(0), mayStart::add);
+    Arrival<Report> check = expectExtension(true, 1);
+    cluster.run(100);
+
+    settle(check, Status.OK);
+    if (!starts) {
+      settle(expectExtension(true, 1), Status.OK);
+    }
+    cluster.run(20);
+
+    assertThat(mayStart).containsExactly(starts);
+    assertThat(cluster.take(Report.class))
+        .flatExtracting(report -> report.message().outcomes())
+        .extracting(outcome -> outcome.action() + " " + outcome.error())
+        .isEqualTo(starts ? List.of() : List.of("FAIL_PERMANENTLY expired"));
+  }
+
+  private void deliverExpiring(long withinMillis, long transitMillis) {
     subscribe();
     Arrival<Subscribe> feed = feeds.get(first);
     Delivery plain = FakeCluster.delivery(first, 1);
@@ -339,19 +389,22 @@ final class SubscriptionTest implements Subscription.Listener {
             plain.maxRunMillis(),
             null,
             true,
-            50L,
+            withinMillis,
             null);
     var sent =
         new WorkerReply.Deliveries(feed.message().subscription(), List.of(job), 0, cluster.stamp());
-    cluster.run(600);
-
+    cluster.run(transitMillis);
     feed.answer(sent);
     cluster.run(1);
+  }
 
-    assertThat(started).isEmpty();
-    assertThat(cluster.expect(Report.class, 1).message().outcomes())
-        .extracting(Outcome::precedesStart)
-        .containsExactly(true);
+  private Arrival<Report> expectExtension(Boolean precedesStart, long withinMillis) {
+    Arrival<Report> report = cluster.expect(Report.class, withinMillis);
+    assertThat(report.message().outcomes())
+        .singleElement()
+        .returns(Action.EXTEND, Outcome::action)
+        .returns(precedesStart, Outcome::precedesStart);
+    return report;
   }
 
   @ParameterizedTest(name = "with a job that has arrived: {0}")

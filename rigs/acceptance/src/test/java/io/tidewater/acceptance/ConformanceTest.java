@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -413,6 +415,79 @@ class ConformanceTest {
         assertThat(told).as("the renewal has left").isTrue();
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void aJobThatExpiresOnItsWayFromTheGatewayNeverStarts(Client client) throws Exception {
+    assertExpiresUnstarted(client, 1_600, 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void norDoesOneThatExpiresWhileItIsChecked(Client client) throws Exception {
+    assertExpiresUnstarted(client, 800, 800);
+  }
+
+  private void assertExpiresUnstarted(Client client, long deliveryMillis, long checkMillis)
+      throws Exception {
+    String queue = UUID.randomUUID().toString();
+    String job = "{'queue':%s,'type':'t','payload':'sleep 1','expires_in_ms':1500}";
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.next(poll -> {
+        api.post("/v1/jobs", "{'jobs':[" + job + "]}", queue).ok();
+        FaultyProxy.Reply reply = poll.deliver();
+        Thread.sleep(deliveryMillis);
+        return reply;
+      });
+      node.always(post -> {
+        FaultyProxy.Reply reply = post.deliver();
+        Thread.sleep(post.body().contains("outcomes") ? checkMillis : deliveryMillis);
+        return reply;
+      });
+      try (Program worker = startAt(node.address(), client, "work", queue, 1, 600_000, 0)) {
+        Api.eventually(() ->
+            assertThat(worker.said("start").size() + deadLettersOf(queue).size()).isPositive());
+        assertThat(worker.said("start")).isEmpty();
+        JsonNode letter = deadLettersOf(queue).get(0);
+        assertThat(letter.get("error").asString()).isEqualTo("expired");
+        assertThat(letter.get("attempts").asInt()).isZero();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "block-later"})
+  void aNodeHandlerThatBlocksPastItsLongestRunFailsOnlyItsOwnJob(String verb) throws Exception {
+    String job =
+        """
+        {"id":"%1$s","lease":"%1$s","queue":"q","type":"t","payload":"%2$s","attempt":1,
+         "lease_ms":600000,"max_run_ms":1500}\
+        """;
+    var jobs = List.of(job.formatted("quick", "block 0"), job.formatted("slow", verb + " 1600"));
+    Map<String, String> actions = new ConcurrentHashMap<>();
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.next(_ -> new FaultyProxy.Reply(200, "{\"jobs\":" + jobs + "}"));
+      node.always(post -> {
+        if (!post.body().contains("outcomes")) {
+          return post.deliver();
+        }
+        for (JsonNode outcome : Api.json(post.body()).get("outcomes")) {
+          if (!outcome.has("lease_ms")) {
+            actions.put(outcome.get("lease").asString(), outcome.get("action").asString());
+          }
+        }
+        return allOk(post);
+      });
+      try (var _ = startAt(node.address(), Client.NODE, "work", "q", 2, 600_000, 0)) {
+        Api.eventually(() -> assertThat(actions).hasSize(2));
+      }
+    }
+    assertThat(actions).isEqualTo(Map.of("quick", "complete", "slow", "fail"));
+  }
+
+  private JsonNode deadLettersOf(String queue) {
+    return api.call("GET", "/v1/dead?queue=" + queue, "").ok().get("jobs");
   }
 
   @Test

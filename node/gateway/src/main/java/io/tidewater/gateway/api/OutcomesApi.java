@@ -68,6 +68,7 @@ final class OutcomesApi {
     boolean permanent = false;
     byte[] result = null;
     String badResult = null;
+    Boolean precedesStart = null;
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
         case "lease" -> lease = in.string();
@@ -76,6 +77,7 @@ final class OutcomesApi {
         case "retry_in_ms" -> retryMillis = in.integer(0, Limits.DELAY_MILLIS_MAX);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
         case "permanent" -> permanent = in.bool();
+        case "precedes_start" -> precedesStart = in.bool() ? true : null;
         case "result", "result_base64" -> {
           boolean text = field.equals("result");
           if (in.isOverlongString()) {
@@ -109,6 +111,9 @@ final class OutcomesApi {
     if (leaseMillis != Outcome.BY_POLICY && !action.equals("extend")) {
       return new Item(null, "lease_ms goes only with extend");
     }
+    if (precedesStart != null && !action.equals("extend")) {
+      return new Item(null, "precedes_start goes only with extend");
+    }
     if (!fails && (permanent || !error.isEmpty())) {
       return new Item(null, (permanent ? "permanent" : "error") + " goes only with fail");
     }
@@ -120,7 +125,7 @@ final class OutcomesApi {
             case "fail" ->
                 new Outcome(
                     token, permanent ? Action.FAIL_PERMANENTLY : Action.FAIL, error, retryMillis);
-            case "extend" -> new Outcome(token, Action.EXTEND, "", leaseMillis);
+            case "extend" -> new Outcome(token, Action.EXTEND, "", leaseMillis, precedesStart);
             case "release" -> new Outcome(token, Action.RELEASE, "", retryMillis);
             default -> null;
           };

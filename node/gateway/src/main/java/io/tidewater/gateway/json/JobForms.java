@@ -69,6 +69,14 @@ public final class JobForms {
     };
   }
 
+  /** With its time to start in, if it has one. */
+  public static JsonObject withDeadline(Delivery delivery) {
+    Long within = delivery.startWithinMillis();
+    return within == null
+        ? of(delivery)
+        : of(delivery).and(out -> out.writeNumberProperty("start_within_ms", within));
+  }
+
   public static JsonObject ofCancelled(JobView view) {
     return out -> {
       writeJob(out, view.job());

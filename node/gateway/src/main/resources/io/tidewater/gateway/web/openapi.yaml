@@ -596,6 +596,7 @@ components:
         lease_ms: *long
         max_run_ms: *long
         expires: {type: boolean, description: Extend the lease as the job starts so that it can no longer expire}
+        start_within_ms: *long
         turn_ms: *long
         dispatcher: {type: integer, description: With turn_ms. Release a crash suspect that comes during the turn of one from another dispatcher}
     StoredJob:
@@ -640,6 +641,7 @@ components:
         error: {type: string}
         retry_in_ms: *long
         permanent: {type: boolean}
+        precedes_start: {type: boolean, description: Only with extend. The job has not started and can still expire}
         result: {type: string, description: "Only with complete. Up to 64 KiB, which is kept under keep_finished_ms"}
         result_base64: {type: string, format: byte}
         lease_ms: *long
