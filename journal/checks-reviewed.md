@@ -111,7 +111,7 @@ These verdicts are from an independent, model-run review, by reading alone. The 
 
 | Test or check | Verdict |
 |---|---|
-| `BackupTest`'s owed ticks | **Weaker,** and the old one was not shown to be wrong. Its timeout of 180 s was not traced, and the backup's look-ups, 32 at a time, may be the cause. A node makes up to 512 ticks each 10 ms, so all 7,200 may be made before the backup, and nothing asserts that any is owed. Put 24,000 back, and add a case that a quota holds back |
+| `BackupTest`'s owed ticks | It had been cut to 7,200 ticks, which a node may make before the backup. [Mended](bugs/backup-drops-owed-ticks.md): the timeout was traced to the backup's look-ups, and the 24,000 are back. `soIsOneWhoseQuotaKeepsItFromMakingAny` asserts that its ticks are owed |
 | `Slots.mayBeLeasedInVain` | Was wider than it need be, as it also excused a job that was delayed, blocked, paused or not of the worker's type. It now requires that this worker could have been offered the job (`ExcusesTest`) |
 | The model's look-up rule | As exact, and the old one copied a bug |
 | `TokensTest`'s resend | Stricter. The old one sent no token |
@@ -132,3 +132,36 @@ These verdicts are from an independent, model-run review, by reading alone. The 
 | A sender is remembered for five minutes | It can now also be forgotten for want of bytes, and its resends get `unknown` |
 | SQS without the control group | Queues cannot be listed |
 | A block that stays unreadable is given up | Now one that is unreadable at a compaction, move or salvage |
+
+## Changes from 28df08b5 to 0a0600ca
+
+These verdicts too are from an independent, model-run review, by reading alone.
+
+| Test or check | Verdict |
+|---|---|
+| `MergeTest.finishMergeOfTwoEdits` | **Narrower.** Both jobs went in one request, and now go in two, also in the case that the fix made pass. The old form was not wrong, and looks as if it would pass. Run both |
+| `WorkerCrashTest`'s failovers | As exact, but of a [weaker promise](bugs/suspects-charged-across-a-drain.md). It takes its count from the product's `SHARED_LOSSES_MAX`, and so would follow a change of that. Write the manual's 8 |
+| The model's `Nodes.loseIndexes` | The old step was wrong by docs/damage.md. But it is **narrower,** as no script now salvages beside a move's old replica. Add a case that does, and demands each job once, live or as a salvaged dead letter |
+| `SalvageTest.withTwoIndexesLostAndTheThirdCopyBehind` | Stricter. The old one expected a cancelled job to come back |
+| `BackupTest.aTickThatTwoClustersMadeIsOneJob` | Stricter. Schedules now make the ticks, and the restore must count one. The old one [demanded a bug](bugs/merge-drops-repeated-tick.md) |
+| `MergeTest.norIfItHasAnOrderKey` | As strict. The old one edited an ordered job, which `Limits` refuses |
+| `JobFinderTest` | Rightly removed with its class. The 24,000 ticks cover what replaced it, but not thousands of ordered jobs that finish during a backup |
+| The model's rules for listings, last slots, rates, leases lost together and carried leases | Stricter. So is `chaos` about a frozen node |
+| The simulator's watch for splits | It pins a split to 10 ms, where it took the gap between two calls |
+| Planted bugs | The five that changed plant the same faults, and all 65 apply. Two now name a test, as the model missed them. **No check is known to catch** `cancel-leaves-id-held`, which still names the model. Try one below format 6 |
+| `OutOfRoomTest`, `HttpMishapsTest`, `SubscriptionTest` | Stricter |
+| `FinishedJobsTest`, `PastCapacityTest`, `MovedHangTest`, `UsedQueuesTest`, `ClusterTimeTest`, `Lives` | As strict. The old cases keep their numbers |
+
+| Promise | How it is weaker |
+|---|---|
+| A suspect that ran alone is charged, though its dispatcher is lost (`dispatch.md`) | It is not. It can crash up to nine workers first, where it was three |
+| A backup leaves no hole in an order key (`backup.md`) | The exception was a loop of queues. It is now any key whose jobs move between all eight readings |
+| A tick is the same job in any cluster (`backup.md`) | Not if its type differs, or if it was made below format 6 and has begun |
+| A merge is refused if it shortens the SQS retention of the cluster's jobs (`backup.md`) | It [goes ahead](bugs/merge-drops-sqs-attributes.md), so a failing message may become a dead letter sooner |
+| A lone poller is never refused a slot (`scheduling.md`) | It can be after a failover |
+| A salvage keeps jobs as they were (`damage.md`) | With an unreadable index, payloads that were replaced below format 6 become dead letters. A purge, redrive or listing that is under way fails |
+| Damaged records need no action (`damage.md`) | A split now waits for a peer that is down or runs 0.3.0 |
+| A job that has not begun expires (`jobs.md`) | If it is held up in its worker, its dead letter shows one attempt |
+| The jobs of a poll that hangs up use no attempt (`http.md`) | Unless the reply had left |
+| The HTTP clients work behind a proxy (`http-clients.md`) | Closing may take 15 s. An ID with a `/` may be `unsupported` at an older node. A worker also stops taking jobs at 256 KiB of small results |
+| Only counts by type can lag (`monitoring.md`) | Totals can too |
