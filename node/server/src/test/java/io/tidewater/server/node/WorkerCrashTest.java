@@ -12,7 +12,6 @@ import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.RelayMessage.Relayed;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Connection;
@@ -57,7 +56,7 @@ class WorkerCrashTest {
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
     // With no dispatcher no loss is known to be lone. On a last attempt the first counts as two.
-    int firstRuns = failovers ? Relayed.SHARED_LOSSES_MAX + retries : 3;
+    int firstRuns = failovers ? 8 + retries : 3;
     List<Integer> attempts = new ArrayList<>(Collections.nCopies(firstRuns, 1));
     attempts.addAll(Collections.nCopies(retries, 2));
     assertThat(poisonAttempts).isEqualTo(attempts);
