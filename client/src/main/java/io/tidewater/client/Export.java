@@ -108,6 +108,7 @@ final class Export implements BackedUpLines.Source, Closeable {
     for (String cursor = from; cursor != null; ) {
       JobPage page = read(new Sweep(operation, Selections.all(), false), cursor);
       visitor.visit(page.jobs());
+      damaged += page.skipped();
       cursor = page.cursor();
     }
   }

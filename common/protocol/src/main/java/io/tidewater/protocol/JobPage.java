@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobs empty unless the operation lists them
  * @param cursor where to go on from; null after the last step
- * @param skipped how many selected dead letters a redrive has left
+ * @param skipped how many selected dead letters a redrive has left, or damaged records a backup
  */
 public record JobPage(int count, List<JobView> jobs, @Nullable String cursor, int skipped) {
   public JobPage(int count, List<JobView> jobs, @Nullable String cursor) {

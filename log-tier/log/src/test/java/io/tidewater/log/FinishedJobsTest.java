@@ -12,13 +12,16 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -289,6 +292,51 @@ class FinishedJobsTest {
 
     assertThat(cluster.host(1).program().log.finishedSplits()).containsExactly(2);
     assertThat(kept("job", 100)).hasSize(100);
+  }
+
+  @Test
+  void soDoesABackup() {
+    finishAndStore();
+    AtomicBoolean answers = new AtomicBoolean();
+    cluster
+        .world
+        .network()
+        .tap((from, _, sent) -> answers.get() || from != 3 || !(sent instanceof FinishedFetched));
+    List.of(1, 2).forEach(node -> damageTables(node, 5_000));
+    cluster.world.afterMillis(20_000, () -> answers.set(true));
+
+    List<ShardReply.Page> pages = backUp();
+
+    assertThat(pages.stream().mapToInt(page -> page.jobs().size()).sum()).isEqualTo(100);
+    assertThat(leftOutOf(pages)).isZero();
+  }
+
+  @Test
+  void aBackupSaysHowManyNoReplicaCanSupply() {
+    finishAndStore();
+    List.of(1, 2, 3).forEach(node -> damageTables(node, 5_000));
+
+    List<ShardReply.Page> pages = backUp();
+
+    int copied = pages.stream().mapToInt(page -> page.jobs().size()).sum();
+    assertThat(leftOutOf(pages)).isEqualTo(100 - copied).isPositive();
+  }
+
+  private List<ShardReply.Page> backUp() {
+    var all = new Selection("", "", 0, Long.MAX_VALUE, List.of());
+    List<ShardReply.Page> pages = new ArrayList<>();
+    do {
+      byte[] cursor = pages.isEmpty() ? new byte[0] : pages.getLast().cursor();
+      var step =
+          new ShardRequest.Sweep(
+              1, 1, Operation.EXPORT_FINISHED, all, false, 100, cursor, Long.MAX_VALUE);
+      pages.add((ShardReply.Page) cluster.ask("", _ -> step));
+    } while (pages.getLast().cursor().length > 0);
+    return pages;
+  }
+
+  private static int leftOutOf(List<ShardReply.Page> pages) {
+    return pages.stream().mapToInt(page -> Objects.requireNonNullElse(page.skipped(), 0)).sum();
   }
 
   @Test

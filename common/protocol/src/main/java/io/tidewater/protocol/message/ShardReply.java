@@ -19,7 +19,8 @@ public sealed interface ShardReply extends Reply {
    *
    * @param jobs left empty by sweeps that do not list
    * @param cursor empty once the shard has no more
-   * @param skipped how many selected dead letters a redrive has left, if any
+   * @param skipped how many selected dead letters a redrive has left, or damaged records a backup,
+   *     if any
    * @param linesJoined see {@link ShardRequest.Restore}
    */
   @Tag(21)

@@ -9,6 +9,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Tenants;
@@ -150,16 +151,23 @@ final class Sweeps {
             stepBytes,
             step.nowMillis(),
             read -> {
-              if (!step.mayAct()) {
+              if (!step.mayAct() || store.finished().mayRegainFrom(cursor.from())) {
                 step.call().redirect();
                 return;
               }
               Cursor next = cursor.between(read.below(), cursor.to());
               boolean goesOn = next.from() > cursor.from() && next.from() < next.to();
-              lookups.reply(
-                  step.call(),
-                  read.records().stream().filter(step::selects).map(Finished::toView).toList(),
-                  goesOn ? CURSOR.encode(next) : new byte[0]);
+              List<JobView> views =
+                  read.records().stream().filter(step::selects).map(Finished::toView).toList();
+              int lost =
+                  store
+                      .finished()
+                      .lostBetween(cursor.from(), goesOn ? next.from() : Long.MAX_VALUE);
+              byte[] rest = goesOn ? CURSOR.encode(next) : new byte[0];
+              var page =
+                  new ShardReply.Page(
+                      step.call().id(), views.size(), views, rest, lost == 0 ? null : lost);
+              proposals.afterCommit(() -> step.call().reply(page));
             });
   }
 

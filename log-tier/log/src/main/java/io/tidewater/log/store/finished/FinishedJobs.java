@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +62,8 @@ public final class FinishedJobs {
   /** Damaged tables that no read waits for any more. The next to be tried again comes first. */
   private final SequencedSet<FinishedTable> unmended = new LinkedHashSet<>();
 
-  /** Those of them that every peer has failed to mend. */
-  private final Set<FinishedTable> ruined = new HashSet<>();
+  /** Those of them that every peer has failed to mend, and how many records each has lost. */
+  private final Map<FinishedTable, Integer> ruined = new HashMap<>();
 
   /** Each came in one entry. */
   private final ArrayDeque<List<Finished>> unwritten = new ArrayDeque<>();
@@ -378,7 +377,7 @@ public final class FinishedJobs {
   /** The table stays, and reads do without what it has lost. */
   public void giveUp(TableMend mend, boolean allHaveAnswered) {
     if (allHaveAnswered && !mend.table().isMended()) {
-      ruined.add(mend.table());
+      ruined.put(mend.table(), mend.unreadable());
     }
     mend.table().setMended(null);
     if (!unmended.contains(mend.table())) {
@@ -394,8 +393,16 @@ public final class FinishedJobs {
   /** Whether a read from this number on does without records that a peer may yet supply. */
   public boolean mayRegainFrom(long number) {
     return tables.stream()
-        .anyMatch(
-            table -> table.isDamaged() && table.lastNumber() >= number && !ruined.contains(table));
+        .anyMatch(table ->
+            table.isDamaged() && table.lastNumber() >= number && !ruined.containsKey(table));
+  }
+
+  /** How many records no peer could supply, of the tables that end among these numbers. */
+  public int lostBetween(long from, long below) {
+    return ruined.entrySet().stream()
+        .filter(table -> from <= table.getKey().lastNumber() && table.getKey().lastNumber() < below)
+        .mapToInt(Map.Entry::getValue)
+        .sum();
   }
 
   /** Each write then waits until the executor runs it. */
