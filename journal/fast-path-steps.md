@@ -224,7 +224,7 @@ These ran on 12 cores of a machine that other work had saturated.
 
 | Question | Runs |
 |---|---|
-| Does the census cause `many-types`' failures? | Seeds 8535 and 1138 at 5902f0dd, and 8535 at c0ff059f. All fell a minute behind and were stopped, so **this is still open** |
+| Does the census cause `many-types`' failures? | Seeds 8535 and 1138 at 5902f0dd, and 8535 at c0ff059f. All fell a minute behind and were stopped, so it was [run again](#after-the-close) |
 | What does the shorter beat gain (2993bca8)? | Of three pairs, two timed out. The other had medians of 108 ms before and 172 after, with no core idle |
 | What does filling the gateway's loops gain (202a1719)? | One pair, which timed out |
 

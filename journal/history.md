@@ -45,7 +45,7 @@ These are the threads' CPU times in one run of each workload at scale 0.15, on t
 That is 0.05% of a dispatcher's thread with 4,000 types, and 0.23% with 16,000. Slices cost more in all than one pass does, probably as each begins with cold caches, but the longest wait is a third to a seventh as long.
 The greatest figures are probably each node's first census, which loads classes. A slice still grows with one queue's types, as it copies the references to them.
 
-In [two pairs of runs](fast-path-steps.md#what-two-other-changes-cost) of `many-types.json` at scale 0.7, a job took 163 and 166 µs with the history, and 162 and 161 without. **Both runs with it failed,** as the worst type waited 1.5 and 4 s, against 0.6 without. The seeds differed, and whether the census is the cause is open.
+In [two pairs of runs](fast-path-steps.md#what-two-other-changes-cost) of `many-types.json` at scale 0.7, a job took 163 and 166 µs with the history, and 162 and 161 without. **Both runs with it failed,** as the worst type waited 1.5 and 4 s, against 0.6 without. The seeds differed. In [three later pairs](fast-path-steps.md#after-the-close) on equal seeds, the long waits did not come back, with or without the history.
 
 Counting the retries that have fallen due in memory takes a look at every job with a status. The census looks at 1,024 and scales up, which is why its counts are approximate.
 

@@ -2,6 +2,7 @@
 
 This accounts for every bug, lead and weak promise that independent, model-run tests and readings had listed against 5226a23d. The numbers are that list's: W for the dashboard, K for what the project itself had admitted,
 and P for places where the manual promised less than the brief, or contradicted itself. An item with parts has a row for each ending.
+What it left was listed again for 0.3.0, under other numbers, and [fates.md](fates.md) follows those.
 
 - **Fixed**: the entry names the test, and any narrow case that it leaves.
 - **No bug**: the row says why.
@@ -15,13 +16,13 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | Resent or reordered requests undid later ones, or saved other bytes | Fixed | [resend-undoes-newer-payload](bugs/resend-undoes-newer-payload.md), [resend-revives-cancelled-job](bugs/resend-revives-cancelled-job.md), [batch-out-of-order-after-split](bugs/batch-out-of-order-after-split.md), [resent-run-again](bugs/resent-run-again.md), [node-null-id](bugs/node-null-id.md), [java-interrupted-enqueue-has-no-id](bugs/java-interrupted-enqueue-has-no-id.md), [java-unknown-keeps-buffer](bugs/java-unknown-keeps-buffer.md), [shell-changes-non-ascii](bugs/shell-changes-non-ascii.md) |
 | | Code saw only the first payload of a replaced job | Fixed | [redrive-policy-drops-newer-payload](bugs/redrive-policy-drops-newer-payload.md), [purge-by-time-takes-newer](bugs/purge-by-time-takes-newer.md), [restore-buries-replaced-job](bugs/restore-buries-replaced-job.md), [restore-runs-rerun-early](bugs/restore-runs-rerun-early.md), [run-again-keeps-old-delay](bugs/run-again-keeps-old-delay.md), [grown-payloads-drain](bugs/grown-payloads-drain.md), [grown-payloads](bugs/grown-payloads.md), [backup-of-replaced-payloads](bugs/backup-of-replaced-payloads.md) |
 | | Recovery deleted or undid saved work | Fixed | [returning-disk-rolls-back-map](bugs/returning-disk-rolls-back-map.md), [returning-disk-keeps-forked-map](bugs/returning-disk-keeps-forked-map.md), [returning-disk-is-erased](bugs/returning-disk-is-erased.md), [merge-remembered-id-drops-job](bugs/merge-remembered-id-drops-job.md), [restore-refuses-upgraded-policy](bugs/restore-refuses-upgraded-policy.md), [damaged-log-on-full-disk](bugs/damaged-log-on-full-disk.md), [damaged-index-deletes-backlog](bugs/damaged-index-deletes-backlog.md), [failed-read-erases-jobs](bugs/failed-read-erases-jobs.md), [ticks-after-salvage](bugs/ticks-after-salvage.md); with one copy, [log-damage-undoes-completions](bugs/log-damage-undoes-completions.md) |
-| | Damage to most logs of a shard undoes later completions | Open | [log-damage-undoes-completions](bugs/log-damage-undoes-completions.md) |
+| | Damage to most logs of a shard undoes later completions | Fixed | [log-damage-undoes-completions](bugs/log-damage-undoes-completions.md) |
 | | Holes in security | Fixed | [tls-option-ignored](bugs/tls-option-ignored.md), [unsigned-request-stops-http](bugs/unsigned-request-stops-http.md), [forbidden-yet-done](bugs/forbidden-yet-done.md) |
 | | Other wrong answers | Fixed | [cancel-leaves-id-held](bugs/cancel-leaves-id-held.md), [lookup-during-redrive](bugs/lookup-during-redrive.md), [extend-shortens-after-failover](bugs/extend-shortens-after-failover.md), [late-limit-misses-leases](bugs/late-limit-misses-leases.md), [drifting-clock](bugs/drifting-clock.md), [sqs-stale-queue-delay](bugs/sqs-stale-queue-delay.md), [ok-to-stop-hung-disk](bugs/ok-to-stop-hung-disk.md), [cut-off-dispatcher-runs-finished-job](bugs/cut-off-dispatcher-runs-finished-job.md) |
 | | Replays, catch-ups and splits ran out of heap | Fixed | [restart-replays-errors](bugs/restart-replays-errors.md), [catch-up-out-of-memory](bugs/catch-up-out-of-memory.md), [catch-up-with-retries](bugs/catch-up-with-retries.md), [split-with-retries](bugs/split-with-retries.md), [smaller-memory-crash-loop](bugs/smaller-memory-crash-loop.md) |
 | | A request or a file stopped a node | Fixed | [listings-kill-node](bugs/listings-kill-node.md), [concurrent-listings](bugs/concurrent-listings.md), [sqs-mass-move-kills-node](bugs/sqs-mass-move-kills-node.md), [sqs-long-polls-kill-node](bugs/sqs-long-polls-kill-node.md), [tokens-copy-the-map](bugs/tokens-copy-the-map.md), [policies-fill-the-heap](bugs/policies-fill-the-heap.md), [crowd-uses-up-descriptors](bugs/crowd-uses-up-descriptors.md), [null-tokens-file-kills-nodes](bugs/null-tokens-file-kills-nodes.md) |
 | | Jobs waited beside idle workers | Fixed | [polls-stranded-after-restart](bugs/polls-stranded-after-restart.md), [cut-link-starves-pollers](bugs/cut-link-starves-pollers.md), [workers-stay-at-cut-off-node](bugs/workers-stay-at-cut-off-node.md), [cut-off-node-ends-leases](bugs/cut-off-node-ends-leases.md), [suspect-stops-other-queues](bugs/suspect-stops-other-queues.md), [late-jobs-drain-singly](bugs/late-jobs-drain-singly.md) |
-| | Workers stay at a minority that holds one shard's majority | Open | [workers-stay-at-cut-off-node](bugs/workers-stay-at-cut-off-node.md) |
+| | Workers stay at a minority that holds one shard's majority | Fixed in part | [workers-stay-at-cut-off-node](bugs/workers-stay-at-cut-off-node.md) |
 | | One sender, queue or job held up the rest | Fixed | [slow-producer-stops-http](bugs/slow-producer-stops-http.md), [sqs-in-flight-stops-other-queues](bugs/sqs-in-flight-stops-other-queues.md), [rate-limit-pins-types](bugs/rate-limit-pins-types.md), [edited-job-starves](bugs/edited-job-starves.md), [damaged-job-stops-its-type](bugs/damaged-job-stops-its-type.md), [damaged-job-stops-moves](bugs/damaged-job-stops-moves.md) |
 | | Past 100,000 slow rates, a further one waits | Open | [rate-limit-pins-types](bugs/rate-limit-pins-types.md) |
 | | A full or failing disk stopped a drain or a start | Fixed | [restart-on-full-disk](bugs/restart-on-full-disk.md), [no-inodes-stops-draining](bugs/no-inodes-stops-draining.md), [smaller-quota-stops-draining](bugs/smaller-quota-stops-draining.md), [larger-quota-on-full-disk](bugs/larger-quota-on-full-disk.md), [small-disk-large-job](bugs/small-disk-large-job.md), [unreadable-sector-keeps-node-down](bugs/unreadable-sector-keeps-node-down.md); for root, [reserved-blocks-stop-draining](bugs/reserved-blocks-stop-draining.md) |
@@ -44,14 +45,14 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K4 | A merge or salvage dropped the earlier job of an ID | Fixed | [merge-drops-earlier-job](bugs/merge-drops-earlier-job.md) |
 | K5 | A job was relayed early | Fixed | [resent-expiry](bugs/resent-expiry.md) |
 | K6 | A job was charged for another's crash | Fixed | [crash-kills-innocent-job](bugs/crash-kills-innocent-job.md), [poller-of-two-dispatchers](bugs/poller-of-two-dispatchers.md), [long-job-beside-other-dispatchers-culprit](bugs/long-job-beside-other-dispatchers-culprit.md) |
-| K6 | The same, at a poller that does not name its queues | Open | [poller-without-header](bugs/poller-without-header.md) |
+| K6 | The same, at a poller that does not name its queues | Fixed | [poller-without-header](bugs/poller-without-header.md) |
 | K6 | A ninth loss in a row is charged whatever its company | No bug | With no bound, a culprit on a busy worker would never die, against promise 2. The guarantees state it, and [suspects are kept apart](suspects-apart.md) before then |
 | K7 | A hang at an unnamed poller may cost no attempt | Open | [hang-beside-long-lease](bugs/hang-beside-long-lease.md) |
 | K8, K20 | Overload saved jobs after their senders gave up, and so outlasted itself | Fixed | [overload-saves-given-up-jobs](bugs/overload-saves-given-up-jobs.md) |
 | K9 | A timeout was a refusal | Fixed | [timeout-is-a-refusal](bugs/timeout-is-a-refusal.md) |
 | K10 | Salvage made a job of a payload's bytes | Fixed | [salvage-invents-jobs](bugs/salvage-invents-jobs.md) |
 | K11 | Salvage ran completed jobs again | Fixed | [salvage-reruns-completed-jobs](bugs/salvage-reruns-completed-jobs.md) |
-| K11 | The same below format 4, or with every record of the finish lost | Open | [salvage-reruns-below-format-4](bugs/salvage-reruns-below-format-4.md), [salvage-lacks-every-finish](bugs/salvage-lacks-every-finish.md) |
+| K11 | The same below format 4, or with every record of the finish lost | The first is fixed, the second open | [salvage-reruns-below-format-4](bugs/salvage-reruns-below-format-4.md), [salvage-lacks-every-finish](bugs/salvage-lacks-every-finish.md) |
 | K12 | Wide damage to the index was mended as one bit | Fixed | [wide-damage-mended-as-one-bit](bugs/wide-damage-mended-as-one-bit.md) |
 | K12 | The same for a record of the log, at odds of 3 in 10^8 | Not tried | That entry leaves it |
 | K13 | `ListQueues` left out queues past 50,000 types | Fixed | [sqs-list-omits-queues](bugs/sqs-list-omits-queues.md). It now refuses |
@@ -71,7 +72,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K19 | Late jobs drained a few a second | Fixed | [late-jobs-drain-singly](bugs/late-jobs-drain-singly.md) |
 | K21 | Full disks did not drain: a compaction's claim | Fixed | [compaction-claim-stops-log](bugs/compaction-claim-stops-log.md) |
 | K21 | Full disks do not drain: a needed replica lacks jobs | Open | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
-| K22 | A full follower fills its log and stalls | Unsettled | Not seen in 1,500 seeds with full disks, and no fix was made: [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
+| K22 | A full follower fills its log and stalls | Fixed | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md#the-jobs-in-flight-k46-fixed) |
 | K23 | Many failures on a full file system stopped all calls | Fixed | [statuses-need-free-room](bugs/statuses-need-free-room.md) |
 | K23 | Jobs that fail there again and again still do | Fixed | [full-index-keeps-old-rows](bugs/full-index-keeps-old-rows.md). It leaves [index-room-is-taken](bugs/index-room-is-taken.md) |
 | K23 | So do jobs that fail while another program keeps taking room | Open | [index-room-is-taken](bugs/index-room-is-taken.md) |
@@ -92,14 +93,14 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K33 | A trickling sender held up large frames | Fixed | [trickler-holds-large-frames](bugs/trickler-holds-large-frames.md) |
 | K34 | No encryption at rest or revocation list; wide trust in certificates, the tokens file and the map | No bug | These are features that nothing promises. [Security](../docs/security.md) states each |
 | K35 | A copy of a directory misled a cut-off peer | Fixed | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
-| K35 | A copy takes the place of a node that is down | Open | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
+| K35 | A copy takes the place of a node that is down | Fixed | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
 | K36 | Slow types that outnumber the slots delay healthy ones | Open | [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md) |
 | K37, K40 | Healthy types waited in a brownout, and as a queue widened | Unsettled | Two causes are fixed: [refused-trial-blocks-others](bugs/refused-trial-blocks-others.md), [stall-limits-healthy-types](bugs/stall-limits-healthy-types.md). The widening has not been run again |
 | K38 | Delayed jobs waited as a mass of others fell due | Fixed | [delayed-jobs-wait-among-pulls](bugs/delayed-jobs-wait-among-pulls.md). It was shown and fixed in the model, and real nodes have not been run again |
 | K39 | Workers beyond dispatch memory take turns | Open | [workers-beyond-memory-take-turns](bugs/workers-beyond-memory-take-turns.md) |
 | K39 | Thousands of different lists of types delayed jobs | Unsettled | Not reproduced in the model, which has no gateway and no cost in CPU |
 | K41 | A due retry waited behind a held job | Fixed | [retry-waits-behind-held-job](bugs/retry-waits-behind-held-job.md) |
-| K41 | The other blind spots of the back-off | Open | [worker-fails-one-type](bugs/worker-fails-one-type.md), [breaker-holds-good-jobs](bugs/breaker-holds-good-jobs.md), [collapses-share-a-limit](bugs/collapses-share-a-limit.md), [mild-overload-passes-for-normal](bugs/mild-overload-passes-for-normal.md) |
+| K41 | The other blind spots of the back-off | The first is fixed, the rest open | [worker-fails-one-type](bugs/worker-fails-one-type.md), [breaker-holds-good-jobs](bugs/breaker-holds-good-jobs.md), [collapses-share-a-limit](bugs/collapses-share-a-limit.md), [mild-overload-passes-for-normal](bugs/mild-overload-passes-for-normal.md) |
 | K42 | Jobs were refused before the log had shrunk | Fixed | [refused-before-the-log-shrinks](bugs/refused-before-the-log-shrinks.md) |
 | K43 | The copy of a damaged log passed the quota | Fixed | [damaged-log-copy-passes-quota](bugs/damaged-log-copy-passes-quota.md) |
 | K44 | Memory passed its bound at 144 million jobs | Unsettled | That size was not run again. Nodes of 384 MB kept their bound with 11.5 million: [mass-expiry-fills-memory](bugs/mass-expiry-fills-memory.md) |
@@ -122,7 +123,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | With 30,000 types and a kill, delayed jobs ran up to 21 s late | Unsettled | Not reproduced: in one run on shared cores the latest was 2.5 s late, and 0.6 s with no kill |
 | | Shards had no leader after a catch-up with 700,000 types | Unsettled | Not reproduced: with 2 million types a catch-up took 35 s, and every shard was led |
 | | A catch-up or a split never ended while statuses changed | Fixed | [catch-up-with-retries](bugs/catch-up-with-retries.md), [split-with-retries](bugs/split-with-retries.md) |
-| | Statistics count jobs twice just after a split | Open | [stats-count-strays](bugs/stats-count-strays.md) |
+| | Statistics count jobs twice just after a split | Fixed | [stats-count-strays](bugs/stats-count-strays.md) |
 | | A cut link, or a lost child, stopped a split | Fixed | [cut-link-in-split-stops-range](bugs/cut-link-in-split-stops-range.md), [split-child-lost-blocks-removal](bugs/split-child-lost-blocks-removal.md) |
 | | Dispatch stopped beside a drained dispatcher | Fixed | [drained-dispatcher-stands-by](bugs/drained-dispatcher-stands-by.md) |
 | | With no dispatcher a poll had no answer, and `status` exited 0 | No bug | On a real node the poll got 503 `no dispatcher answers`, after the 5 s that it allows for a failover. `status` promises exit 1 only for a shard with no leader, or for refusals |
@@ -131,7 +132,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | 2,000 schedules that tick every 100 ms fall behind | Fixed | [ticks-fall-behind](bugs/ticks-fall-behind.md) |
 | | A late tick's expiry counted from when its job was made | Fixed | [stale-ticks-run](bugs/stale-ticks-run.md) |
 | | Jobs of 1 MiB in 4 MiB of dispatch memory, beside many long leases | Fixed | [sqs-in-flight-stops-other-queues](bugs/sqs-in-flight-stops-other-queues.md). Beside 20,000 leases, 20 such jobs ran in 1.5 s |
-| | The same, if those leases are under a concurrency | Open | [limited-leases-fill-dispatcher](bugs/limited-leases-fill-dispatcher.md) |
+| | The same, if those leases are under a concurrency | Fixed | [limited-leases-fill-dispatcher](bugs/limited-leases-fill-dispatcher.md) |
 | | Thousands of workers fetch a map of 3 MiB at once; both ports are full | Not tried | |
 | | **Leads in storage and the operator's tools** | | |
 | | Salvage buried replaced jobs, or ran them early | Fixed | [restore-buries-replaced-job](bugs/restore-buries-replaced-job.md), [restore-runs-rerun-early](bugs/restore-runs-rerun-early.md) |
@@ -173,7 +174,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | P11 | An SQS retry doubled a message | Fixed | As K17: [sqs-retry-makes-second-message](bugs/sqs-retry-makes-second-message.md) |
 | P12 | A repeat is refused with `run_again` at the quota, or after damage | No bug | A new payload needs disk, so that is a refusal for quota. For a job that is damaged, `duplicate` would promise a run that cannot come |
 | P13 | Payloads fill only part of the quota, and a queue may have its own | No bug | The rest is the log, the index and the room that lets a full node drain. A queue's quota is a disk quota too |
-| P13 | A queue's quota can refuse early | Open | [queue-quota-refuses-early](bugs/queue-quota-refuses-early.md) |
+| P13 | A queue's quota can refuse early | Fixed | [queue-quota-refuses-early](bugs/queue-quota-refuses-early.md) |
 | P14 | A lasting overload times enqueues out | No bug | No node can take more than its CPU allows, and a timeout is no refusal: [timeout-is-a-refusal](bugs/timeout-is-a-refusal.md). For the drop in completions, see K28 |
 | P15 | Enqueues fail at the connection limit, or at a waiting shard | No bug | The job is not refused. The client tries on, and ends with `Unknown`: [timeout-is-a-refusal](bugs/timeout-is-a-refusal.md) |
 | P16 | Draining can stop on a full disk | Open | [index-room-is-taken](bugs/index-room-is-taken.md), [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
@@ -194,7 +195,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | P30 | A rate could be passed | Fixed | [rate-is-passed](bugs/rate-is-passed.md). For the rest, see K15 |
 | P31 | A merge after a partial restore ran finished jobs again | Fixed | [merge-reruns-finished-jobs](bugs/merge-reruns-finished-jobs.md) |
 | P31 | A damaged upload is restored in part | No bug | A node cannot read an upload twice. The call fails, and a dry run checks the file first |
-| P32 | A drill's copy takes a node's place | Open | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
+| P32 | A drill's copy takes a node's place | Fixed | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
 | P33 | A bulk step counted too few | Fixed | [repeated-step-counts-too-few](bugs/repeated-step-counts-too-few.md) |
 | P33 | Counters miss a scrape's interval; types past 50,000 are summed | No bug | Counters are a process's own, and go with it, as Prometheus expects. For the types, see K13 |
 | P34 | A job shows as `dispatched` in its first second | No bug | Its lease is not yet recorded, and the state does not claim that it waits |

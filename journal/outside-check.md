@@ -678,15 +678,17 @@ The same reader went through the changed and removed lines of the checks from 0a
 ## Still open
 
 - A lease of an unnamed poller that expires beside a long job at its address may cost an attempt or none, and the check takes either.
-- A Java enqueue that could not be sent for a whole minute ends as not saved, with the code `unavailable`. That is true, but the public names call a timeout unknown and allow a refusal only for quota, so `refusal` fails on it.
-- Where a type has only subscribed workers, emptying one for a crash suspect still stops its client's other queues for 5 s or more, against promise 5. The closing check suggests that it also happens to a type with pollers, soon after a fault.
 - No Java worker crashes in the load, and no queue is wide.
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
 - `refusal` and `available` do not know of another load's jobs, so they fail whenever that load fills the quota. Whether live payloads filled half of it at each such refusal is unchecked.
-- `limits-hold` failed once at a8bcca3, 2 s after a restarted node was back. Tokens named the old dispatcher until then and the new one 5 s later, and three of the four jobs
-  were pushed to a Java worker. That looks like the false alarm foreseen above, but it is not proved.
 - With two of five nodes isolated from their peers, a job first ran after 5.9 s at a328a65 and 6.3 s at a8bcca3. One isolated node of three costs about a second.
+
+Three more of its finds have been fixed since.
+
+- A Java enqueue that could not be sent for a whole minute [ended as not saved](bugs/timeout-is-a-refusal.md), where a timeout must be unknown.
+- Emptying a worker for a crash suspect [stopped its client's other queues](bugs/suspect-stops-other-queues.md) for 5 s or more.
+- `limits-hold` [failed once](bugs/four-jobs-under-a-limit-of-three.md) at a8bcca3, 2 s after a restarted node was back. Tokens named the old dispatcher until then and the new one 5 s later, and three of the four jobs were pushed to a Java worker.
 
 ## Order keys in `chaos`
 

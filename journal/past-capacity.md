@@ -62,9 +62,10 @@ A held producer's batches are larger, which is why the nodes can complete more t
 
 The first row is from before the compiler's flags, so these runs do not show that the flags help. On a busier machine e6d4816a completed only about half of 18,400 a second, as told above.
 
+In the second row the senders' line grew past their timeout. Each job then reached the node just before its sender gave up on it, so it was saved, run and sent again. That has [since been fixed](bugs/overload-saves-given-up-jobs.md).
+
 ## What is left
 
-- **Enqueues that time out are still carried out.** In the second row the senders' line grew past their timeout. Each job then reached the node just before its sender gave up on it, so it was saved, run and sent again. The client should not send a job whose time is nearly over.
 - Thirty nodes were not measured at twice their capacity. The model of twelve holds its rate for a minute, but made 2,224 new connections in it, when relief still moved work.
 - Requests that a node passes on to another leader take no turn and need no credit.
 - A node that only keeps the log does not hold senders for its own lag.

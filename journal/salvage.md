@@ -78,12 +78,11 @@ After the five seconds in which it is kept for a new log, the ballast now gives 
 
 ## What it leaves
 
-- A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.
-- Records are found by their checksums. A payload that itself holds a job's record, in a job that is half trimmed or damaged, would be salvaged as a job.
+- A finished job [comes back if every record of its end is lost](bugs/salvage-lacks-every-finish.md). That [others did too](bugs/salvage-reruns-completed-jobs.md) is fixed.
 - The copy of the old log and the old index go only at the end. A node that has no room beside even those waits for more disk, and `status` says so.
-- A node whose ballast is spent when its index is damaged has no room to start, and so no way to learn that it may delete the old files. It waits for an operator.
-- The copy of a damaged log may pass the quota, if the reserve and the ballast together cannot hold it. Seed 21030747 did so by 2% at 1444074a, before the ballast gave way. The alternatives were to drop entries that could bring jobs back, or to keep an eighth of every small quota free for it.
 - A diverged replica sets all the node's replicas aside, because they share an index. It waits until the others are well.
+
+Three more have been fixed since: [a payload could pass for a job](bugs/salvage-invents-jobs.md), [a full node with a damaged index could not start](bugs/full-node-cannot-start-anew.md), and [the copy of a damaged log could pass the quota](bugs/damaged-log-copy-passes-quota.md).
 
 The first test found a fault in consensus: a replica that had just installed a checkpoint from before the accepted loss took a late heartbeat as proof that it had diverged.
 The planted bug is `old-files-deleted-after-loss`.

@@ -298,11 +298,18 @@ Compiling takes some 200 s of a core in each process, so one process now sweeps 
 
 ## Still open
 
-- **The four seeds of 355b9391** in the table of seeds run.
-- **Seed 73036755 fails `ONE_JOB_A_TICK`.** Dead letters fill its disks, so three ticks wait for room, and the check wants them before any is freed. With larger disks at that point all three made their jobs. Neither the check nor the system was changed.
-- **Seed 20076 of the `full` storms fails at d9840177.** A node lost its index three times and had no room to start, so 8 of 11 shards waited for it. A limited job of a healthy shard waited too, as [limits](limits.md) need shards with over half of the hashes. The check does not excuse that.
-- Slow suspects still clear slowly on a lone worker. Seed 50423168 failed again at b39ae40c. With only the groups added it passes, but its last slow job starts 51 s into the 60 allowed, and no group there had more than six jobs.
-- A follower that its shard needs still takes the jobs that are in flight, whether it has room or not. If another program also takes whatever is freed, its log could fill. One in 600 altered storms once stalled so; none of the 1,800 `full` ones did.
-- Seed 9135089 at e0b95316 was refused with live jobs at 24.96% of a 768 KB file system, where the check wants 25%. A node refuses before its log has shrunk to its least. Nothing was changed, and the lowest in those 1,800 storms was 27.7%.
+- A shard [waits for a full replica that lacks jobs](bugs/full-majority-lacks-jobs.md).
+- Slow suspects still [clear slowly on a lone worker](bugs/slow-suspects-clear-slowly.md). Seed 50423168 failed again at b39ae40c. With only the groups added it passes, but its last slow job starts 51 s into the 60 allowed, and no group there had more than six jobs.
 - No seed has one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
 - A truncation or a hole is durable at once, and a move between folders syncs the one that it leaves. A real file system may lose the first two, which only brings finished jobs' bytes back.
+
+## Settled since
+
+| Seed or lead | Entry |
+|---|---|
+| 74043639, 74103000, 74122644 | Fixed: [resent-expiry](bugs/resent-expiry.md), [removed-replica-frees-log](bugs/removed-replica-frees-log.md), [compaction-claim-stops-log](bugs/compaction-claim-stops-log.md) |
+| 74181901 | [The model's fault](bugs/full-majority-lacks-jobs.md) |
+| 73036755 | [The check's fault](bugs/ticks-wait-for-room.md) |
+| 20076 of the `full` storms | [Fixed](bugs/full-node-cannot-start-anew.md) |
+| 9135089 | [Fixed](bugs/refused-before-the-log-shrinks.md) |
+| A full follower that its shard needed took the jobs in flight, which stalled one of 600 altered storms | [Fixed](bugs/full-majority-lacks-jobs.md#the-jobs-in-flight-k46-fixed) |

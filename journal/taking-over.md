@@ -76,4 +76,4 @@ A zone's cut still cost 6.7 s, its return 3.6 s, and moves of leaders 3 to 9 s. 
 - A node can take shards before it has given up others, and so lead twice its share for some seconds after a repair.
 - A cold node takes all its shards at once. Two-core nodes were not timed.
 - A cut costs the client 450 ms, and the jobs at the lost dispatcher 1.1 s.
-- `scripts/rolling-upgrade` fails. Its `chaos` sends tenants and priorities below format 5, and takes their proper refusal for a broken promise. In one void run on starved cores the cluster went forward, back and forward, and `bench` lost none of 660,324 jobs. Its slowest enqueue took 91 s, which is not traced.
+- `scripts/rolling-upgrade` failed then, as its `chaos` sent tenants and priorities below format 5 and took their proper refusal for a broken promise. That is fixed, and it has [passed since](closing-checks.md), with CPU to spare. In one void run on starved cores the cluster went forward, back and forward, and `bench` lost none of 660,324 jobs. Its slowest enqueue took 91 s, which is not traced.
