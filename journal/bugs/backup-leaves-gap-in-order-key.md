@@ -23,3 +23,5 @@ Now a backup asks each shard at the start where its later jobs will begin, and s
 **Tests.** In `BackupTest`: `norHasOneInALoopOfQueues` and `aKeyHasNoHoleThoughItsRedrivenJobFinishesBeforeItIsFound`.
 
 **The limit.** There are at most eight rounds, so that a message which never stops moving cannot hold up the backup. What the last one finds is kept unchecked.
+
+`BackedUpLinesTest.norIfTheyMoveEightTimes` is expected to fail: the backup has edits 1 and 3.

@@ -11,3 +11,5 @@
 **Cost.** Each such ID lengthens a dry run's cursor. It carries 1,024 at most, and any others are counted as before.
 
 **Test.** `BulkCountsTest.aDryRedriveCountsAnIdOnceThoughItsFirstLetterIsDeletedMeanwhile`.
+
+For 1,025 such IDs, `soItDoesWithMoreSuchIdsThanItsCursorCarries` counts 1,026, and is expected to fail.

@@ -15,3 +15,5 @@
 **What it leaves.** If the new start's clock is behind the dead run's start, the node can still stop once. A restart mends that.
 
 **Test.** `ReplacedRunTest.norForFarHigherOnesThatItHearsOfAfterItHasTakenPart`, with empty and old disks. All eight seeds failed before.
+
+`norIfItsClockIsBehindTheirStart` is expected to fail.

@@ -13,3 +13,5 @@ Hashing the time of the enqueue into the ID needs no header. It was rejected, as
 **Test.** `SqsLivesTest.aLaterMessageUnderOneDeduplicationIdHasAnIdOfItsOwn` and `aDuplicateIsAnsweredWithTheIdAndNumberOfItsMessage`.
 
 This entry also covers the find `moved-message-loses-its-id`.
+
+At format 5, `SqsHeldFormatTest.aDuplicateIsAnsweredWithTheNumberOfItsMessage` is expected to fail.

@@ -14,3 +14,5 @@ That is done only while there are under half as many shards as nodes. With more,
 **The other half of K102 is no bug.** A repair whose zone is full puts two copies in another zone. No placement has three zones then, and the alternative is [two copies](../zones.md). The copy goes back once its zone has room.
 
 **Tests.** `ZonesTest.aLostCopyIsReplacedThoughEachNodeIsOverHalfFullWithOne`, which failed before, and `itGoesBackToItsZoneOnceThatHasRoom`, which did not.
+
+`alsoIfEachIsOverTwoThirdsFull` is expected to fail.

@@ -18,3 +18,5 @@ So `DeleteQueue` now ends with a sweep, `FORGET_IDS`, which discards those stand
 **Tests.** `SqsLivesTest.aQueueThatIsCreatedAgainRemembersNoId` and `norDoesOneWhoseLabelsAreGone`.
 
 This entry also covers the find `recreated-standard-queue-drops-messages`.
+
+Nodes of this release that are held at format 5 free the IDs as long as the label stays. Without it they do not, so `SqsHeldFormatTest.aQueueThatIsCreatedAgainRemembersNoIdThoughItsLabelsAreGone` is expected to fail.

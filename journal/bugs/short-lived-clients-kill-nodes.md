@@ -14,3 +14,5 @@ Freeing a mark at `close()` misses processes that just end.
 **Cost.** During such a crowd, and for five minutes after, a job whose first try had no answer can end as `Unknown` after its whole timeout, for long-lived clients too.
 
 **Tests.** `ResentEnqueueTest.aCrowdOfNewClientsIsServedInBoundedMemoryAndNoResendDoublesAJob` and `sendersThatNeedAMarkWaitForRoom`; `HttpProducersTest.aClientSaysWhichJobsItMayHaveSavedAlready`.
+
+Two tests of the cost (K58) are expected to fail: `ResentEnqueueTest.aNewJavaClientIsServedSoonAfterTheCrowdHasGone` and `soIsAResendWhoseFirstTryNeverArrived`.

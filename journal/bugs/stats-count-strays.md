@@ -26,3 +26,5 @@ The sum now includes a child as soon as it leads, and calls a shard missing, as 
 A replica that comes to lead before it has finished its own count shows too many jobs until it has, and takes no part in a quota meanwhile.
 
 **Tests.** `SplitCountsTest.eachJobIsCountedOnceAsASplitEnds` and `SplitStatsTest`.
+
+A hung disk puts off that checkpoint, so `SplitCountsTest.theyLeaveOutAJobThatEndedJustBeforeItHung` is expected to fail.

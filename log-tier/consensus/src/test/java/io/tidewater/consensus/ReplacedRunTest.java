@@ -9,8 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two live processes under one ID and one name. {@link History} checks that nothing is lost. */
 class ReplacedRunTest {
@@ -131,6 +133,18 @@ class ReplacedRunTest {
 
   @Seeds
   void norForFarHigherOnesThatItHearsOfAfterItHasTakenPart(long seed) {
+    checkThatItOutlivesFarHigherRuns(seed, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "emptied-node-takes-itself-for-replaced",
+      withExceptions = ReplacedException.class)
+  void norIfItsClockIsBehindTheirStart() {
+    checkThatItOutlivesFarHigherRuns(2, 60_000);
+  }
+
+  private static void checkThatItOutlivesFarHigherRuns(long seed, long behindMillis) {
     Cluster cluster = Cluster.ofOneGroup(seed, 5, WAL_BYTES);
     var oldDisk = cluster.host(5).drive().snapshot();
     cluster.world.network().partition(List.of(4, 5), List.of(1, 2, 3));
@@ -140,6 +154,7 @@ class ReplacedRunTest {
     }
     cluster.world.network().heal();
     cluster.world.network().partition(List.of(4), cluster.nodes());
+    cluster.host(5).jumpWallClock(-behindMillis);
     cluster.reboot(5, seed % 2 == 0 ? Drive::wipe : drive -> drive.rollBackTo(oldDisk));
     cluster.await("it has caught up", () -> cluster.replica(5).trouble().isEmpty(), 5_000);
     cluster.world.network().heal();

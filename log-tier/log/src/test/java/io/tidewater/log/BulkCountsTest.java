@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkCountsTest {
   private final ShardUser user = new ShardUser();
@@ -99,6 +100,28 @@ class BulkCountsTest {
     ShardReply.Page second = stepOverOne(Operation.REDRIVE, true, first.cursor());
 
     assertThat(first.count() + second.count()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(value = "dry-redrive-beside-deletion", withExceptions = AssertionError.class)
+  void soItDoesWithMoreSuchIdsThanItsCursorCarries() {
+    int ids = 1_025;
+    for (int i = 0; i < 2 * ids; i++) {
+      user.enqueue("doc" + i % ids, "x");
+      user.run("doc" + i % ids, Action.FAIL_PERMANENTLY);
+    }
+    byte[] cursor = {};
+    int counted = 0;
+    do {
+      ShardReply.Page page = stepOverOne(Operation.REDRIVE, true, cursor);
+      if (counted < ids) {
+        stepOverOne(Operation.DELETE_DEAD, false, new byte[0]);
+      }
+      counted += page.count();
+      cursor = page.cursor();
+    } while (cursor.length > 0);
+
+    assertThat(counted).isEqualTo(ids);
   }
 
   private ShardReply.Page stepOverOne(Operation operation, boolean dryRun, byte[] cursor) {

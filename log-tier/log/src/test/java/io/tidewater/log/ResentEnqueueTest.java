@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of an enqueue gets the answer of the first, from any leader, and changes nothing. */
 class ResentEnqueueTest {
@@ -103,6 +104,23 @@ class ResentEnqueueTest {
         .containsOnly(EnqueueResult.Status.SAVED, EnqueueResult.Status.UNKNOWN);
     assertThat(marks()).isEqualTo(2_048);
     cluster.world.runFor(340_000);
+    assertThat(passOn(20, new Origin(9, 1, 1, THIS_JOB), 1)).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "short-lived-clients-kill-nodes", withExceptions = AssertionError.class)
+  void aNewJavaClientIsServedSoonAfterTheCrowdHasGone() {
+    crowd(3_000, OTHER_JOBS);
+    cluster.world.runFor(10_000);
+    var first = new Enqueue(1, 1, 20, 1, new long[] {1}, List.of(job("t", 1, false)));
+    assertThat(ask(1, first)).containsExactly(EnqueueResult.SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "short-lived-clients-kill-nodes", withExceptions = AssertionError.class)
+  void soIsAResendWhoseFirstTryNeverArrived() {
+    crowd(3_000, NOTHING);
+    cluster.world.runFor(10_000);
     assertThat(passOn(20, new Origin(9, 1, 1, THIS_JOB), 1)).isEqualTo(EnqueueResult.Status.SAVED);
   }
 

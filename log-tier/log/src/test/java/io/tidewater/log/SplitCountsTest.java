@@ -11,6 +11,7 @@ import io.tidewater.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitCountsTest {
   private static final int JOBS = 30_000;
@@ -49,6 +50,22 @@ class SplitCountsTest {
     cluster.host(1).drive().setLatencyMicros(100);
     cluster.world.runFor(60_000);
     assertThat(log.replicas()).allMatch(replica -> replica.countsLag() == null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "stats-count-strays", withExceptions = AssertionError.class)
+  void theyLeaveOutAJobThatEndedJustBeforeItHung() {
+    split();
+    cluster.cancel(
+        IntStream.range(0, JOBS)
+            .mapToObj(i -> "j" + i)
+            .filter(id -> JobKey.hashOf(id) < Long.MAX_VALUE / 2)
+            .findFirst()
+            .orElseThrow());
+    cluster.host(1).drive().setLatencyMicros(3_000_000);
+    cluster.world.runFor(2_000);
+
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(JOBS - 1);
   }
 
   @Test

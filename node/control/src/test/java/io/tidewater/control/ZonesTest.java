@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No plan makes saved jobs depend on one zone while another may yet take their copy. */
 class ZonesTest {
@@ -94,9 +95,19 @@ class ZonesTest {
 
   @Test
   void aLostCopyIsReplacedThoughEachNodeIsOverHalfFullWithOne() {
+    checkThatALostCopyIsReplaced(52);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lost-copy-fits-nowhere", withExceptions = AssertionError.class)
+  void alsoIfEachIsOverTwoThirdsFull() {
+    checkThatALostCopyIsReplaced(70);
+  }
+
+  private static void checkThatALostCopyIsReplaced(long percentFull) {
     PlannedCluster cluster = PlannedCluster.founded(96, 3);
     cluster.quotaBytes = 100L << 30;
-    cluster.running.keySet().forEach(node -> cluster.diskBytes.put(node, 52L << 30));
+    cluster.running.keySet().forEach(node -> cluster.diskBytes.put(node, percentFull << 30));
     cluster.settle();
     cluster.silence(50, 60 * MINUTE);
     cluster.settle();

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.SqsException;
@@ -259,6 +260,19 @@ class TokensTest {
   @Test
   void aTokenOfOneQueueCanListThePolicies() {
     as(SUPPORT).get("/v1/policies").ok();
+  }
+
+  @Test
+  @ExpectedToFail(value = "every-token-reads-the-map", withExceptions = AssertionError.class)
+  void butLearnsNoneOfAnotherQueue() {
+    as(OWNER).call("PUT", "/v1/policies/owned/private", "{'weight':2}").ok();
+    String address = cluster.addresses().getFirst();
+    try (Tidewater client = Tidewater.builder(address).token(PRODUCER).tls(tls).connect()) {
+      assertThat(client.admin().policies().keySet())
+          .noneMatch(name -> name.queue().equals("owned"));
+    } finally {
+      as(OWNER).call("DELETE", "/v1/policies/owned/private", "");
+    }
   }
 
   @Test

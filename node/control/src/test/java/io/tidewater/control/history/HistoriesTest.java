@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoriesTest {
   private static final long START = 1_800_000_000_000L;
@@ -101,6 +102,16 @@ class HistoriesTest {
     assertThat(history.within("q29"::equals).samples())
         .extracting(Sample::partial)
         .containsExactly(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "history-omits-small-queues", withExceptions = AssertionError.class)
+  void aSmallQueueAmongManyHasAHistoryOfItsOwn() {
+    see(IntStream.range(0, 30).mapToObj(i -> queue("q" + i, 1 + i, i)));
+
+    assertThat(history.within("q0"::equals).samples().getFirst().queues())
+        .extracting(Flow::waiting)
+        .containsExactly(1L);
   }
 
   private void see(Stream<Reading> all) {

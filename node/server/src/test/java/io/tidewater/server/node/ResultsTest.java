@@ -17,6 +17,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +54,10 @@ class ResultsTest {
         ((WorkerReply.Settled) cluster.ask(dispatcher, new WorkerRequest.Report(1, outcomes)))
             .results();
     assertThat(answers).containsOnly(Outcome.Status.OK, Outcome.Status.ELSEWHERE);
+    cluster.world.runFor(1_000);
+    assertThat(started)
+        .as("a result that the worker still holds keeps its slot")
+        .hasSize(SLOTS + Collections.frequency(answers, Outcome.Status.OK));
     IntStream.range(0, SLOTS)
         .filter(i -> answers.get(i) == Outcome.Status.ELSEWHERE)
         .forEach(i -> cluster.tellShard(outcomes.get(i)));
