@@ -2,6 +2,7 @@ package io.tidewater.log;
 
 import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Definitions;
@@ -17,6 +18,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -767,6 +769,75 @@ class MergeTest {
     assertThat(target.contents()).isEmpty();
   }
 
+  @ParameterizedTest(name = "by a record: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPayloadThatAMergeGaveARunningJobStaysReplaced(boolean byRecord) {
+    keepEnds(byRecord);
+    source.enqueue("doc", "first");
+    target.restore(allOf(source));
+    waitASecond(target);
+    LeaseToken lease = target.lease("doc");
+    target.report(lease, Action.EXTEND, HOUR);
+    source.edit("doc", "second", 0);
+    target.restore(allOf(source));
+    target.edit("doc", "third", 0);
+    target.report(lease, Action.COMPLETE, 0);
+    target.edit("doc", "fourth", 0);
+
+    target.restore(allOf(source));
+    assertThat(target.contents()).containsExactly("fourth WAITING");
+
+    target.run("doc", Action.COMPLETE);
+    target.restore(allOf(source));
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "second-merge-reruns-replaced-payload",
+      withExceptions = AssertionError.class)
+  void alsoInAClusterBelowFormatSix() {
+    target.cluster.setFormat(5);
+    aPayloadThatAMergeGaveARunningJobStaysReplaced(false);
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, booked here: {1}, the schedule's delay: {2}")
+  @CsvSource({
+    "false, false, 0",
+    "false, true, 0",
+    "true, false, 0",
+    "true, true, 0",
+    "false, false, 60000",
+    "true, true, 60000"
+  })
+  void aProducersJobThatIsDueWithATickIsKept(boolean byRecord, boolean isHere, long delayMillis) {
+    keepEnds(byRecord);
+    ShardUser booking = isHere ? target : source;
+    ShardUser ticking = isHere ? source : target;
+    long at = (booking.cluster.host(1).wallMillis() / 120_000 + 2) * 120_000;
+    String id = "report@" + Instant.ofEpochMilli(at);
+    runUntil(booking, at + delayMillis - 30_000);
+    booking.cluster.enqueue(
+        new NewJob(id, "q", "rare", 0, at + delayMillis, Map.of(), "own".getBytes(UTF_8)));
+    runUntil(booking, at + delayMillis + 5_000);
+    runUntil(ticking, at + delayMillis + 5_000);
+    var schedule = new Schedule("", "UTC", 120_000, ShardUser.job("", "usual", delayMillis));
+    for (ShardUser user : List.of(booking, ticking)) {
+      var scheduled = new Definitions.Scheduled(schedule, user.equals(ticking) ? at - 1 : at + 1);
+      user.cluster.define(new Definitions(Map.of(), Map.of("report", scheduled)));
+      waitASecond(user);
+    }
+    ticking.run(id, Action.COMPLETE);
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).singleElement().asString().startsWith("own ");
+  }
+
+  private static void runUntil(ShardUser user, long millis) {
+    user.cluster.world.runFor(millis - user.cluster.host(1).wallMillis());
+  }
+
   private void repeatTick(boolean byRecord, String payload, boolean isHere) {
     String id = makeTick();
     keepEnds(byRecord);
@@ -809,9 +880,8 @@ class MergeTest {
     assertThat(target.contents()).isEmpty();
   }
 
-  private void finishMergeOfTwoEdits(boolean firstRunsMeanwhile, int partsBetween) {
+  private List<JobView> cutMergeShort(ShardRequest.Restore.Part part, boolean firstRunsMeanwhile) {
     List<JobView> backup = completeTwoEdits(true, false);
-    var part = new ShardRequest.Restore.Part(7, true);
     var cutShort =
         new ShardRequest.Restore(
             1, 1, 77, 1, new long[] {1}, backup.subList(0, 1), null, part, null);
@@ -819,6 +889,25 @@ class MergeTest {
     if (firstRunsMeanwhile) {
       target.run(edit(1), Action.COMPLETE);
     }
+    return backup;
+  }
+
+  @ParameterizedTest(name = "the first runs meanwhile: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMergeThatWasCutShortMayBeFinishedInOneRequest(boolean firstRunsMeanwhile) {
+    var part = new ShardRequest.Restore.Part(7, true);
+    List<JobView> backup = cutMergeShort(part, firstRunsMeanwhile);
+
+    target.cluster.ask(
+        "",
+        _ -> new ShardRequest.Restore(1, 1, 78, 1, new long[] {1, 2}, backup, null, part, null));
+
+    assertThat(target.contents()).endsWith("2 WAITING");
+  }
+
+  private void finishMergeOfTwoEdits(boolean firstRunsMeanwhile, int partsBetween) {
+    var part = new ShardRequest.Restore.Part(7, true);
+    List<JobView> backup = cutMergeShort(part, firstRunsMeanwhile);
 
     source.enqueue("between", "");
     List<JobView> between = List.of(source.show("between"));

@@ -222,7 +222,7 @@ final class Admission {
     long dueAt = Math.max(delayMillis == 0 ? now : now + delayMillis + 1, job.dueAtMillis());
     // Salvage tells the newer of two records by this time.
     long enqueuedAt = replaced == null ? now : Math.max(now, replaced.enqueuedAtMillis() + 1);
-    Job stored = Job.of(job, enqueuedAt, dueAt);
+    Job stored = withMergedEdits(Job.of(job, enqueuedAt, dueAt), replaced);
     EnqueueResult obstacle =
         refusal != null
             ? refusal
@@ -237,7 +237,7 @@ final class Admission {
     if (replaced == null) {
       add(stored, sameId);
     } else {
-      transitions.apply(replaced, new Replace(stored, proposals.nextSequence()));
+      transitions.apply(replaced, new Replace(stored, proposals.nextSequence(), stored.lineage()));
     }
     if (job.runsAgain()) {
       idHolders.followLetters(sameId, Sequel.REPLACEMENT);
@@ -264,6 +264,16 @@ final class Admission {
             next.request(), i, EnqueueResult.duplicateOf(job.queue(), holder.job().name().type()));
     sqsRetries.answered(next.request(), i, name);
     return name == null ? result : result.named(name);
+  }
+
+  /** The record that tells of another cluster's edits is dropped when its payload is replaced. */
+  private Job withMergedEdits(Job job, @Nullable JobRef replaced) {
+    Lineage merged = replaced == null ? null : replaced.statusOrInitial().lineage();
+    if (merged == null) {
+      return job;
+    }
+    long clusterId = transitions.policies().topology().map().clusterId();
+    return job.with(merged.replacedBy(Lineage.of(job), clusterId));
   }
 
   /** A job keeps its place in line. */

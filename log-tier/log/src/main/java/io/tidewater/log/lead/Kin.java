@@ -86,12 +86,18 @@ final class Kin {
   private @Nullable Schedule scheduleOf(Job job) {
     Schedule.Tick tick = Schedule.tickOf(job.id());
     Scheduled scheduled =
-        tick == null
+        tick == null || !mayBeOfTick(Lineage.of(job), job.id())
             ? null
             : policies.get().topology().map().defined().schedules().get(tick.name());
-    return scheduled != null && job.version() == null && Lineage.of(job).editedAtMillis().isEmpty()
-        ? scheduled.schedule()
-        : null;
+    return scheduled != null && job.version() == null ? scheduled.schedule() : null;
+  }
+
+  /** A schedule makes no job before its tick. */
+  private static boolean mayBeOfTick(Lineage lineage, String id) {
+    Schedule.Tick tick = Schedule.tickOf(id);
+    return tick != null
+        && lineage.firstMillis() >= tick.atMillis()
+        && lineage.editedAtMillis().isEmpty();
   }
 
   /** Whether the record of a finished job shows that this one has completed. */
@@ -147,7 +153,8 @@ final class Kin {
     Known newest = known(here.newest());
     Lineage present = lineageOf(here);
     boolean isTick =
-        waitsAsTick(here.job().state(), arrived.job())
+        present != null
+            && waitsAsTick(here.job().state(), present, arrived.job())
             && here.job().version() == null
             && isSameTick(here, arrived.job());
     if (arrived.end() != null) {
@@ -164,20 +171,27 @@ final class Kin {
 
   /**
    * Below cluster format 6 a tick gets no {@link Lineage#ofTick}. A producer may use its ID again,
-   * but only a schedule has a job fall due in the past. That shows until the job begins.
+   * but only a schedule has a job fall due in the past. That shows until the job begins. One that
+   * was saved by its due time must have the schedule's content.
    */
-  private boolean waitsAsTick(JobState state, Job withId) {
+  private boolean waitsAsTick(JobState state, Lineage lineage, Job withId) {
     Schedule schedule = scheduleOf(withId);
     Schedule.Tick tick = Schedule.tickOf(withId.id());
     JobState.Waiting waiting = state.asWaiting();
-    return schedule != null
-        && tick != null
-        && waiting != null
-        && waiting.fellDueAtMillis() == tick.atMillis() + schedule.job().delayMillis();
+    if (schedule == null || tick == null || waiting == null) {
+      return false;
+    }
+    long dueAt = tick.atMillis() + schedule.job().delayMillis();
+    long madeAt = lineage.firstMillis();
+    return waiting.fellDueAtMillis() == dueAt
+        && (madeAt > dueAt
+            || lineage.equals(Lineage.ofTick(tick.atMillis(), withId.type()))
+            || lineage.payload() == Job.of(schedule.job(), madeAt, dueAt).identity());
   }
 
   private boolean waitsAsTick(JobView arrived) {
-    return waitsAsTick(JobViews.imported(arrived, arrived.atMillis()), arrived.job());
+    Job job = arrived.job();
+    return waitsAsTick(JobViews.imported(arrived, arrived.atMillis()), Lineage.of(job), job);
   }
 
   /** Two clusters with one schedule each make a tick's job, at times of their own. */
@@ -186,7 +200,7 @@ final class Kin {
     return scheduleOf(arrived) != null
         && here.job().name().type().equals(arrived.type())
         && own.lineage != null
-        && own.lineage.editedAtMillis().isEmpty();
+        && mayBeOfTick(own.lineage, arrived.id());
   }
 
   private static boolean isRemoval(JobRef record) {

@@ -17,6 +17,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Tenants;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +122,8 @@ final class Merger {
               ? job
               : job.enqueuedAt(here.enqueuedAtMillis() + 1, job.dueAtMillis())
                   .redrivenFrom(job.originMillis());
-      transitions.apply(here.job(), new Replace(later, proposals.nextSequence()));
+      Lineage lineage = proposals.hasFormat(6) ? later.lineage() : null;
+      transitions.apply(here.job(), new Replace(later, proposals.nextSequence(), lineage));
     }
     advance(Objects.requireNonNull(proposals.current(here.job())), view);
   }

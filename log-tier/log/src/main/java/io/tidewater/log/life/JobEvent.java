@@ -3,6 +3,7 @@ package io.tidewater.log.life;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,16 @@ public sealed interface JobEvent {
   /** It is the job's turn among those of its order key. */
   record Unblock() implements JobEvent {}
 
-  /** An enqueue brings a later payload, whose record is to have this number. */
-  record Replace(Job payload, long sequence) implements JobEvent {}
+  /**
+   * An enqueue brings a later payload, whose record is to have this number.
+   *
+   * @param lineage see {@link Payload#lineage}
+   */
+  record Replace(Job payload, long sequence, @Nullable Lineage lineage) implements JobEvent {
+    public Replace(Job payload, long sequence) {
+      this(payload, sequence, null);
+    }
+  }
 
   /** Ends a backoff, but not the delay of the job's payload. */
   record RetryNow(long payloadDueAtMillis) implements JobEvent {}

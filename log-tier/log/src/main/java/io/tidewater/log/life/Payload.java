@@ -1,5 +1,6 @@
 package io.tidewater.log.life;
 
+import io.tidewater.protocol.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +10,25 @@ import org.jspecify.annotations.Nullable;
  * @param expiresInMillis a copy of the record's, so that finding it takes no read
  * @param fellDueAtMillis what its expiry counts from, where the job's due time does not say
  * @param begun a worker has begun it. It may be half done, so it no longer expires
+ * @param lineage a copy of the record's, if a merge brought it or a payload that it replaced. The
+ *     job's own record does not know of those edits. From cluster format 6
  */
 public record Payload(
     @Nullable Long version,
     @Nullable Long expiresInMillis,
     @Nullable Long fellDueAtMillis,
-    boolean begun) {
+    boolean begun,
+    @Nullable Lineage lineage) {
   public Payload {
     fellDueAtMillis = begun ? null : fellDueAtMillis;
+  }
+
+  public Payload(
+      @Nullable Long version,
+      @Nullable Long expiresInMillis,
+      @Nullable Long fellDueAtMillis,
+      boolean begun) {
+    this(version, expiresInMillis, fellDueAtMillis, begun, null);
   }
 
   public static Payload first(@Nullable Long expiresInMillis) {
@@ -28,15 +40,15 @@ public record Payload(
   }
 
   public Payload expiringFrom(long millis) {
-    return new Payload(version, expiresInMillis, millis, begun);
+    return new Payload(version, expiresInMillis, millis, begun, lineage);
   }
 
   Payload asBegun() {
-    return new Payload(version, expiresInMillis, null, true);
+    return new Payload(version, expiresInMillis, null, true, lineage);
   }
 
   /** Its expiry counts from when the job is next due. */
   Payload withClockReset() {
-    return new Payload(version, expiresInMillis, null, false);
+    return new Payload(version, expiresInMillis, null, false, lineage);
   }
 }

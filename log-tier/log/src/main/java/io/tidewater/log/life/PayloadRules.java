@@ -50,7 +50,8 @@ public final class PayloadRules {
 
   private static Payload payloadOf(Replace replace, @Nullable Long fellDueAtMillis) {
     Long expiresIn = replace.payload().expiresInMillis();
-    return new Payload(replace.sequence(), expiresIn, fellDueAtMillis, /* begun= */ false);
+    return new Payload(
+        replace.sequence(), expiresIn, fellDueAtMillis, /* begun= */ false, replace.lineage());
   }
 
   static Decision mend(Mend mend) {

@@ -64,7 +64,8 @@ public record JobRef(
   public int encodedBytes() {
     return (tenantIfAny == null && name.level() == null && keyed == null ? 96 : 128)
         + 3 * (name.queue().length() + name.type().length())
-        + Status.errorBytesOf(status);
+        + Status.errorBytesOf(status)
+        + Status.lineageBytesOf(status);
   }
 
   public Status statusOrInitial() {

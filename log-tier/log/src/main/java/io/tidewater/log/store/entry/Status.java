@@ -22,6 +22,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,10 @@ public record Status(
 
   /** {@code freesFirst} takes the job's own record out of its queue's quota. */
   record Version(
-      long sequence, long rerunAtMillis, @Extension(1302) @Nullable Boolean freesFirst) {}
+      long sequence,
+      long rerunAtMillis,
+      @Extension(1302) @Nullable Boolean freesFirst,
+      @Extension(1307) @Nullable Lineage lineage) {}
 
   /** {@code dueAtMillis} is null until the job is back there. */
   record Place(long millis, @Nullable Long dueAtMillis) {}
@@ -127,7 +131,9 @@ public record Status(
         past.error(),
         past.losses() == 0 ? null : past.losses(),
         payload.expiresInMillis(),
-        payload.version() == null ? null : new Version(payload.version(), rerunAt, null),
+        payload.version() == null
+            ? null
+            : new Version(payload.version(), rerunAt, null, payload.lineage()),
         expiryClockOf(payload),
         heldUntilMillis,
         lease == null ? null : lease.lengthMillis(),
@@ -222,7 +228,7 @@ public record Status(
             error,
             sharedLosses,
             expiresInMillis,
-            new Version(version.sequence(), version.rerunAtMillis(), true),
+            new Version(version.sequence(), version.rerunAtMillis(), true, version.lineage()),
             fellDueAtMillis,
             heldUntilMillis,
             leaseMillis,
@@ -298,7 +304,7 @@ public record Status(
 
   private Payload payload() {
     boolean begun = fellDueAtMillis != null && fellDueAtMillis == BEGUN;
-    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun);
+    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun, lineage());
   }
 
   /** A worker's error comes with its lease, and any other is the shard's own. */
@@ -408,6 +414,16 @@ public record Status(
   /** See {@link Payload#version}. */
   public @Nullable Long versionSequence() {
     return version == null ? null : version.sequence();
+  }
+
+  /** See {@link Payload#lineage}. */
+  public @Nullable Lineage lineage() {
+    return version == null ? null : version.lineage();
+  }
+
+  static int lineageBytesOf(@Nullable Status status) {
+    Lineage lineage = status == null ? null : status.lineage();
+    return lineage == null ? 0 : 40 + 20 * lineage.editedAtMillis().size();
   }
 
   /** The due time of a stand-in's record, if that is later than its enqueue. */
