@@ -180,7 +180,7 @@ public final class Backups {
             if (since == null && done.isAtStart()) {
               settings.setLimitsAndPolicies();
             }
-            lines.save(jobs, since, done.nameOfPart(digest), merge);
+            lines.save(settings.withoutFreedIds(jobs), since, done.nameOfPart(digest), merge);
             done.reached(digest);
             restored[0] += jobs.size();
             progress.accept(restored[0]);

@@ -41,12 +41,9 @@ final class PolicyMerge {
     }
   }
 
-  /** Each label is a setting of its own. A deleted queue's are no part of a live one's. */
+  /** Each label is a setting of its own. A deleted queue gets none. */
   private static Policy withMissingLabels(Policy own, Policy theirs) {
-    if (own.labels() == null
-        || theirs.labels() == null
-        || UsedQueues.deletedAtMillis(own) > 0
-        || UsedQueues.deletedAtMillis(theirs) > 0) {
+    if (own.labels() == null || theirs.labels() == null || UsedQueues.deletedAtMillis(own) > 0) {
       return own;
     }
     Map<String, String> labels = new TreeMap<>(theirs.labels());

@@ -10,6 +10,7 @@ import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a backup's policies, limits and schedules do to a cluster. A merge only fills gaps. */
 final class RestoredSettings {
@@ -41,6 +43,11 @@ final class RestoredSettings {
     // These are about the other cluster itself, and not about its jobs.
     brought.remove(FormatWait.HOLD);
     brought.keySet().removeIf(RestoredSettings::isProgress);
+    if (merge) {
+      // So is a queue's deletion, which would free the IDs of this cluster's jobs.
+      brought.replaceAll((_, policy) -> SqsLabels.withoutDeletions(policy));
+      brought.values().removeIf(Policy.EMPTY::equals);
+    }
     merger = new PolicyMerge(map.policies(), brought, name -> hasJobs(admin, name));
     policies = merge ? merger.changed() : keepingPauses(brought, map.policies());
   }
@@ -137,6 +144,18 @@ final class RestoredSettings {
     }
   }
 
+  /** A merge brings no queue's deletion, and so must not bring the holds that one has ended. */
+  List<JobView> withoutFreedIds(List<JobView> jobs) {
+    return merge ? jobs.stream().filter(view -> !isFreed(view)).toList() : jobs;
+  }
+
+  private boolean isFreed(JobView view) {
+    Policy queue = backup.policies().get(new TypeName(view.job().queue(), TypeName.ANY));
+    return view.state() == JobView.State.REMEMBERED
+        && queue != null
+        && view.job().enqueuedAtMillis() < SqsLabels.number(queue, SqsLabels.LAST_DELETED);
+  }
+
   /** Names the settings that the cluster keeps, though the backup's differ. */
   List<String> differences() {
     if (!merge) {
@@ -177,6 +196,18 @@ final class RestoredSettings {
   /** A merge fails sooner than undo an edit that was made after its check. */
   private void set(TypeName name, Policy policy) {
     Policy expected = merge ? map.policies().getOrDefault(name, Policy.EMPTY) : null;
+    try {
+      replace(name, expected, policy);
+    } catch (TidewaterException e) {
+      if (!e.code().equals(PolicyChange.CONFLICT)) {
+        throw e;
+      }
+      // A resend meets its own first try. Unlike a read, this also waits until that is in force.
+      replace(name, policy, policy);
+    }
+  }
+
+  private void replace(TypeName name, @Nullable Policy expected, Policy policy) {
     admin.changePolicy(
         name.queue(),
         name.type(),

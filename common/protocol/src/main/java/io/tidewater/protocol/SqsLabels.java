@@ -1,5 +1,8 @@
 package io.tidewater.protocol;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Those labels of a queue's default policy, set through SQS, by which the nodes themselves go. */
@@ -9,6 +12,12 @@ public final class SqsLabels {
    * queue exists again. No job from before then holds its ID.
    */
   public static final String LAST_DELETED = "sqs:LastDeletedAt";
+
+  /** The SDK calls that last deleted the queue, newest first, whose copies must not do so again. */
+  public static final String DELETED_BY = "sqs:DeletedBy";
+
+  /** Until when an ID of a deleted queue may be on record. */
+  public static final String REMEMBERED_UNTIL = "sqs:RememberedUntil";
 
   public static final String DELAY = "sqs:DelaySeconds";
 
@@ -31,6 +40,16 @@ public final class SqsLabels {
   /** Whether CreateQueue or SetQueueAttributes has been called for the queue. */
   public static boolean isCreated(Policy policy) {
     return text(policy, DELAY) != null;
+  }
+
+  public static Policy withoutDeletions(Policy policy) {
+    if (policy.labels() == null) {
+      return policy;
+    }
+    Map<String, String> labels = new TreeMap<>(policy.labels());
+    List.of(UsedQueues.DELETED_LABEL, LAST_DELETED, DELETED_BY, REMEMBERED_UNTIL)
+        .forEach(labels::remove);
+    return policy.withLabels(labels.isEmpty() ? null : labels);
   }
 
   public static boolean deduplicatesByContent(Policy policy) {

@@ -22,6 +22,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsLabels;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.server.Sample.Fate;
 import io.tidewater.server.Sample.Item;
 import java.io.ByteArrayInputStream;
@@ -1029,6 +1030,56 @@ class BackupTest {
       assertThat(fresh.client().admin().policies().values())
           .extracting(Policy::labels)
           .containsExactly(Map.of("sqs:DelaySeconds", "600", "sqs:Used", "true", "a", "2"));
+    }
+  }
+
+  @Test
+  void aMergeBringsNoDeletionOfAQueueNorTheIdsThatItFreed() throws Exception {
+    try (DatedNode old = startSample();
+        DatedNode fresh = start("fresh")) {
+      NewJob freed =
+          Sample.ITEMS.stream()
+              .filter(item -> item.fate() == Fate.REMEMBERED)
+              .findFirst()
+              .orElseThrow()
+              .toNewJob();
+      String now = Long.toString(old.client().admin().stats(false).timeMillis());
+      var deleted = Map.of("sqs:DeletedAt", now, "sqs:LastDeletedAt", now, "sqs:DeletedBy", "a");
+      var recreated = Map.of("sqs:LastDeletedAt", now, "a", "1");
+      set(old, "gone", "*", Policy.EMPTY.withLabels(deleted));
+      set(old, freed.queue(), "*", Policy.EMPTY.withLabels(recreated));
+      set(fresh, freed.queue(), "*", Policy.EMPTY.withLabels(Map.of("b", "2")));
+
+      restore(fresh, backUp(old), true);
+
+      var policies = fresh.client().admin().policies();
+      assertThat(policies)
+          .doesNotContainKey(new TypeName("gone", "*"))
+          .containsEntry(
+              new TypeName(freed.queue(), "*"),
+              Policy.EMPTY.withLabels(Map.of("a", "1", "b", "2")));
+      assertThat(fresh.client().submit(freed).join().status()).isEqualTo(Receipt.Status.SAVED);
+    }
+  }
+
+  @Test
+  void aMergeGoesOnIfAPolicyAlreadyIsWhatItWouldSet() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Policy policy = Policy.EMPTY.withLease(5_000L);
+      set(old, "mail", "*", policy);
+      old.client().admin().putLimit("db", new Limit(5, 2));
+      fresh.client().admin().putLimit("db", new Limit(6, 2));
+
+      // The policy is set after the merge's check, as by a try whose answer is lost.
+      fresh
+          .client()
+          .admin()
+          .backups()
+          .onDifference(_ -> set(fresh, "mail", "*", policy))
+          .restore(new ByteArrayInputStream(backUp(old)), true, _ -> {});
+
+      assertThat(fresh.client().admin().policies().values()).containsExactly(policy);
     }
   }
 

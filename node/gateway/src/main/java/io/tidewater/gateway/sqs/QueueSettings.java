@@ -45,16 +45,7 @@ record QueueSettings(Policy policy) {
   private static final int RECEIVES_MAX = 1_000;
   private static final String TAG_PREFIX = "sqs-tag:";
 
-  /** The SDK calls that last deleted the queue, newest first, whose copies must not do so again. */
-  private static final String DELETED_BY = "DeletedBy";
-
   private static final int DELETERS_MAX = 16;
-
-  /** Until when an ID of a deleted queue may be on record. */
-  private static final String REMEMBERED_UNTIL = PREFIX + "RememberedUntil";
-
-  private static final List<String> OF_PAST_DELETIONS =
-      List.of(SqsLabels.LAST_DELETED, PREFIX + DELETED_BY, REMEMBERED_UNTIL);
   private static final long DELETED_FOR_MILLIS = 600_000;
 
   /** Kept and read back, so that set-up tools run, but with no effect here. */
@@ -190,12 +181,12 @@ record QueueSettings(Policy policy) {
     labels.put(UsedQueues.DELETED_LABEL, Long.toString(atMillis));
     labels.put(SqsLabels.LAST_DELETED, Long.toString(Math.max(atMillis, lastDeletedMillis())));
     labels.put(
-        REMEMBERED_UNTIL,
+        SqsLabels.REMEMBERED_UNTIL,
         Long.toString(Math.max(rememberedUntilMillis(), atMillis + rememberMillis)));
     List<String> calls =
         Stream.concat(Stream.ofNullable(call), deleters()).limit(DELETERS_MAX).toList();
     if (!calls.isEmpty()) {
-      labels.put(PREFIX + DELETED_BY, String.join(" ", calls));
+      labels.put(SqsLabels.DELETED_BY, String.join(" ", calls));
     }
     return new QueueSettings(Policy.EMPTY.withQueueQuota(policy.queueQuotaBytes()))
         .with(null, labels);
@@ -221,12 +212,12 @@ record QueueSettings(Policy policy) {
   }
 
   private Stream<String> deleters() {
-    String all = label(DELETED_BY);
+    String all = labels().get(SqsLabels.DELETED_BY);
     return all == null ? Stream.empty() : Stream.of(all.split(" ", -1));
   }
 
   private long rememberedUntilMillis() {
-    return SqsLabels.number(policy, REMEMBERED_UNTIL);
+    return SqsLabels.number(policy, SqsLabels.REMEMBERED_UNTIL);
   }
 
   /** Whether it was deleted so long ago that nothing should need to know. */
@@ -250,10 +241,7 @@ record QueueSettings(Policy policy) {
   }
 
   QueueSettings withoutDeletions() {
-    Map<String, String> labels = labels();
-    labels.remove(UsedQueues.DELETED_LABEL);
-    OF_PAST_DELETIONS.forEach(labels::remove);
-    return with(null, labels);
+    return new QueueSettings(SqsLabels.withoutDeletions(policy));
   }
 
   QueueSettings withAttributes(String queue, Map<String, String> attributes) {
