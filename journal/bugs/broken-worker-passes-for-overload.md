@@ -70,7 +70,7 @@ Pollers of jobs of a second or more were also slowed in some runs, which was not
 
 ## Open: failures before any completion (K81)
 
-Named pollers are now [spared the types that they fail](worker-fails-one-type.md), and their failures then do not count as load. Of 45 runs with one broken poller of 2, 3 or 9, as in the table above, 33 reach 85%, against 24 before. Two runs with two pollers lost 8 and 19 points, and no other lost over 3.
+For a while named pollers were [spared the types that they fail](worker-fails-one-type.md), and their failures did not count as load. That was undone, and its gain with it. Of 45 runs with one broken poller of 2, 3 or 9, as in the table above, 33 reached 85%, against 24 before. Two runs with two pollers lost 8 and 19 points, and no other lost over 3.
 
 A worker is blamed only once a peer has completed a job. With jobs of seconds, the limit has been halved several times by then, and the worst run is still at 11%. With 50 types, one subscribed worker of two leaves the other as little as 20%.
 Ignoring every failure of a faulty worker improved none of those 45 runs with 50 types.

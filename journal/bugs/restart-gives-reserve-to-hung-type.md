@@ -24,10 +24,7 @@ And keeping the reserve from every old backlog: a healthy type whose jobs waited
 
 The next dispatcher gave it to the hung type. It cannot tell eleven pollers that hang from eleven that have died, and [a lone poller must be served](lone-poller-is-refused.md).
 
-**Fix.** That promise is for jobs with no backlog. So the very last slot is now kept from a type with seven adopted jobs and a backlog of over two seconds, if the pool has a type with none adopted.
-`MovedHangTest.aReserveOfOnePollerIsKeptForATypeWhoseJobsKeepComing` failed without it.
+**Tried, and undone.** That promise is for jobs with no backlog. So the very last slot was kept from a type with seven adopted jobs and a backlog of over two seconds, if the pool had a type with none adopted.
+That [stopped a healthy type at a lone poller](restart-stops-type-at-lone-poller.md). A briefing cannot carry the verdict, as a standby has no pool of pollers to hear it.
 
-**Cost.** A lone poller that runs many long jobs, but asks for one at a time, gets no more of that backlog after a failover until fewer than seven are left. The same holds if those leases are a dead fleet's.
-
-**Open.** The poller is still lost if no healthy job reaches the new dispatcher in its first half second, or if it asks for several jobs. A briefing cannot carry the verdict, as a standby has no pool of pollers to hear it.
-`MovedHangTest.theLastPollerIsKeptFromAHungTypeAtTheNextDispatcher` is expected to fail.
+**Open.** In `MovedHangTest`, `theLastPollerIsKeptFromAHungTypeAtTheNextDispatcher` and `aReserveOfOnePollerIsKeptForATypeWhoseJobsKeepComing` are expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The dispatcher forgot a pool that had been unused for 5 s, and with it each type's share. The buffered jobs then went back to their shards, which had already counted them as their tenants' turns. So each poll began from the same state.
 
-**Fix.** A pool stays while it is the last to have served a type whose jobs still wait. That goes for subscriptions too. It goes when those jobs are gone, another pool has taken over, or the dispatcher is short of memory for records.
+**Fix.** A pool stays while it is [among the last](two-resting-pollers-starve-types.md) to have served a type whose jobs still wait. That goes for subscriptions too. It goes when those jobs are gone, other pools have taken over, or the dispatcher is short of memory for records.
 
 **Not built.** A longer linger only moves the threshold. A random first type does nothing for tenants, and keeps no weights.
 

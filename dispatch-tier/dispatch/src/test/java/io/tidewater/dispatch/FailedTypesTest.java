@@ -8,21 +8,30 @@ import io.tidewater.protocol.WorkerTag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One worker of four fails every job of type "a", and completes those of "b". */
+/** Workers that fail a type which their peers complete. */
 class FailedTypesTest {
   private final Rig rig = new Rig(1, 16 << 20, 1, 1);
   private final FakeShard shard = rig.shards.getFirst();
-  private final List<FakeWorker> sound = new ArrayList<>();
-  private boolean mended;
   private int failures;
   private int completions;
 
-  @ParameterizedTest(name = "polling: {0}")
-  @ValueSource(booleans = {false, true})
-  void inABacklogItUsesUpFewAttemptsAndKeepsItsOtherType(boolean polls) {
+  @Test
+  void inABacklogItUsesUpFewAttemptsAndKeepsItsOtherType() {
+    assertFewAttemptsAreUsedUp(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "worker-fails-one-type", withExceptions = AssertionError.class)
+  void soDoesAPoller() {
+    assertFewAttemptsAreUsedUp(true);
+  }
+
+  private void assertFewAttemptsAreUsedUp(boolean polls) {
     startWorkers(polls);
     IntStream.range(0, 40_000).forEach(i -> shard.enqueue(i % 2 == 0 ? "a" : "b", 10, 0));
     rig.runMillis(20_000);
@@ -31,42 +40,86 @@ class FailedTypesTest {
     assertThat(completions).as("of 4,000 that it has time for").isGreaterThan(3_000);
   }
 
-  @ParameterizedTest(name = "polling: {0}")
-  @ValueSource(booleans = {false, true})
-  void onceItIsAloneAJobStillStartsWithinASecondAndASuccessClearsIt(boolean polls) {
-    startWorkers(polls);
-    for (int i = 0; i < 3_000; i++) {
-      shard.enqueue("a", 10, 0);
-      rig.runMillis(20);
-    }
+  @ParameterizedTest(name = "{0} batches")
+  @ValueSource(ints = {1, 8})
+  void badJobsThatFallToASoundPollerLeaveNoneOfItsSlotsIdle(int batches) {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    FakeWorker.Handler handler =
+        (job, done) -> {
+          Action action = job.payloadBytes == 100 ? Action.FAIL : Action.COMPLETE;
+          rig.after(job.payloadBytes * Nanos.MILLI, () -> done.accept(action));
+        };
+    startPoller("busy", 1, handler);
+    IntStream.range(0, 300).forEach(_ -> shard.enqueue("a", 10, 0));
+    rig.runMillis(5_000);
+    startPoller("unlucky", 50, handler);
     rig.runMillis(100);
-    sound.forEach(FakeWorker::disconnect);
-    rig.runMillis(10);
-    mended = true;
-    List<FakeJob> jobs = IntStream.range(0, 20).mapToObj(_ -> shard.enqueue("a", 10, 0)).toList();
+    for (int batch = 0; batch < batches; batch++) {
+      shard.enqueue("a", 50, 0);
+      rig.runMillis(20);
+      IntStream.range(0, 8 / batches).forEach(_ -> shard.enqueue("a", 100, 0));
+      rig.runMillis(500);
+    }
+    rig.runMillis(10_000);
+    List<FakeJob> jobs =
+        IntStream.range(0, 40).mapToObj(_ -> shard.enqueue("a", 5_000, 0)).toList();
     rig.runMillis(1_000);
 
-    assertThat(jobs).allMatch(job -> job.finished);
+    assertThat(jobs.stream().filter(job -> job.starts > 0).count()).isEqualTo(jobs.size());
   }
 
+  @Test
+  @ExpectedToFail(value = "spared-pollers-pass-for-reserve", withExceptions = AssertionError.class)
+  void aSlowTypeLeavesAReserveBesideThePollersThatFailTheOthers() {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    for (int i = 0; i < 14; i++) {
+      startPoller(
+          "sound" + i, 1, (job, done) -> FakeWorker.sleeping(rig, job.payloadBytes).run(job, done));
+    }
+    for (int i = 0; i < 2; i++) {
+      startPoller(
+          "broken" + i, 1, (_, done) -> rig.after(Nanos.MILLI, () -> done.accept(Action.FAIL)));
+    }
+    List<FakeJob> healthy = new ArrayList<>();
+    for (int i = 0; i < 350; i++) {
+      if (i == 150) {
+        healthy.clear();
+        IntStream.range(0, 100).forEach(_ -> shard.enqueue("b", 20_000, 0));
+      }
+      healthy.add(shard.enqueue("a", 20, 0));
+      shard.enqueue("b", i < 150 ? 20 : 20_000, 0);
+      rig.runMillis(80);
+    }
+
+    assertThat(healthy.stream().filter(job -> job.finished).count())
+        .as("of 200, of which a few try the broken pollers again")
+        .isGreaterThan(180);
+  }
+
+  private void startPoller(String name, int slots, FakeWorker.Handler handler) {
+    WorkerTag tag = WorkerTag.ofPoller(Rig.QUEUE, name, "10.0.0.1", slots);
+    new FakeWorker(rig, Rig.QUEUE, List.of(), slots, true, tag, handler);
+  }
+
+  /** One worker of four fails every job of type "a", and completes those of "b". */
   private void startWorkers(boolean polls) {
     shard.retryNanos = 3_600 * Nanos.SECOND;
     for (int i = 0; i < 3; i++) {
-      sound.add(startWorker("sound" + i, polls, FakeWorker.sleeping(rig, 20)));
+      startWorker("sound" + i, polls, FakeWorker.sleeping(rig, 20));
     }
     startWorker(
         "broken",
         polls,
         (job, done) -> {
-          boolean fails = job.type.equals("a") && !mended;
+          boolean fails = job.type.equals("a");
           failures += fails ? 1 : 0;
           completions += fails ? 0 : 1;
           rig.after(20 * Nanos.MILLI, () -> done.accept(fails ? Action.FAIL : Action.COMPLETE));
         });
   }
 
-  private FakeWorker startWorker(String name, boolean polls, FakeWorker.Handler handler) {
+  private void startWorker(String name, boolean polls, FakeWorker.Handler handler) {
     WorkerTag tag = WorkerTag.ofPoller(Rig.QUEUE, name, "10.0.0.1", 4);
-    return new FakeWorker(rig, Rig.QUEUE, List.of(), 4, polls, tag, handler);
+    new FakeWorker(rig, Rig.QUEUE, List.of(), 4, polls, tag, handler);
   }
 }

@@ -101,8 +101,30 @@ class MovedHangTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "restart-gives-reserve-to-hung-type",
+      withExceptions = AssertionError.class)
   void aReserveOfOnePollerIsKeptForATypeWhoseJobsKeepComing() {
     assertPollersKeepTheirReserve(12, true);
+  }
+
+  @Test
+  void aLonePollerGetsTheJobsThatAnOutageDelayedThoughTheirTypeHasLongOnes() {
+    var moving = new Rig(1, 4 << 20, 2, 1, 1);
+    FakeShard first = moving.shards.getFirst();
+    for (int i = 0; i < 8; i++) {
+      new FakeWorker(moving, List.of(), 1, true, (_, _) -> {});
+      first.enqueue("export", 10, 0);
+      moving.runMillis(2_000);
+    }
+    moving.drain(moving.nodeFor(0).id);
+    moving.runMillis(30_000);
+    List<FakeJob> jobs = List.of(first.enqueue(HEALTHY, 10, 0), first.enqueue("export", 10, 0));
+    moving.runMillis(3_000);
+    new FakeWorker(moving, List.of(), 1, true, FakeWorker.sleeping(moving, 10));
+    moving.runMillis(1_000);
+
+    assertThat(jobs).allMatch(job -> job.finished);
   }
 
   private static void assertPollersKeepTheirReserve(int pollers, boolean healthyJobsKeepComing) {

@@ -41,6 +41,9 @@ public final class Catalog {
   /** Bridges the gap between one poll and the next. */
   private static final long POOL_LINGER = 5 * Nanos.SECOND;
 
+  /** Each job is offered to all of its type's pools, so only the latest are kept while unused. */
+  private static final int KEPT_POOLS_PER_TYPE_MAX = 32;
+
   /**
    * A narrow queue with no worker is noted only to explain it, and to call polls from the first.
    */
@@ -382,8 +385,8 @@ public final class Catalog {
   }
 
   /**
-   * Whether it was the last to serve a type whose jobs still wait. A new pool would begin with the
-   * same types and tenants each time.
+   * Whether it was among the last to serve a type whose jobs still wait. A new pool would begin
+   * with the same types and tenants each time.
    */
   private static boolean knowsWhoseTurnItIs(Pool pool) {
     return pool.hasStartedJobs()
@@ -391,8 +394,10 @@ public final class Catalog {
             .filter(type -> type.hasJobs() || type.hasBacklog())
             .anyMatch(type ->
                 type.claims().stream()
-                    .map(Claim::pool)
-                    .allMatch(other -> other.isUnused() && other.usedAt() <= pool.usedAt()));
+                        .filter(claim -> claim.pool().usedAt() > pool.usedAt())
+                        .limit(KEPT_POOLS_PER_TYPE_MAX)
+                        .count()
+                    < KEPT_POOLS_PER_TYPE_MAX);
   }
 
   void forgetIfUnused(JobQueue queue) {

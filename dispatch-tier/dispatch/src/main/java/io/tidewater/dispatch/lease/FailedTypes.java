@@ -7,12 +7,11 @@ import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.WorkerTag;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps each type from the workers and pollers that fail it, while their peers complete it. */
+/** Keeps each type from the subscribed workers that fail it, while their peers complete it. */
 public final class FailedTypes {
   private static final int STREAKS_MAX = 1_024;
 
@@ -29,7 +28,7 @@ public final class FailedTypes {
   void completed(Lease lease, long now) {
     Pair pair = pairOf(lease.sentTo(), lease.type());
     if (pair != null) {
-      countIfPolled(lease, pair, true, remove(pair), now);
+      remove(pair);
     }
   }
 
@@ -40,7 +39,6 @@ public final class FailedTypes {
       return false;
     }
     WorkerHealth health = remove(pair);
-    countIfPolled(lease, pair, false, health, now);
     health = health == null ? new WorkerHealth(pair.worker()) : health;
     health.judge(lease.type().peerResults(), lease.startedAt(), false, now);
     streaks.put(pair, health);
@@ -89,21 +87,11 @@ public final class FailedTypes {
     return health;
   }
 
-  /** {@link FaultyWorkers} counts the runs of subscriptions. */
-  private static void countIfPolled(
-      Lease lease, Pair pair, boolean good, @Nullable WorkerHealth health, long now) {
-    if (lease.sentTo().pool().key().polled()) {
-      boolean isInStreak = health != null && health.isInStreak();
-      lease.type().peerResults().add(pair.worker(), good, isInStreak, now);
-    }
-  }
-
-  /** Null for a poll that does not say whose it is, as one connection may carry those of many. */
+  /** Null for a poll, as a batch of bad jobs would leave a sound poller idle. */
   private static @Nullable Pair pairOf(Taker taker, JobType type) {
-    if (!taker.pool().key().polled()) {
-      return new Pair(taker.worker().health().id(), type.fullName());
+    if (taker.pool().key().polled()) {
+      return null;
     }
-    WorkerTag tag = taker.tag();
-    return tag == null ? null : new Pair(tag.id(), type.fullName());
+    return new Pair(taker.worker().health().id(), type.fullName());
   }
 }

@@ -162,10 +162,6 @@ final class Conduct {
     running += change;
   }
 
-  int adopted() {
-    return adopted;
-  }
-
   /** Its adopted jobs, unless a job that started after they came has been on time. */
   int adoptedInDoubt() {
     return onTimeAt < adoptedSince ? adopted : 0;

@@ -22,6 +22,7 @@ final class Headroom<D extends Demand> {
   private final Slowdown slowdown;
 
   private int flows;
+  private int adopted;
 
   /** What the reserve has gained because healthy types had to wait. */
   private double extra;
@@ -37,13 +38,14 @@ final class Headroom<D extends Demand> {
     this.slowdown = slowdown;
   }
 
-  /** While there are adopted jobs, they count as one more. */
-  int flows() {
-    return flows;
-  }
-
   void flowsChanged(int change) {
     flows += change;
+  }
+
+  /** They stand for the types that the other dispatcher knew, and that have yet to show up here. */
+  void adoptedJobsChangedTo(int jobs) {
+    flows += Integer.signum(jobs) - Integer.signum(adopted);
+    adopted = jobs;
   }
 
   void jobWasOnTime(long now) {
@@ -123,6 +125,10 @@ final class Headroom<D extends Demand> {
   private double roomForTries(Flow<D> flow, Tier tier, long now) {
     Conduct conduct = flow.conduct();
     int idleTypes = flows - running.flows() - (conduct.running() == 0 ? 1 : 0);
+    if (adopted > 0 && !slots.isExact() && Shares.reserveOf(slots.size() + adopted) == 0) {
+      // So few polls may be one poller's, which is not refused for a type that may not exist.
+      idleTypes--;
+    }
     boolean slowed = conduct.isKnownQuick() && slowdown.isClogged(now);
     // Without a habit its jobs may simply be long, so it is held back less.
     double most =

@@ -33,7 +33,6 @@ public final class SlotController<D extends Demand> {
   private long flowsMade;
   private long places;
   private int adopted;
-  private int adoptingFlows;
 
   /** The running jobs that started under the limit while their types were quick. */
   private int quickRuns;
@@ -269,11 +268,8 @@ public final class SlotController<D extends Demand> {
   }
 
   private void countAdopted(Flow<D> flow, int change, long now) {
-    // They stand for the types that the other dispatcher knew, and that have yet to show up here.
-    headroom.flowsChanged(Integer.signum(adopted + change) - Integer.signum(adopted));
     adopted += change;
-    int before = flow.conduct().adopted();
-    adoptingFlows += Integer.signum(before + change) - Integer.signum(before);
+    headroom.adoptedJobsChangedTo(adopted);
     flow.conduct().countAdopted(change, now);
     search.hold(flow.isSluggish() ? change : 0, now);
   }
@@ -334,7 +330,7 @@ public final class SlotController<D extends Demand> {
   }
 
   private boolean admits(Flow<D> flow, Tier tier, long now) {
-    if (flow.conduct().adoptedInDoubt() > 0 && !slots.isExact() && !hasSparePoll(flow, now)) {
+    if (flow.conduct().adoptedInDoubt() > 0 && !slots.isExact() && !hasSparePoll(now)) {
       return false;
     }
     return (tier != Tier.LIMITED || search.admits(now)) && headroom.admits(flow, tier, now);
@@ -342,17 +338,10 @@ public final class SlotController<D extends Demand> {
 
   /**
    * Pollers that hang on adopted jobs send no poll, so those that do come may be the whole reserve.
-   * They are given time to show that they are several. A lone one is refused only its last slot,
-   * for an old backlog of a type that holds many, and only for another type's sake.
+   * They are given time to show that they are several, as a lone one is never refused for long.
    */
-  private boolean hasSparePoll(Flow<D> flow, long now) {
-    boolean keepsLastSlot =
-        slots.hasOneLeft()
-            && Shares.reserveOf(flow.conduct().adoptedInDoubt() + 1) > 0
-            && flow.demand().waitedFor(now) > Times.LASTING
-            && headroom.flows() > adoptingFlows + 1;
-    return !keepsLastSlot
-        && !slots.isGathering(now)
+  private boolean hasSparePoll(long now) {
+    return !slots.isGathering(now)
         && slots.free() > Math.min(Shares.reserveOf(slots.size() + adopted), slots.size() - 1);
   }
 

@@ -6,9 +6,6 @@ public interface Slots {
 
   int free();
 
-  /** Whether just one more job could start. A poll may ask for several. */
-  boolean hasOneLeft();
-
   /** False if they are an estimate, as for pollers. */
   boolean isExact();
 

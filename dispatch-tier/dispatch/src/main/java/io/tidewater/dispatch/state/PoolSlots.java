@@ -59,11 +59,6 @@ public final class PoolSlots implements Slots {
   }
 
   @Override
-  public boolean hasOneLeft() {
-    return pool.freeSlots() == 1;
-  }
-
-  @Override
   public boolean isGathering(long now) {
     return firstCountAt > now - GATHERS_FOR;
   }

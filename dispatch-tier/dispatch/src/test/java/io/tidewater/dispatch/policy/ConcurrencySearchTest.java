@@ -14,11 +14,6 @@ class ConcurrencySearchTest {
   private record Fleet(int size, int free, boolean isExact, boolean hasPeers, boolean isBatchOpen)
       implements Slots {
     @Override
-    public boolean hasOneLeft() {
-      return free == 1;
-    }
-
-    @Override
     public boolean isGathering(long now) {
       return false;
     }

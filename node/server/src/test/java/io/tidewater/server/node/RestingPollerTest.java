@@ -15,13 +15,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A queue's only consumer takes a few jobs of a backlog, completes them, and stays away. */
+/** Each consumer of a queue takes a few jobs of a backlog, completes them, and stays away. */
 class RestingPollerTest {
   private static final int POLLS = 12;
 
-  @ParameterizedTest(name = "{0} {1}, {2} a poll")
-  @CsvSource({"3,types,1", "20,types,10", "3,tenants,1"})
-  void allTakeTurns(int names, String kind, int jobsMax) {
+  @ParameterizedTest(name = "{0} {1}, {2} a poll, {3} lists")
+  @CsvSource({"3,types,1,1", "20,types,10,1", "3,tenants,1,1", "3,types,1,2"})
+  void allTakeTurns(int names, String kind, int jobsMax, int lists) {
     var cluster = new SmallCluster(1, 1, HostedNode::on);
     Map<String, Integer> starts = new TreeMap<>();
     for (int i = 0; i < names; i++) {
@@ -32,7 +32,8 @@ class RestingPollerTest {
     }
 
     for (int poll = 0; poll < POLLS; poll++) {
-      for (Delivery job : cluster.deliveries(List.of(), jobsMax, 30_000)) {
+      List<String> types = poll % lists == 0 ? List.of() : List.copyOf(starts.keySet());
+      for (Delivery job : cluster.deliveries(types, jobsMax, 30_000)) {
         starts.merge(job.job().id().substring(0, 1), 1, Integer::sum);
         cluster.tellDispatcher(Outcome.of(job.lease(), Outcome.Action.COMPLETE));
       }
