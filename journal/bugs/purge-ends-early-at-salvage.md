@@ -6,7 +6,7 @@
 
 **Cause.** A shard that starts again empty numbers its jobs anew, so the old cursor covered none.
 
-**Fix.** The shard refuses a cursor that ends in another life's numbers, and says to start again. It goes by the numbers, since a leader at 0.3.0 drops the cursor's `life`.
+**Fix.** The shard refuses a cursor that ends in another life's numbers, and says to start again. It goes by the numbers, since a leader at 0.3.0 refuses a cursor with a new field.
 
 **Not chosen.** Starting again unasked, as a backup does, would list and count jobs twice. A removal would also go on without the `Reach` that says where it stops.
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
@@ -13,10 +15,12 @@ import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvagedPayloadTest {
   private static final long QUOTA_BYTES = 16_000_000;
@@ -89,6 +93,57 @@ class SalvagedPayloadTest {
     assertThat(afterSalvage(user, false)).contains("v3 WAITING").hasSize(format == 6 ? 1 : 3);
   }
 
+  @Test
+  void anEditThatGoesBackWithinAMillisecondCarriesOn() {
+    ShardUser user = userAt(6);
+
+    user.salvage(edit("on", 2L), edit("off", 3L), edit("on", 4L), first());
+
+    assertThat(user.contents()).containsExactly("on WAITING");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditThatASalvageMadeAJobsOwnRecordStillNamesItsOwner(boolean isReadFirst) {
+    ShardUser user = userAt(6);
+    List<JobView> records = List.of(edit("newest", null), first());
+
+    (isReadFirst ? records : records.reversed()).forEach(user::salvage);
+
+    assertThat(user.contents()).containsExactly("newest WAITING");
+  }
+
+  @ParameterizedTest(name = "format {0}, {1}")
+  @CsvSource({"6, COMPLETE, ''", "6, FAIL_PERMANENTLY, v3 DEAD", "5, COMPLETE, v2 DEAD"})
+  @ExpectedToFail("only the lost index knew that the middle edit was dropped")
+  void aReplacedEditOfAJobThatHasEndedDoesNotRun(int format, Outcome.Action end, String left) {
+    ShardUser user = userAt(format);
+    user.enqueue("doc", "v1");
+    user.edit("doc", "v2", 0);
+    user.edit("doc", "v3", 0);
+    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    user.run("doc", end);
+
+    assertThat(String.join(", ", afterLosingIndex(user, false))).isEqualTo(left);
+  }
+
+  private static JobView first() {
+    return waiting(job("first", 1));
+  }
+
+  private static JobView edit(String payload, @Nullable Long version) {
+    return waiting(job(payload, 2).asVersion(version).withOwner(1L));
+  }
+
+  private static Job job(String payload, long atMillis) {
+    return Job.of(ShardUser.job("doc", payload, 0), atMillis, atMillis);
+  }
+
+  private static JobView waiting(Job job) {
+    var key = new JobKey(JobKey.hashOf(job.id()), 1);
+    return new JobView(key, job, JobView.State.WAITING, 0, job.dueAtMillis(), "");
+  }
+
   private static ShardUser userAt(int format) {
     ShardUser user = new ShardUser(Disasters.cluster(1, 1));
     user.cluster.setFormat(format);
@@ -97,6 +152,10 @@ class SalvagedPayloadTest {
 
   private static List<String> afterSalvage(ShardUser user, boolean isIndexReadable) {
     user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    return afterLosingIndex(user, isIndexReadable);
+  }
+
+  private static List<String> afterLosingIndex(ShardUser user, boolean isIndexReadable) {
     Host<LogNode> host = user.cluster.host(1);
     if (!isIndexReadable) {
       host.drive().index().damage();

@@ -4,6 +4,10 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.Past;
+import io.tidewater.log.life.Payload;
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -19,6 +23,7 @@ import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.wire.Codec;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,6 +95,19 @@ class SalvagedStateTest {
   }
 
   @Test
+  void aRaisedDelayIsNoHoldAndSoCanBeLowered() {
+    var headers = Map.of(SqsMessage.ID_HEADER, "m");
+    var message = new Job("m", "q.fifo", "rare", 1, 600_001, headers, new byte[1]);
+    var key = new JobKey(JobKey.hashOf("m"), 1);
+
+    JobState state =
+        JobViews.imported(new JobView(key, message, JobView.State.WAITING, 0, 900_001, ""), 2);
+
+    assertThat(state)
+        .isEqualTo(new JobState.Waiting(900_001, null, Past.NONE, Payload.first(null)));
+  }
+
+  @Test
   void theWaitForALeaseIsNoBackoff() {
     user.enqueue("doc", "runs");
     user.report(user.lease("doc"), Action.EXTEND, HOUR);
@@ -112,6 +130,20 @@ class SalvagedStateTest {
 
     assertThat(cluster.ask("", _ -> ShardUser.step(operation, ALL, cursor)))
         .isInstanceOf(Refusal.Rejected.class);
+  }
+
+  record LastReleasesCursor(long from, long to) {}
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIST_WAITING", "PURGE", "EXPORT"})
+  void theLastReleaseCanReadItsCursors(Operation operation) {
+    cluster.setFormat(5);
+    spillAndLoseIndex(true);
+
+    var first = new ShardRequest.Sweep(2, 1, operation, ALL, false, 1, new byte[0], Long.MAX_VALUE);
+    byte[] cursor = ((ShardReply.Page) cluster.ask("", _ -> first)).cursor();
+
+    assertThat(Codec.of(LastReleasesCursor.class).decode(cursor).from()).isPositive();
   }
 
   @Test

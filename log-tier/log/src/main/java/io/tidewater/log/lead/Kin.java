@@ -135,17 +135,24 @@ final class Kin {
 
   /**
    * Whether a salvaged record is known to be of the job here. They come in any order, so a later
-   * payload may have become that job's own record.
+   * payload may have become that job's own record, in this salvage or an earlier one.
    */
   boolean isRecordOf(JobRef job, Job arrived) {
     Long owner = known(job).ownerMillis;
-    long first =
-        arrived.version() != null && arrived.ownerMillis() != null
-            ? arrived.ownerMillis()
-            : arrived.enqueuedAtMillis();
+    long time = arrived.enqueuedAtMillis();
+    long first = arrived.ownerMillis() != null ? arrived.ownerMillis() : time;
     return job.name().type().equals(arrived.type())
-        && ((owner != null && owner == first)
-            || (first < arrived.enqueuedAtMillis() && first == job.enqueuedAtMillis()));
+        && ((owner != null && (owner == first || (arrived.version() == null && owner == time)))
+            || (first < time && first == job.enqueuedAtMillis()));
+  }
+
+  /** Edits of one millisecond arrive in order, and two with one content have one identity. */
+  boolean isNextEditOf(CurrentJob here, Job salvaged) {
+    return salvaged.version() != null
+        && here.job().isUnfinished()
+        && salvaged.enqueuedAtMillis() == here.enqueuedAtMillis()
+        && isRecordOf(here.job(), salvaged)
+        && !isTwin(here, salvaged);
   }
 
   /** Whether what arrives shows that this job has completed with its newest payload, or a later. */

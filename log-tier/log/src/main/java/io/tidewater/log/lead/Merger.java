@@ -73,7 +73,8 @@ final class Merger {
       }
       CurrentJob here = CurrentJob.among(proposals, record, sameId);
       boolean isStandIn = view.state() == JobView.State.REMEMBERED;
-      switch (isStandIn ? Kin.Relation.ANOTHER_JOB : kin.relationOf(here, view)) {
+      boolean isNextEdit = salvaged && kin.isNextEditOf(here, view.job());
+      switch (isStandIn || isNextEdit ? Kin.Relation.ANOTHER_JOB : kin.relationOf(here, view)) {
         case ANOTHER_JOB -> others.add(here);
         case EARLIER_STAGE -> {
           if (!salvaged && mustStay(record, view)) {

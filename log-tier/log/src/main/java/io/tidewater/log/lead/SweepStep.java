@@ -245,10 +245,7 @@ final class SweepStep {
 
   byte[] nextCursor() {
     return new Sweeps.Cursor(
-            next.from(),
-            next.to(),
-            proposals.hasFormat(6) ? countedIds.from(next.from()) : null,
-            next.life())
+            next.from(), next.to(), proposals.hasFormat(6) ? countedIds.from(next.from()) : null)
         .toBytes();
   }
 

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,22 +40,10 @@ final class Sweeps {
    */
   private static final ShardReply ONLY_IN_FORMAT_FIVE = new ShardReply.Bound(Long.MAX_VALUE, 0);
 
-  /**
-   * The end is fixed at the first step, so that a sweep never meets the jobs that it made.
-   *
-   * @param life the shard's first number, if it has ever started again empty
-   */
-  record Cursor(
-      long from,
-      long to,
-      @Extension(1304) @Nullable List<CountedIds.Entry> counted,
-      @Extension(value = 2115, advisory = true) @Nullable Long life) {
+  /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
+  record Cursor(long from, long to, @Extension(1304) @Nullable List<CountedIds.Entry> counted) {
     Cursor(long from, long to) {
-      this(from, to, null, null);
-    }
-
-    Cursor between(long nextFrom, long nextTo) {
-      return new Cursor(nextFrom, nextTo, null, life);
+      this(from, to, null);
     }
 
     byte[] toBytes() {
@@ -122,24 +109,25 @@ final class Sweeps {
 
   /** Its end is left to the first step. */
   static byte[] cursorOfLaterJobs(ShardStore store) {
-    return new Cursor(store.nextSequence(), Long.MAX_VALUE, null, lifeOf(store)).toBytes();
-  }
-
-  private static @Nullable Long lifeOf(ShardStore store) {
-    long first = new Sequences(store).firstOfLife();
-    return first == 0 ? null : first;
+    return new Cursor(store.nextSequence(), Long.MAX_VALUE).toBytes();
   }
 
   /** A salvage numbers everything anew, so a backup then reads the shard from its start. */
   private Cursor cursorOf(Sweep request, boolean ofFinished) {
-    long end = ofFinished ? store.finished().nextNumber() : store.nextSequence();
-    var start = new Cursor(0, end, null, lifeOf(store));
+    Sequences numbers = new Sequences(store);
+    long end =
+        ofFinished ? numbers.markedWithLife(store.finished().nextNumber()) : store.nextSequence();
+    var start = new Cursor(0, end);
     Cursor given = request.cursor().length == 0 ? start : CURSOR.decode(request.cursor());
     boolean exports = ofFinished || request.operation() == Operation.EXPORT;
-    if (exports && !Objects.equals(given.life(), start.life())) {
+    boolean isOfThisLife =
+        ofFinished
+            ? numbers.firstOfLife() == 0 || numbers.markedWithLife(given.to()) == given.to()
+            : numbers.isOfThisLife(given.to() == Long.MAX_VALUE ? given.from() : given.to());
+    if (exports && !isOfThisLife) {
       return start;
     }
-    return given.to() == Long.MAX_VALUE ? given.between(given.from(), end) : given;
+    return given.to() == Long.MAX_VALUE ? new Cursor(given.from(), end) : given;
   }
 
   /** Here the cursor has the numbers of records, and not of jobs. */
@@ -155,8 +143,9 @@ final class Sweeps {
                 step.call().redirect();
                 return;
               }
-              Cursor next = cursor.between(read.below(), cursor.to());
-              boolean goesOn = next.from() > cursor.from() && next.from() < next.to();
+              Cursor next = new Cursor(read.below(), cursor.to());
+              long end = Math.min(next.to(), store.finished().nextNumber());
+              boolean goesOn = next.from() > cursor.from() && next.from() < end;
               List<JobView> views =
                   read.records().stream().filter(step::selects).map(Finished::toView).toList();
               int lost =
@@ -177,8 +166,7 @@ final class Sweeps {
       return;
     }
     List<CurrentJob> chosen = new ArrayList<>();
-    Cursor next =
-        cursor.between(choose(step, listed, found, chosen), endOf(step.request(), cursor));
+    Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
     if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
       if (proposals.hasFormat(6) && chosen.stream().anyMatch(job -> hasStanding(job.job()))) {
         String reason = "this program's backup may lack tenants and priorities; upgrade it";

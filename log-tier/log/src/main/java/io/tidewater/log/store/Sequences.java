@@ -88,6 +88,11 @@ public final class Sequences {
     return store.nextSequence() / LIFE_SPAN * LIFE_SPAN;
   }
 
+  /** Rounds a bound up until its remainder names this life, for numbers that start at 0 in each. */
+  public long markedWithLife(long bound) {
+    return bound + Math.floorMod(firstOfLife() / LIFE_SPAN - bound, LIVES_MAX);
+  }
+
   public boolean isOfThisLife(long sequence) {
     return sequence / LIFE_SPAN * LIFE_SPAN == firstOfLife();
   }

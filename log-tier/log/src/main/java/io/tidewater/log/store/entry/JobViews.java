@@ -100,7 +100,7 @@ public final class JobViews {
         job.dueAtMillis() <= job.enqueuedAtMillis()
             && sent.dueAtMillis() <= nowMillis
             && view.expiresFromMillis() != null;
-    // A message falls due before its record says if its queue's delay is lowered.
+    // A message does not fall due when its record says if its queue's delay is changed.
     boolean isDelayedMessage =
         job.dueAtMillis() > job.enqueuedAtMillis()
             && job.headers().containsKey(SqsMessage.ID_HEADER);
@@ -124,7 +124,9 @@ public final class JobViews {
     boolean isHeld =
         view.heldUntilMillis() != null
             || isSnooze
-            || (isUnstarted ? dueAt > job.dueAtMillis() : job.dueAtMillis() > nowMillis);
+            || (isUnstarted
+                ? dueAt > job.dueAtMillis() && !isDelayedMessage
+                : job.dueAtMillis() > nowMillis);
     long heldUntil =
         Math.clamp(Objects.requireNonNullElse(view.heldUntilMillis(), dueAt), 0, dueAt);
     Hold hold = isHeld ? new Hold(heldUntil, isSnooze) : null;

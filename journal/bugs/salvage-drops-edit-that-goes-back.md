@@ -1,0 +1,13 @@
+# A salvage dropped the newest edit of a batch, if it equalled an earlier one
+
+**Found by** an independent, model-run test of salvage.
+
+**How it showed.** One batch edited 50 jobs to `on`, `off` and `on`. After a salvage 39 ran with `off`.
+
+**Cause.** Edits with one millisecond and one content have one identity. The first `on` was read before its job and became the job's own record, so the second passed for a copy of it.
+
+**Fix.** Such edits arrive in order. One that differs from its job's newest payload, and has that payload's time, replaces it. A batch that is sent again ends on the same payload.
+
+**Limit.** By the code, an edit from before cluster format 6, which names no job, still loses to `off` if the index is unreadable. It is then kept as a `displaced` dead letter.
+
+**Test.** `SalvagedPayloadTest.anEditThatGoesBackWithinAMillisecondCarriesOn`.
