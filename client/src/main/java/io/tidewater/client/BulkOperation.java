@@ -36,7 +36,7 @@ public final class BulkOperation {
   private LongConsumer progress = total -> {};
   private volatile @Nullable String cursor;
   private volatile boolean stopping;
-  private boolean resting;
+  private @Nullable SweepRun resting;
 
   BulkOperation(Engine engine, Operation operation, Selection selection, Caller caller) {
     this.caller = caller;
@@ -96,12 +96,15 @@ public final class BulkOperation {
     return result;
   }
 
-  /** Ends it after the present step. Safe on any thread. */
+  /**
+   * Ends it after the present step, with a failure if it has met a silent shard. Safe on any
+   * thread.
+   */
   public void stop() {
     stopping = true;
     engine.run(() -> {
-      if (resting) {
-        result.complete(count());
+      if (resting != null) {
+        end(resting);
       }
     });
   }
@@ -125,7 +128,7 @@ public final class BulkOperation {
   }
 
   private void step(SweepRun sweep) {
-    resting = false;
+    resting = null;
     if (result.isDone()) {
       return;
     }
@@ -139,17 +142,30 @@ public final class BulkOperation {
           skipped.addAndGet(page.skipped());
           progress.accept(count.addAndGet(page.count()));
           if (cursor == null || stopping) {
-            result.complete(count());
+            end(sweep);
           } else {
             long dueNanos = startNanos + (long) (page.count() * 1e9 / rate);
-            resting = true;
+            resting = sweep;
             engine.after(dueNanos - System.nanoTime(), () -> step(sweep));
           }
         })
         .exceptionally(thrown -> {
-          result.completeExceptionally(partial(TidewaterException.translate(thrown)));
+          fail(thrown);
           return null;
         });
+  }
+
+  private void end(SweepRun sweep) {
+    Throwable failure = sweep.failureIfStopped();
+    if (failure == null) {
+      result.complete(count());
+    } else {
+      fail(failure);
+    }
+  }
+
+  private void fail(Throwable thrown) {
+    result.completeExceptionally(partial(TidewaterException.translate(thrown)));
   }
 
   private Throwable partial(Throwable thrown) {

@@ -42,6 +42,14 @@ public final class SweepRun {
             .exceptionallyCompose(thrown -> goPast(thrown, limit));
   }
 
+  /**
+   * What to fail with if the run is stopped now. Once it has met a silent shard, its cursor no
+   * longer covers what it has done.
+   */
+  public @Nullable Failure failureIfStopped() {
+    return silence;
+  }
+
   private CompletableFuture<JobPage> goPast(Throwable thrown, int limit) {
     Failure failure = Failure.of(thrown);
     CallName name = sweep.caller().name();

@@ -148,22 +148,31 @@ class CutOffTest {
     Sweep purge = new Sweep(Operation.PURGE, all, false);
     Sweep sweep = ownBound ? purge.boundedAt(cluster.node(1).timeMillis() + 10) : purge;
     List<CompletableFuture<?>> ends = new ArrayList<>();
+    List<String> resumable = new ArrayList<>();
 
-    client.execute(poller -> ends.add(toItsEnd(poller.core.sweepRun(sweep, null))));
+    client.execute(poller -> ends.add(toItsEnd(poller.core.sweepRun(sweep, null), resumable)));
     cluster.world.runFor(5_000);
     cluster.enqueue(elsewhere.getFirst());
     cluster.world.runFor(15_000);
 
     assertThat(ends.getFirst()).isCompletedExceptionally();
+    assertThat(resumable).as("cursors at which a stop would succeed").doesNotHaveDuplicates();
     assertThat(elsewhere)
         .filteredOn(id -> !cluster.lookUp(id).isEmpty())
         .containsExactly(elsewhere.getFirst());
   }
 
-  private static CompletableFuture<Integer> toItsEnd(SweepRun run) {
+  private static CompletableFuture<Integer> toItsEnd(SweepRun run, List<String> resumable) {
     return run.step(4)
-        .thenCompose(
-            page -> page.cursor() == null ? CompletableFuture.completedFuture(0) : toItsEnd(run));
+        .thenCompose(page -> {
+          if (page.cursor() == null) {
+            return CompletableFuture.completedFuture(0);
+          }
+          if (run.failureIfStopped() == null) {
+            resumable.add(page.cursor());
+          }
+          return toItsEnd(run, resumable);
+        });
   }
 
   @Test
