@@ -41,6 +41,14 @@ async function tell(listener: (error: Error) => unknown, error: Error): Promise<
   }
 }
 
+let lastInLine = Promise.resolve();
+
+/** Resumes its callers one by one, each once no microtask is left. */
+function afterMicrotasks(): Promise<void> {
+  lastInLine = lastInLine.then(() => new Promise((resolve) => process.nextTick(resolve)));
+  return lastInLine;
+}
+
 /** Takes jobs while it has free slots, and runs their handlers. */
 export class Worker {
   /** Resolves once the worker has closed, and rejects if the cluster turned it away. */
@@ -121,6 +129,8 @@ export class Worker {
     let turnAt = performance.now();
     let startedSinceCheck = 0;
     for (let run = runs[0]; run; run = runs[0]) {
+      // A handler that waits for nothing ends its run now, before the next can block.
+      await afterMicrotasks();
       if (performance.now() - turnAt > BLOCKED_MS_MAX) {
         if (startedSinceCheck > 0) await this.#report();
         turnAt = performance.now();
@@ -139,8 +149,6 @@ export class Worker {
         runs.shift();
         startedSinceCheck++;
         void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[run.delivery.type] as Handler));
-        // A handler that has returned ends its run now, before the next can block.
-        await Promise.resolve();
       }
     }
   }

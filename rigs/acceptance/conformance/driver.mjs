@@ -20,6 +20,7 @@ async function handle(job) {
   else if (verb === 'blind') await sleep(Number(ms));
   else if (verb === 'block') block(ms);
   else if (verb === 'block-later') await sleep(200).then(() => block(ms));
+  else if (verb === 'await') for (let left = Number(ms); left > 0; left--) await null;
   else if (verb === 'order') say('order', job.orderKey, job.sequence);
   else if (verb === 'crash') process.kill(process.pid, 'SIGKILL');
   else if (verb === 'permanent') throw JobFailure.permanent('no such user');

@@ -464,7 +464,7 @@ class ConformanceTest {
         {"id":"%1$s","lease":"%1$s","queue":"q","type":"t","payload":"%2$s","attempt":1,
          "lease_ms":600000,"max_run_ms":1500}\
         """;
-    var jobs = List.of(job.formatted("quick", "block 0"), job.formatted("slow", verb + " 1600"));
+    var jobs = List.of(job.formatted("quick", "await 50"), job.formatted("slow", verb + " 1600"));
     Map<String, String> actions = new ConcurrentHashMap<>();
     try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
       node.next(_ -> new FaultyProxy.Reply(200, "{\"jobs\":" + jobs + "}"));
