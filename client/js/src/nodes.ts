@@ -10,6 +10,9 @@ const POLL_PROBE_MS = 5000;
 const END_REPLY_MS_MAX = 2000;
 const END_PAUSE_MS_MAX = 250;
 
+/** How long the search for another node may hold up the next poll. */
+const MOVE_MS_MAX = 250;
+
 /** A node answers everything but a poll within 15 s, and a poll's wait is as long. */
 const REPLY_MS_MAX = 30_000;
 
@@ -91,7 +94,10 @@ export class Nodes {
       const status = response.statusCode ?? 0;
       heard?.(response.headers);
       const reply = replyIn(text);
-      if (status === 503 || response.headers['tidewater-partial']) this.#turn = turn + 1;
+      if (status === 503) this.#turn = turn + 1;
+      if (endWait && response.headers['tidewater-partial']) {
+        await Promise.race([this.#moveOn(turn, endWait), sleep(MOVE_MS_MAX, undefined, { ref: false })]);
+      }
       if (reply && status === 200 && isAnswer?.(reply)) return reply;
       if (reply && Array.isArray(path === '/v1/leases' ? reply.jobs : reply.results)) return reply;
       if (typeof reply?.error?.code !== 'string') {
@@ -118,6 +124,14 @@ export class Nodes {
 
   close(): void {
     for (const agent of Object.values(this.#agents)) agent.destroy();
+  }
+
+  /** Leaves a node that works only for one that answers. */
+  async #moveOn(turn: number, stop: AbortSignal): Promise<void> {
+    for (let next = turn + 1; next < turn + this.#urls.length && this.#turn === turn && !stop.aborted; next++) {
+      const answer = await this.#probe(this.#urls[next % this.#urls.length] as URL).catch(() => undefined);
+      if (answer && this.#turn === turn) this.#turn = next;
+    }
   }
 
   /** Asks again and again, as the request may overtake the poll, or be given to another node. */

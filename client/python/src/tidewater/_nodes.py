@@ -22,6 +22,9 @@ POLL_PROBE_S = 5.0
 CONNECT_S = 2.0
 END_PAUSE_S_MAX = 0.25
 
+# How long the search for another node may hold up the next poll.
+MOVE_S_MAX = 0.25
+
 # A node answers everything but a poll within 15 s, and a poll's wait is as long.
 REPLY_S_MAX = 30.0
 
@@ -103,8 +106,13 @@ class Nodes:
         if heard:
             heard(response.headers)
         undecided = response.status == 408 or (response.status >= 500 and response.status != 507)
-        if undecided or "Tidewater-Partial" in response.headers:
+        if undecided:
             self._turn = turn + 1
+        elif "Tidewater-Partial" in response.headers:
+            search = threading.Thread(target=self._move_on, args=[turn], name="tidewater-search", daemon=True)
+            with contextlib.suppress(RuntimeError):  # No thread can be had.
+                search.start()
+                search.join(MOVE_S_MAX)
         if isinstance(reply, dict) and isinstance(reply.get("jobs" if path == "/v1/leases" else "results"), list):
             return reply
         match reply:
@@ -135,6 +143,14 @@ class Nodes:
         self._closed.set()
         for node in self._nodes:
             self._close_idle(node)
+
+    def _move_on(self, turn: int) -> None:
+        """Leaves a node that works only for one that answers."""
+        for later in range(turn + 1, turn + len(self._nodes)):
+            if self._turn != turn or self._closed.is_set():
+                return
+            if self._probe(self._nodes[later % len(self._nodes)]) and self._turn == turn:
+                self._turn = later
 
     def _end_wait(self, poll: _Exchange) -> None:
         """Asks again and again, as the request may overtake the poll, or be given to another node."""

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
 import io.tidewater.client.Tidewater;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -131,6 +136,42 @@ class StoppedShardTest {
       // It succeeds once an earlier one has stored the queue.
       Api.eventually(() -> create.apply(1).ok());
       assertThat(create.apply(2).status()).isEqualTo(503);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node, driver.mjs", "python3, driver.py"})
+  void butNotANodeThatGivesNoAnswer(String interpreter, String driver, LocalCluster cluster)
+      throws Exception {
+    try (FaultyProxy good = new FaultyProxy(cluster.nodes().getFirst().http());
+        ServerSocket mute = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      AtomicInteger lostPolls = new AtomicInteger();
+      Thread.startVirtualThread(() -> countPosts(mute, lostPolls));
+      CountDownLatch asked = new CountDownLatch(4);
+      good.always(_ -> {
+        asked.countDown();
+        return new FaultyProxy.Reply(200, "{\"jobs\":[]}", Map.of("Tidewater-Partial", "true"));
+      });
+      String servers = good.address() + ",127.0.0.1:" + mute.getLocalPort();
+      List<String> command =
+          List.of(interpreter, driver, "work", servers, queue, "8", "600000", "0");
+      try (Program worker = Program.start(INSTALLED, Map.of(), command)) {
+        assertThat(asked.await(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
+        // It may have begun there.
+        assertThat(lostPolls).hasValueLessThanOrEqualTo(1);
+      }
+    }
+  }
+
+  private static void countPosts(ServerSocket server, AtomicInteger posts) {
+    while (!server.isClosed()) {
+      try (Socket caller = server.accept()) {
+        if (caller.getInputStream().read() == 'P') {
+          posts.incrementAndGet();
+        }
+      } catch (IOException _) {
+        // The caller has gone, or the test is over.
+      }
     }
   }
 
