@@ -192,6 +192,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What may delete, cut or overwrite stored data? | [deletions](deletions.md) |
 | What has the simulator found? | [simulator](simulator.md) |
 | Do real upgrades and the old reproductions pass on 0.3.0? | [closing-checks](closing-checks.md) |
+| What did 0.4.0's fixes cost, and do its large runs pass? | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
 | What have checks from outside found? | [outside-check](outside-check.md) |
 | Can the load generator be believed? | [load-generator](load-generator.md) |
 | What do the features cost a job that uses none? | [unused-features](unused-features.md) |

@@ -1,0 +1,55 @@
+# The closing checks of 0.4.0
+
+What did the fixes cost, and do the large runs and the old reproductions pass? Each section names its commit.
+
+## What the fixes cost
+
+`brownout.json` ran on e3d323c4 and 28df08b5 in turn, three times each, on an idle machine of 32 cores and with the default seed. No run lost a job or ran one twice.
+
+| | Limit | e3d323c4 | 28df08b5 |
+|---|---|---|---|
+| Passed | | 1 of 3 | **0 of 3** |
+| Enqueue p99, ms | 25 | **58**, **98**, 23 | **49**, **57**, **54** |
+| Enqueue p99.9, ms | 100 | **323**, **232**, 55 | **113**, **120**, **213** |
+| Healthy jobs' wait p99 while the database is slow, ms | 100 | **296**, 22, 22 | 60, 23, 21 |
+| The worst healthy type's, ms | 1,000 | 872, 366, 35 | 110, 40, 43 |
+| CPU a job, µs | | 117, 111, 109 | 110, 109, 114 |
+
+No cost shows beyond the spread. Both builds miss the limits on enqueues, which 0.3.0 met with 12.5 ms on another machine. The cause was not traced, and a smaller cost could hide behind it.
+
+## A deep backlog (K57)
+
+The hour's 144 million jobs did not fit: with the room that is kept for statuses, three copies take about 160 GB. So `bench depth --jobs 72000000 --servers ... --hold 3m` ran at 28df08b5, on four nodes with `--memory 2GB` that shared ten cores. Payloads were 64 bytes, and two nodes kept their data on tmpfs.
+
+| | Measured |
+|---|---|
+| Jobs | All came out once and intact, and every repeat was a duplicate |
+| Resident memory of a node, at 33 and at 69 million waiting | 1,440 to 1,523 MB, and 1,437 to 1,530 |
+| The most, sampled every 15 s, after a node was killed for good at full depth | 1,819 MB |
+
+After the repair each node held all 72 million. In [the run that passed its bound](figures-at-ff5f4c3.md#144-million-jobs), a node held 48 million.
+
+## Earlier reproductions
+
+200 black-box scripts ran at 28df08b5, two or three at a time on four shared cores, while the host withheld up to half of the CPU. 181 passed. `power-cut-after-restart` was not run. None of the other 19 showed a new loss.
+
+| Scripts | Verdict |
+|---|---|
+| `cron-unlike-unix`, `returning-disk-is-erased`, `zone-lost-in-a-move` | They fail [as they did on 0.3.0](closing-checks.md#earlier-reproductions), being outdated. Their adapted copies were not run |
+| `python-native-call-loses-lease`, `sqs-differs-in-unlisted-ways` | An open bug, and a listed difference |
+| `empty-voter-says-ready`, `found-disk-reruns-survivors-jobs` | The set-up failed, and a second run passed |
+| `lowered-key-concurrency-stalls-queue` | 12 jobs started in 45 s, and 242,101 in a second run. The first was not traced |
+| `python-stalls-after-a-restart`, `node-jobs-join-wrong-trace` | No verdict. The first's set-up failed twice, and the second could not install its packages |
+| `rate-limit-pins-types`, `split-with-retries`, `tokens-copy-the-map`, `many-queues`, `bulk-producer`, `many-types-backlog-stops-node`, `type-for-each-job`, `collapsing-downstream`, `broken-worker-slows-its-type` | **They missed a limit of time or rate,** four of them twice. None was traced, and they need quiet cores |
+
+## Sweeps
+
+About 2,600 fresh simulator seeds and 79,500 model scripts ran, on commits from 28df08b5 to 0a0600ca. The aim was 30,000 and 100,000.
+They found [an idle worker](bugs/refused-listing-delays-idle-worker.md), [a release after `stale`](bugs/refused-start-is-not-final.md), [a wait for room](bugs/outsize-job-waits-for-room.md) and [a refused poll](bugs/poll-kept-for-unknown-type.md).
+
+Script 77870014729 still fails. A job completes just as `keep_finished_ms` is set, and its record lacks the worker. The manual has allowed that since b4c34ffc, and 0.3.0's did not. The model was left strict.
+
+## The record against the promises
+
+An independent, model-run test recorded 145,610 jobs under 72 faults at 28df08b5, on three to six nodes. None was lost, doubled, early or out of order, though two runs ended with 484 and 71 still waiting. 104 of the 307 promises had cases.
+On three nodes one offer of 7,087 was late, at 1,022 ms. On five the cores were full, and 99 of 11,810 were late, by up to 5 s.
