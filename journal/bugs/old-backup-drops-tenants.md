@@ -4,13 +4,13 @@
 
 **Cause.** They are an advisory field, which that client skips as it decodes.
 
-**Fix.** A sweep now names the newest format that its sender knows. At format 6, a shard refuses an export that names none, when it meets such a job.
+**Fix.** A sweep now names the newest format that its sender knows. At format 6, a shard refuses an export that names none.
 
 **Wrong guess.** Sending the field as mandatory would not single out 0.2.0: 0.3.0 knows it only as advisory, and would fail too.
 
-**Cost.** The two releases send the same request, so 0.3.0's backup of such jobs is refused as well.
+**Cost.** The two releases send the same request, so 0.3.0's backup is refused as well.
 
-**Test.** `ExportTest.atFormatSixOnlyAClientThatWouldDropATenantGetsNoBackup`.
+**Test.** `ExportTest.atFormatSixAnEarlierReleaseIsRefused`.
 
 **What that left (K6).** At format 5, or with no such job, a 0.2.0 backup still succeeded, without the settings, sequences and finished records that it does not know.
 

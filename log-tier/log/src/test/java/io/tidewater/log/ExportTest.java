@@ -19,7 +19,6 @@ import io.tidewater.protocol.message.ShardRequest.Sweep;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,18 +90,13 @@ class ExportTest {
   }
 
   @Test
-  void aClientThatMayDropATenantIsRefused() {
+  void atFormatSixAnEarlierReleaseIsRefused() {
     var undeclared =
         new Sweep(2, 1, Operation.EXPORT, ALL, false, 9, new byte[0], Long.MAX_VALUE, null, null);
     user.enqueue("plain", "");
-    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(ShardReply.Page.class);
-
-    var standing = new Standing("acme", Priority.NORMAL);
-    user.cluster.enqueue(
-        new NewJob("owned", "q", "rare", 0, 0, Map.of(), new byte[0], 0, 0, false, standing));
 
     assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
-    assertThat(user.contents()).hasSize(2);
+    assertThat(user.contents()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -168,8 +168,8 @@ final class Sweeps {
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
     if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
-      if (proposals.hasFormat(6) && chosen.stream().anyMatch(job -> hasStanding(job.job()))) {
-        String reason = "this program's backup may lack tenants and priorities; upgrade it";
+      if (proposals.hasFormat(6)) {
+        String reason = "this program's backup would lack some of the cluster's data; upgrade it";
         step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
         return;
       }
