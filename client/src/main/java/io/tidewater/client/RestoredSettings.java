@@ -45,7 +45,7 @@ final class RestoredSettings {
     brought.keySet().removeIf(RestoredSettings::isProgress);
     if (merge) {
       // So is a queue's deletion, which would free the IDs of this cluster's jobs.
-      brought.replaceAll((_, policy) -> SqsLabels.withoutDeletions(policy));
+      brought.replaceAll((name, policy) -> SqsLabels.withoutDeletions(policy));
       brought.values().removeIf(Policy.EMPTY::equals);
     }
     merger = new PolicyMerge(map.policies(), brought, name -> hasJobs(admin, name));
