@@ -113,10 +113,25 @@ class SalvagedPayloadTest {
     assertThat(user.contents()).containsExactly("newest WAITING");
   }
 
-  @ParameterizedTest(name = "format {0}, {1}")
-  @CsvSource({"6, COMPLETE, ''", "6, FAIL_PERMANENTLY, v3 DEAD", "5, COMPLETE, v2 DEAD"})
-  @ExpectedToFail("only the lost index knew that the middle edit was dropped")
-  void aReplacedEditOfAJobThatHasEndedDoesNotRun(int format, Outcome.Action end, String left) {
+  @Test
+  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
+  void aReplacedEditOfAJobThatHasEndedDoesNotRun() {
+    endAfterTwoEdits(6, Outcome.Action.COMPLETE, "");
+  }
+
+  @Test
+  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
+  void norDoesOneOfADeadLetter() {
+    endAfterTwoEdits(6, Outcome.Action.FAIL_PERMANENTLY, "v3 DEAD");
+  }
+
+  @Test
+  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
+  void norOneFromFormatFive() {
+    endAfterTwoEdits(5, Outcome.Action.COMPLETE, "v2 DEAD");
+  }
+
+  private static void endAfterTwoEdits(int format, Outcome.Action end, String left) {
     ShardUser user = userAt(format);
     user.enqueue("doc", "v1");
     user.edit("doc", "v2", 0);
