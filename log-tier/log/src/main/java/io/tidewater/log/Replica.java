@@ -188,6 +188,11 @@ final class Replica implements StateMachine {
   }
 
   @Override
+  public boolean needsTheLead() {
+    return lostFinishes != null;
+  }
+
+  @Override
   public void stoppedLeading() {
     if (leader != null) {
       checkpointer.countReaders().release();
@@ -236,7 +241,7 @@ final class Replica implements StateMachine {
       }
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
       case LogMessage.Fetched fetched -> repair.receive(from, fetched);
-      case LogMessage.FetchFinished fetch -> finishedRepair.serve(from, fetch);
+      case LogMessage.FetchFinished fetch -> finishedRepair.serve(from, fetch, keptThroughHash());
       case LogMessage.FinishedFetched fetched -> finishedRepair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
           receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
@@ -303,7 +308,7 @@ final class Replica implements StateMachine {
     repair.tick();
     finishedRepair.tick(topology().map().hasFormat(6));
     Changes.Range range = store.range();
-    store.finished().tick(range == null || range.strays() ? Long.MAX_VALUE : range.lastHash());
+    store.finished().tick(keptThroughHash());
     if (range != null && range.damagedInEpoch() != null) {
       group.lacksStateFromBefore(range.damagedInEpoch());
     }
@@ -320,6 +325,12 @@ final class Replica implements StateMachine {
       catchUp.from(group.leader());
     }
     catchUp.tick();
+  }
+
+  /** A split's child has taken all that lies above. */
+  private long keptThroughHash() {
+    Changes.Range range = store.range();
+    return range == null || range.strays() ? Long.MAX_VALUE : range.lastHash();
   }
 
   private void lead(ShardLeader own) {

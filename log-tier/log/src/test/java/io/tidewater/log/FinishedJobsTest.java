@@ -294,6 +294,35 @@ class FinishedJobsTest {
     assertThat(kept("job", 100)).hasSize(100);
   }
 
+  @ParameterizedTest(name = "down during the split: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTableIsMendedThoughItsPeersHaveShedAChildsRecords(boolean down) {
+    finishAndStore();
+    cluster.startSplit();
+    if (down) {
+      cluster.host(3).crash();
+    }
+    AtomicBoolean answers = new AtomicBoolean();
+    cluster
+        .world
+        .network()
+        .tap((_, _, sent) -> answers.get() || !(sent instanceof FinishedFetched));
+    damageTables(3, 5_000);
+    damageTables(3, 6_000);
+    damageTables(3, 7_000);
+    cluster.world.runFor(10_000);
+    cluster.finishSplit();
+    cluster.world.runFor(10_000);
+    answers.set(true);
+    if (down) {
+      cluster.host(3).start();
+    }
+    cluster.lead(3);
+
+    assertThat(kept("job", 100)).hasSize(100);
+    assertThat(statsOn(3).dropped()).isZero();
+  }
+
   @Test
   void soDoesABackup() {
     finishAndStore();

@@ -168,7 +168,13 @@ final class LogCluster {
     publish(topology.map().shards(), List.of(new ClusterMap.Split(1, 3, MIDDLE, Long.MAX_VALUE)));
   }
 
-  private void finishSplit() {
+  /** The map goes back too, as after an accepted loss of most of its copies. */
+  void forgetSplit() {
+    groups.remove(2);
+    publish(List.of(shard(1, 0, Long.MAX_VALUE)), List.of());
+  }
+
+  void finishSplit() {
     if (hosts.stream()
         .anyMatch(host -> host.isUp() && !host.program().log.finishedSplits().isEmpty())) {
       publish(List.of(shard(1, 0, MIDDLE - 1), shard(2, MIDDLE, Long.MAX_VALUE)), List.of());

@@ -30,6 +30,7 @@ final class LogNode implements Program {
 
   final Ballast ballast;
   final Consensus consensus;
+  final Platform platform;
   final LogTier log;
   final Map<Integer, Group> groups = new TreeMap<>();
   @Nullable ShardLeader leader;
@@ -41,7 +42,7 @@ final class LogNode implements Program {
   LogNode(Platform bare, long quotaBytes, long memoryBytes) throws IOException {
     bare.disk().syncAll();
     ballast = new Ballast(bare, quotaBytes);
-    Platform platform = ballast.platform();
+    platform = ballast.platform();
     consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(quotaBytes));
     log = new LogTier(platform, consensus, ballast, quotaBytes, memoryBytes, this::attach);
   }

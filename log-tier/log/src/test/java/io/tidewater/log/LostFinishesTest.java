@@ -2,13 +2,20 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.copy.LogMessage.FinishAnswer;
+import io.tidewater.log.store.Sequences;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +36,10 @@ class LostFinishesTest {
 
   private void acceptLoss() {
     rollTheLog();
+    loseTwoIndexes();
+  }
+
+  private void loseTwoIndexes() {
     cluster.hosts.subList(0, 2).forEach(Disasters::loseIndex);
     cluster.hosts.forEach(Host::start);
     cluster.world.runFor(3_000);
@@ -70,6 +81,91 @@ class LostFinishesTest {
 
     assertThat(cluster.lookUp(ids.getFirst())).isEmpty();
     user.record(user.lease(ids.getLast()), 1_000);
+  }
+
+  @ParameterizedTest(name = "only the index has it: {0}")
+  @ValueSource(booleans = {false, true})
+  void aJobThatWasCancelledWhileItRanStaysAway(boolean indexed) {
+    user.enqueue("doc", "");
+    user.enqueue("running", "");
+    leaveNodeThreeBehind();
+    rollTheLog();
+    List.of("doc", "running").forEach(id -> user.record(user.lease(id), 600_000));
+    cluster.cancel("doc");
+    if (indexed) {
+      cluster.enqueueBacklog("a-job-that-takes-the-log-past-the-cancel-", 1_500);
+    }
+    loseTwoIndexes();
+    awaitSalvage();
+
+    assertThat(cluster.lookUp("doc")).isEmpty();
+    assertThat(cluster.lookUp("running")).hasSize(1);
+  }
+
+  @Test
+  void theSurvivorKeepsTheLeadUntilItHasRemovedThemAll() {
+    user.enqueue("doc", "");
+    cluster.enqueueBacklog("", 4_200);
+    leaveNodeThreeBehind();
+    cluster.complete("doc");
+    AtomicLong readAtMillis = new AtomicLong(Long.MAX_VALUE);
+    cluster
+        .world
+        .network()
+        .tap((from, to, sent) -> {
+          if (sent
+                  instanceof FinishAnswer(int shard, long id, long term, long hash, long[] finished)
+              && finished != null
+              && finished.length > 0
+              && cluster.world.nowMillis() < readAtMillis.get()) {
+            var stillReading = new FinishAnswer(shard, id, term, hash, null);
+            cluster.host(from).execute(node -> node.platform.network().send(to, stillReading));
+            return false;
+          }
+          return true;
+        });
+    acceptLoss();
+    readAtMillis.set(cluster.world.nowMillis() + 20_000);
+    awaitSalvage();
+
+    assertThat(cluster.lookUp("doc")).isEmpty();
+    cluster.lead(1);
+  }
+
+  @Test
+  void jobsThatASplitTookAreNotTakenForFinished() throws IOException {
+    cluster.enqueueBacklog("", 5_000);
+    var parent = new Sequences(Objects.requireNonNull(cluster.host(1).program().leader).store());
+    cluster.startSplit();
+    cluster.host(3).crash();
+    cluster.world.await(
+        "the handover", () -> !cluster.host(1).program().log.finishedSplits().isEmpty(), 60_000);
+    String marker =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "marker" + i)
+            .filter(id -> JobKey.hashOf(id) < Long.MAX_VALUE / 2)
+            .findFirst()
+            .orElseThrow();
+    user.enqueue(marker, "the damage is here");
+    cluster.world.runFor(1_000);
+    // Node 2 hears of only the first removals of strays.
+    cluster
+        .world
+        .network()
+        .tap((_, _, _) ->
+            cluster.host(3).isUp()
+                || parent.list(Sequences.Kind.ALL, 0, Long.MAX_VALUE, 5_000).length == 5_000);
+    cluster.finishSplit();
+    cluster.world.runFor(100);
+    for (Host<LogNode> host : cluster.hosts.subList(0, 2)) {
+      host.crash();
+      Disasters.garbleIn("wal", host, "the damage is here");
+    }
+    cluster.forgetSplit();
+    loseTwoIndexes();
+    cluster.lookUp("once it serves");
+
+    assertThat(cluster.unfinishedOn(3)).isEqualTo(5_000);
   }
 
   @Test

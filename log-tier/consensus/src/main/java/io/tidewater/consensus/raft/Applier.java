@@ -50,6 +50,10 @@ final class Applier {
     return announcedTerm;
   }
 
+  boolean needsTheLead() {
+    return machine().needsTheLead();
+  }
+
   Room room() {
     return machine().room();
   }

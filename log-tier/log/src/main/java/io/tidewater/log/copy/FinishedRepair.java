@@ -96,7 +96,7 @@ public final class FinishedRepair {
     platform.network().send(peer, new FetchFinished(shard, from));
   }
 
-  public void serve(int asker, FetchFinished request) {
+  public void serve(int asker, FetchFinished request, long lastHash) {
     finished.readForPeer(
         request.from(),
         replyBytes,
@@ -106,7 +106,7 @@ public final class FinishedRepair {
                 .send(
                     asker,
                     new FinishedFetched(
-                        shard, request.from(), read.records(), read.below(), hasGaps)));
+                        shard, request.from(), read.records(), read.below(), hasGaps, lastHash)));
   }
 
   public void receive(int peer, FinishedFetched reply) {
@@ -132,12 +132,15 @@ public final class FinishedRepair {
       return;
     }
     awaited.remove(peer);
+    mend.doWithoutAbove(reply.lastHash());
     metWholePeer |= isThrough && !hasGaps && mend.needsNoneBelow(oldest);
     // A peer does not know of gaps from before its start, or that it copied in a catch-up. So a
-    // record counts as expired only if none has it.
+    // record counts as shed only if none has it.
     if (mend.hasAll()
         ? metWholePeer || awaited.isEmpty()
-        : metWholePeer && awaited.isEmpty() && mend.hasExpiredBy(platform.clock().passedMillis())) {
+        : metWholePeer
+            && awaited.isEmpty()
+            && mend.mayHaveShrunkBy(platform.clock().passedMillis())) {
       awaited.clear();
       finished.rewrite(mend);
     }

@@ -157,9 +157,15 @@ public sealed interface LogMessage extends Message {
     }
   }
 
-  /** Answers that. With {@code hasGaps}, the sender has lost or dropped some since it started. */
+  /**
+   * Answers that.
+   *
+   * @param hasGaps the sender has lost or dropped some since it started
+   * @param lastHash a split's child has taken the records with higher hashes
+   */
   @Tag(165)
-  record FinishedFetched(int shard, long from, List<Finished> records, long below, boolean hasGaps)
+  record FinishedFetched(
+      int shard, long from, List<Finished> records, long below, boolean hasGaps, long lastHash)
       implements LogMessage {
     @Override
     public boolean isAdvisory() {

@@ -714,6 +714,10 @@ public final class Proposals {
       if (!open.ended.isEmpty()) {
         open.notes.add(new Note.Ended(open.ended, nextFinished));
       }
+      // Whoever reads only part of a damaged log must not take a stray's removal for its finish.
+      if (range != null && range.strays() && !open.finished.isEmpty()) {
+        open.range = range;
+      }
       open.entry =
           builder.finish(
               new Changes(

@@ -8,6 +8,7 @@ import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /** Which of a shard's records had finished, as far as its set-aside files prove that. */
 record OldFinishes(LongPredicate hasFinished, long lastHash) {
@@ -27,7 +28,11 @@ record OldFinishes(LongPredicate hasFinished, long lastHash) {
     for (OldLog.Stretch proposal : log.lastProposals(shard)) {
       states.apply(Remains.read(aside, proposal));
     }
+    Roaring64Bitmap ending = states.ending();
+    LongPredicate finished = states::hasFinished;
+    // With no range among the entries, none of them removed a stray.
     Changes.Range range = states.range();
-    return new OldFinishes(states::hasFinished, range == null ? Long.MAX_VALUE : range.lastHash());
+    return new OldFinishes(
+        finished.or(ending::contains), range == null ? Long.MAX_VALUE : range.lastHash());
   }
 }

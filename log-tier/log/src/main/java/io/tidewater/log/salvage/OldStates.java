@@ -150,6 +150,24 @@ final class OldStates {
         || (file != null ? !file.live().contains(file.bit(sequence)) : sequence < listedBelow);
   }
 
+  /** The jobs that had gone while they ran, and so still had their records. */
+  Roaring64Bitmap ending() {
+    Roaring64Bitmap found = new Roaring64Bitmap();
+    for (SpillFile file : filesByFirst.values()) {
+      for (int bit : RoaringBitmap.and(file.withStatus(), file.remembered())) {
+        Rows.Stored row = statusRowOf(file.first() + bit);
+        if (row != null && row.status() != null && row.status().state() instanceof Ending) {
+          found.addLong(file.first() + bit);
+        }
+      }
+    }
+    changedInLog.values().stream()
+        .filter(JobRef::isEnding)
+        .map(JobRef::sequence)
+        .forEach(found::addLong);
+    return found;
+  }
+
   List<Fence> fences() {
     return fences.all();
   }

@@ -13,7 +13,11 @@ public final class TableMend {
   private final TreeMap<Long, Finished> records = new TreeMap<>();
   private final int unreadable;
   private final long firstReadable;
-  private long firstNeeded = Long.MAX_VALUE;
+
+  /** By number, the hashes of the needed records that a split could leave as the first. */
+  private final TreeMap<Long, Long> firstNeeded = new TreeMap<>();
+
+  private long lastHash = Long.MAX_VALUE;
 
   /** The table has no record below {@code from}. Blocks. */
   TableMend(FinishedTable table, long from) throws IOException {
@@ -47,7 +51,11 @@ public final class TableMend {
   void add(List<Finished> needed) {
     for (Finished record : needed) {
       records.putIfAbsent(record.number(), record);
-      firstNeeded = Math.min(firstNeeded, record.number());
+      long hash = JobKey.hashOf(record.id());
+      var before = firstNeeded.floorEntry(record.number());
+      if (before == null || hash < before.getValue()) {
+        firstNeeded.put(record.number(), hash);
+      }
     }
     while (records.size() > 2 * table.row().records() && records.firstKey() < firstReadable) {
       records.pollFirstEntry();
@@ -60,12 +68,17 @@ public final class TableMend {
 
   /** If not, a peer whose records start there has dropped some for room. */
   public boolean needsNoneBelow(long number) {
-    return number <= firstNeeded;
+    return firstNeeded.headMap(number).values().stream().allMatch(hash -> hash > lastHash);
   }
 
-  /** Whether any of the table's records has. */
-  public boolean hasExpiredBy(long nowMillis) {
-    return table.row().expiry().firstMillis() <= nowMillis;
+  /** A peer may know of a split before this replica does. */
+  public void doWithoutAbove(long hash) {
+    lastHash = Math.min(lastHash, hash);
+  }
+
+  /** Whether any of the table's records has expired, or gone to a split's child. */
+  public boolean mayHaveShrunkBy(long nowMillis) {
+    return table.row().expiry().firstMillis() <= nowMillis || table.row().lastHash() > lastHash;
   }
 
   FinishedTable table() {
