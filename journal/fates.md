@@ -81,6 +81,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `backup-fails-when-ordered-jobs-finish` | Fixed | [A backup could time out if thousands of ordered jobs completed meanwhile](bugs/backup-fails-when-ordered-jobs-finish.md) |
 | `backup-follows-reused-id` | Fixed | [A backup took a later job with the same ID for an ordered job's successor](bugs/backup-follows-reused-id.md) |
 | `backup-with-results-cannot-be-restored` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
+| `bad-batch-idles-sound-worker` | Fixed in part | [One batch of bad jobs left a sound worker idle](bugs/bad-batch-idles-sound-worker.md) |
 | `bullmq-export-merges-queues-ids` | Fixed | [The BullMQ export dropped jobs when two queues became one](bugs/bullmq-export-merges-queues-ids.md) |
 | `burst-stalls-client-behind-nginx` | Fixed | [Behind nginx, a burst of small jobs stalled the client for a minute](bugs/burst-stalls-client-behind-nginx.md) |
 | `busy-deleted-queue-still-holds-ids` | Fixed | [A FIFO queue that is deleted while in use still holds IDs](bugs/busy-deleted-queue-still-holds-ids.md) |
@@ -89,47 +90,76 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `delete-confirmed-but-message-stays` | Fixed | [SQS confirmed a deletion that had been refused](bugs/delete-confirmed-but-message-stays.md) |
 | `deleted-letters-cannot-be-brought-back` | Fixed | [The manual's way to undo a purge ran snoozed jobs early](bugs/undone-purge-runs-snoozed-jobs-early.md) |
 | `deleted-queue-comes-back-and-drops-messages` | Fixed | [A FIFO queue that was deleted while producers sent came back](bugs/deleted-queue-comes-back-and-drops-messages.md) |
-| `early-start-gives-up-on-results` | Fixed in part | [A node that started before its peers gave up on damaged results](bugs/early-start-gives-up-on-results.md) |
+| `downstream-blip-idles-sound-pollers` | Fixed | [One blip of a downstream left sound pollers idle](bugs/downstream-blip-idles-sound-pollers.md) |
+| `early-start-gives-up-on-results` | Fixed | [A node that started before its peers gave up on damaged results](bugs/early-start-gives-up-on-results.md) |
 | `emptied-node-takes-itself-for-replaced` | Fixed | [A node on an empty disk stopped as "replaced" by its own dead run](bugs/emptied-node-takes-itself-for-replaced.md) |
 | `finished-restore-drops-type-policies` | Fixed | [Finishing an interrupted restore dropped the types' own policies](bugs/finished-restore-drops-type-policies.md) |
+| `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
 | `hook-order-key-merges-different-ids` | Fixed | [An order key that a hook set still merged different IDs](bugs/hook-order-key-merges-different-ids.md) |
 | `http-backup-with-results-exhausts-node` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
+| `hung-node-behind-proxy-loses-leases` | Fixed | [Behind a proxy, one renewal at a hung node cost a running job its lease](bugs/hung-node-behind-proxy-loses-leases.md) |
+| `idle-workers-walk-into-hung-nodes` | Fixed | [While a shard was down, idle HTTP workers left good nodes for silent ones](bugs/idle-workers-walk-into-hung-nodes.md) |
+| `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
+| `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
 | `late-delete-queue-deletes-new-queue` | Fixed | [A late copy of DeleteQueue deleted the queue that was created since](bugs/late-delete-queue-deletes-new-queue.md) |
 | `lone-process-stops-as-replaced` | Fixed | [With one copy, a node stopped as "replaced" long after it got a new disk](bugs/lone-process-stops-as-replaced.md) |
 | `look-up-falls-back-to-other-types-letter` | Fixed | [A completed ID can read `dead` again](bugs/look-up-falls-back-to-other-types-letter.md) |
 | `mend-of-results-drops-intact-ones` | Fixed | [Mending one sector dropped most of a table's results](bugs/mend-of-results-drops-intact-ones.md) |
 | `merge-by-the-manual-deletes-letters` | Fixed | [Following a refused merge's advice deleted the backup's dead letters](bugs/merge-by-the-manual-deletes-letters.md) |
+| `merge-conflicts-with-itself` | Fixed | [A merge failed with a conflict that it had caused itself](bugs/merge-conflicts-with-itself.md) |
+| `merge-drops-job-booked-for-tick` | Fixed | [A merge deleted a producer's job that had a tick's ID and due time](bugs/merge-drops-job-booked-for-tick.md) |
 | `merge-drops-repeated-tick` | Fixed in part | [A merge deleted a saved job that had the ID of a completed tick](bugs/merge-drops-repeated-tick.md) |
-| `merge-drops-sqs-attributes` | Fixed in part | [One SQS call before a merge cost the queue its attributes](bugs/merge-drops-sqs-attributes.md) |
-| `merge-expires-edited-jobs` | Fixed in part | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
+| `merge-drops-sqs-attributes` | Fixed | [One SQS call before a merge cost the queue its attributes](bugs/merge-drops-sqs-attributes.md) |
+| `merge-expires-edited-jobs` | Fixed | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
 | `merge-expires-live-jobs` | Fixed | [A merge expired the cluster's jobs by the backup's policy](bugs/merge-expires-live-jobs.md) |
 | `merge-forgets-replaced-letter` | Fixed | [A merge dropped the mark of a replaced dead letter](bugs/merge-forgets-replaced-letter.md) |
+| `merge-imports-queue-deletion` | Fixed | [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](bugs/merge-imports-queue-deletion.md) |
 | `merge-leaves-gap-in-order-key` | Fixed in part | [A merge ran a key's older job again, and left out the newer](bugs/merge-leaves-gap-in-order-key.md) |
 | `merge-lifts-backups-pause` | Fixed | [A merge into a paused queue dropped the backup's paused types](bugs/merge-lifts-backups-pause.md) |
 | `merge-reruns-recorded-ticks` | Fixed | [A merge ran jobs twice where only a record showed their completion](bugs/merge-reruns-recorded-ticks.md) |
 | `merge-reruns-remembered-ticks` | Fixed | [A merge ran a schedule's ticks a second time](bugs/merge-reruns-remembered-ticks.md) |
 | `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
+| `node-fails-job-that-ended-in-time` | Fixed | [A Node.js worker failed a quick job if the next handler blocked](bugs/node-fails-job-that-ended-in-time.md) |
 | `node-worker-outruns-its-results` | Fixed | [A Node.js worker took jobs faster than it reported their results](bugs/node-worker-outruns-its-results.md) |
-| `paused-node-sends-by-old-settings` | Fixed in part | [A node that had been paused sent SQS messages by old settings](bugs/paused-node-sends-by-old-settings.md) |
+| `old-leader-refuses-salvaged-shards-cursor` | Fixed | [A leader at 0.3.0 refused the cursors of a shard that was ever salvaged](bugs/old-leader-refuses-salvaged-shards-cursor.md) |
+| `path-proxy-cancels-another-job` | Fixed | [Behind nginx with a path, a cancel removed another job](bugs/path-proxy-cancels-another-job.md) |
+| `paused-node-sends-by-old-settings` | Fixed | [A node that had been paused sent SQS messages by old settings](bugs/paused-node-sends-by-old-settings.md) |
 | `pipelined-fifo-sends-change-order` | Fixed | [Pipelined sends to a new FIFO queue changed order](bugs/pipelined-fifo-sends-change-order.md) |
+| `purge-ends-early-at-salvage` | Fixed | [A purge, redrive or listing that spanned a salvage ended early](bugs/purge-ends-early-at-salvage.md) |
 | `purged-record-has-first-payloads-times` | Fixed | [A purged job's record had the times of its first payload](bugs/purged-record-has-first-payloads-times.md) |
 | `recreated-standard-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `removal-ignores-damaged-record` | Fixed | [A removal did not wait for a damaged record](bugs/removal-ignores-damaged-record.md) |
 | `replaced-process-stops-its-successor` | Fixed | [A frozen node that woke stopped its successor, and then stopped too](bugs/replaced-process-stops-its-successor.md) |
+| `restart-stops-type-at-lone-poller` | Fixed | [After a restart, a lone poller got no job of a type until its long jobs ended](bugs/restart-stops-type-at-lone-poller.md) |
+| `resting-poller-starves-types-and-tenants` | Fixed in part | [A poller that rested for over 5 s got the same types and tenant each time](bugs/resting-poller-starves-types-and-tenants.md) |
 | `restore-breaks-held-format` | Fixed | [A restore stored a field of format 6 in a cluster held at 5](bugs/restore-breaks-held-format.md) |
+| `retry-now-ends-carried-lease` | Fixed | [After a salvage or a restore, `retry-now` started jobs that still ran](bugs/retry-now-ends-carried-lease.md) |
+| `salvage-drops-edit-that-goes-back` | Fixed in part | [A salvage dropped the newest edit of a batch, if it equalled an earlier one](bugs/salvage-drops-edit-that-goes-back.md) |
+| `salvage-gives-edit-to-other-job` | Fixed | [A salvage gave an edit to an older job with its ID](bugs/salvage-gives-edit-to-other-job.md) |
+| `salvage-keeps-older-edit` | Fixed | [A salvage kept the older of two edits](bugs/salvage-keeps-older-edit.md) |
+| `salvage-pins-raised-fifo-delay` | Fixed | [After a salvage, a FIFO delay that had been raised could not be lowered](bugs/salvage-pins-raised-fifo-delay.md) |
+| `salvage-runs-replaced-edit` | Fixed in part | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |
+| `salvage-shows-older-jobs-result` | Fixed | [After a salvage, a look-up gave an older job's result](bugs/salvage-shows-older-jobs-result.md) |
+| `second-merge-reruns-replaced-payload` | Fixed | [A second merge ran a replaced payload after its replacement](bugs/second-merge-reruns-replaced-payload.md) |
+| `second-salvage-revives-replaced-payload` | Fixed | [A second salvage made a dead letter of a replaced payload](bugs/second-salvage-revives-replaced-payload.md) |
 | `short-lease-passes-slow-rate` | Fixed | [A lease that ran out while it was being recorded passed a slow rate](bugs/short-lease-passes-slow-rate.md) |
 | `slewing-clock-drags-its-peer` | Fixed in part | [With a peer down, one slewing clock took the sound node along](bugs/slewing-clock-drags-its-peer.md) |
+| `spared-pollers-pass-for-reserve` | Fixed in part | [Broken pollers' idle slots pass for the reserve](bugs/spared-pollers-pass-for-reserve.md) |
 | `split-after-sqs-duplicates-kills-node` | Fixed | [After many duplicate SQS sends, a split killed the new shard's leader](bugs/split-after-sqs-duplicates-kills-node.md) |
 | `split-kills-node-with-smaller-quota` | Fixed | [A split killed a node with a smaller quota than its peers](bugs/split-kills-node-with-smaller-quota.md) |
 | `sqs-retry-gets-another-messages-id` | Fixed | [An SDK's retry can get another message's `MessageId`](bugs/sqs-retry-gets-another-messages-id.md) |
+| `stepped-redrive-hides-silent-shard` | Fixed | [Beside a silent shard, a redrive in steps never ended](bugs/stepped-redrive-hides-silent-shard.md) |
+| `thin-uplink-worker-outruns-results` | Fixed | [On a slow uplink, a worker with large results completed hardly any job](bugs/thin-uplink-worker-outruns-results.md) |
 | `token-edit-locks-node-out` | Fixed | [An edit of the tokens locked the node out of their file](bugs/token-edit-locks-node-out.md) |
+| `two-resting-pollers-starve-types` | Fixed | [Two resting pollers with different lists got the same type each time](bugs/two-resting-pollers-starve-types.md) |
 | `underscore-host-loses-https` | Fixed | [HTTPS callers could not name a host with an underscore](bugs/underscore-host-loses-https.md) |
 | `undone-purge-runs-snoozed-jobs-early` | Fixed | [The manual's way to undo a purge ran snoozed jobs early](bugs/undone-purge-runs-snoozed-jobs-early.md) |
 | `wide-damage-kills-node` | Fixed | [Wide damage to spill files ran a node out of memory](bugs/wide-damage-kills-node.md) |
 | `work-completes-failed-setsid-command` | Fixed | [`work` completed the job of a failing command that used `setsid`](bugs/work-completes-failed-setsid-command.md) |
 | `work-drops-exported-shell-options` | Fixed | [`work` dropped exported shell options, so a failing script's job was completed](bugs/work-drops-exported-shell-options.md) |
 | `worker-keeps-old-authority` | Fixed | [After the authority was replaced, a running worker stopped for good in silence](bugs/worker-keeps-old-authority.md) |
+| `worker-stop-behind-nginx-buries-jobs` | Fixed | [Behind nginx, a worker's clean stop cost a job that it never started an attempt](bugs/worker-stop-behind-nginx-buries-jobs.md) |
 | `worker-with-removed-token-idles` | Fixed | [A Java worker whose token was removed idled in silence](bugs/worker-with-removed-token-idles.md) |
 
 ## The numbered list
@@ -154,10 +184,10 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K14 | With no fault, a lease runs out and costs no attempt | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K15 | After the issuer changes, a late answer of the old one can let more jobs start in a second than the rate | Fixed | [overtaken-issuer-forgets-starts](bugs/overtaken-issuer-forgets-starts.md) |
 | K16 | `chaos` once saw four jobs run under a `concurrency` of three, as a queue moved back after a restart | Was fixed already | [four-jobs-under-a-limit-of-three](bugs/four-jobs-under-a-limit-of-three.md) |
-| K17 | Statistics gave 513 dead letters while the listing had 929 | Open | [outside-check](outside-check.md) |
+| K17 | Statistics gave 513 dead letters while the listing had 929 | Open | [deposed-leader-gives-counts](bugs/deposed-leader-gives-counts.md) |
 | K18 | A waiting look-up can show a job as unfinished though it ended during the wait | Fixed | [outside-check](outside-check.md) |
 | K19 | After all of a queue's dispatchers restart, slow or hung types get the cause `workers_busy`, whose advice is wrong | Fixed | [history](history.md) |
-| K20 | Counts by type are stale, and not marked so, while a disk hangs or is full | Fixed in part | [counts-over-a-second-old](bugs/counts-over-a-second-old.md) |
+| K20 | Counts by type are stale, and not marked so, while a disk hangs or is full | Fixed in part | [old-counts-are-not-marked](bugs/old-counts-are-not-marked.md) |
 | K21 | Past the budget of `LeftLeases`, a lease that has ended still shows as `leased`, and the list of workers omits it | Fixed | [spilled-leases-past-budget-never-end](bugs/spilled-leases-past-budget-never-end.md) |
 | K22 | `/v1/history` can answer with a gap, or without its last two samples, and does not say so | Fixed | [returning-node-gives-old-history](bugs/returning-node-gives-old-history.md) |
 | K23 | A good job can be charged for another's crash: if its dispatcher missed the worker's notice of other sources, or if one process has two workers on one queue | Fixed in part | [suspects-charged-across-a-drain](bugs/suspects-charged-across-a-drain.md) |
@@ -168,12 +198,12 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K28 | A restored cluster lacked the job of a schedule's last tick but one before the backup | A likely cause is fixed | [backup-drops-owed-ticks](bugs/backup-drops-owed-ticks.md) |
 | K29 | Two runs of `many-types.json` started jobs and retries early | Open | [stepped-clock-looks-early](bugs/stepped-clock-looks-early.md) |
 | K30 | Jobs reached a poller about 0.6 s after their expiry | A likely cause is fixed | [started-job-expires](bugs/started-job-expires.md) |
-| K31 | One starved run of `chaos` saw a job start 1.14 s after its shard lost its majority, where the rule allows 1 s | Open | [known-bugs-account](known-bugs-account.md) |
+| K31 | One starved run of `chaos` saw a job start 1.14 s after its shard lost its majority, where the rule allows 1 s | Open | [jobs-start-after-majority-is-lost](bugs/jobs-start-after-majority-is-lost.md) |
 | K32 | The Node.js and Python clients report too few removed jobs if a reply is lost | Fixed |  |
 | K33 | A FIFO send that is a duplicate, or is repeated after a failover, can get a higher `SequenceNumber` than its message has | Fixed |  |
 | K34 | At format 4: a queue's quota is inexact, a split counts jobs twice, an SQS retry can make a second message, a repeated `PurgeQueue` is not recognised, a new `concurrency` misses purged jobs past 1,024, a loss in a split makes dead letters of new jobs, and a merge brings finished jobs back | Fixed | [format-4-still-served](bugs/format-4-still-served.md) |
 | K35 | Any certificate from the authority passes as a node's, and none can be revoked | Stated limit | [known-bugs-account](known-bugs-account.md) |
-| K36 | Every token can read the cluster map, with every node's address and every queue's policy | Stated limit | [rights-by-queue](rights-by-queue.md) |
+| K36 | Every token can read the cluster map, with every node's address and every queue's policy | Stated limit | [every-token-reads-the-map](bugs/every-token-reads-the-map.md) |
 | K37 | A caller with no token can stall SQS bodies, and so get signed large requests on new connections refused with 503 | Fixed | [unsigned-request-stops-http](bugs/unsigned-request-stops-http.md) |
 | K38 | One queue's slow senders or readers can hold up other queues: large native frames for 20 s each, and large HTTP bodies and replies once the temporary file is full or unwritable | Fixed in part | [slow-callers-hold-up-other-tokens](bugs/slow-callers-hold-up-other-tokens.md) |
 | K39 | With one node down and a second killed and restarted, their shards take no jobs, though two intact copies are up | Open | [killed-node-waits-for-peer](bugs/killed-node-waits-for-peer.md) |
@@ -184,7 +214,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K44 | A shard stops if its majority needs a full replica that lacks jobs | Open | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
 | K45 | A shard stops if a new leader's uncommitted entries do not fit a full follower's shrunken log | Fixed in part | [tail-outgrows-shrunken-log](bugs/tail-outgrows-shrunken-log.md) |
 | K46 | A full follower that its shard needs takes the jobs in flight until its log fills, and the shard stalls | Open | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
-| K47 | Draining can still stop if small spills use up the inodes, or if a quota above 16 GB is lowered to just over what the node holds | Fixed in part | [restart-on-full-disk](bugs/restart-on-full-disk.md), [smaller-quota-stops-draining](bugs/smaller-quota-stops-draining.md) |
+| K47 | Draining can still stop if small spills use up the inodes, or if a quota above 16 GB is lowered to just over what the node holds | Fixed in part | [no-inodes-stops-draining](bugs/no-inodes-stops-draining.md), [restart-on-full-disk](bugs/restart-on-full-disk.md) |
 | K48 | A leader that is over twice its memory budget on a disk with no room stops until there is some | Open | [full-disk-fills-memory](bugs/full-disk-fills-memory.md) |
 | K49 | HTTP workers stay at nodes that hold the majority of only one shard | Fixed in part | [workers-stay-at-cut-off-node](bugs/workers-stay-at-cut-off-node.md) |
 | K50 | After `accept-risk`, the only survivor's intact jobs become salvaged dead letters if it led while its disk lagged. 6dc3f893 brought this in | Fixed in part | [lagging-survivor-is-salvaged](bugs/lagging-survivor-is-salvaged.md) |
@@ -194,9 +224,9 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K54 | The journal says that with one copy, a cut link in a split's last pass stops the child's range | Was fixed already | [cut-link-in-split-stops-range](bugs/cut-link-in-split-stops-range.md) |
 | K55 | On busy cores, a backlog of 100,000 types hardly drains, and shards lose their leaders now and then even on quiet ones | Open | [closing-checks](closing-checks.md) |
 | K56 | On starved machines a restarted node is not ready in 60 to 90 s, and enqueues time out | Open | [outside-check](outside-check.md) |
-| K57 | One node's memory passed its bound at 144 million jobs, which is the brief's hour | Open | [figures-at-ff5f4c3](figures-at-ff5f4c3.md) |
-| K58 | During a crowd of short-lived clients, and for five minutes after, new Java clients wait, and other clients' resends end as `unknown` | Open | [serials-fill-the-heap](bugs/serials-fill-the-heap.md) |
-| K59 | A catch-up or split can be outrun by the backlog | Open | [mass-expiry-fills-memory](bugs/mass-expiry-fills-memory.md) |
+| K57 | One node's memory passed its bound at 144 million jobs, which is the brief's hour | Open | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
+| K58 | During a crowd of short-lived clients, and for five minutes after, new Java clients wait, and other clients' resends end as `unknown` | Open | [serials-fill-the-heap](bugs/serials-fill-the-heap.md), [short-lived-clients-kill-nodes](bugs/short-lived-clients-kill-nodes.md) |
+| K59 | A catch-up or split can be outrun by the backlog | Open | [split-is-outrun](bugs/split-is-outrun.md) |
 | K60 | A node that mends its index starts again by recursion, one level for each damaged block | Fixed | [recursion](recursion.md) |
 | K61 | `idle-workers.json` does not start: its 10,000 workers cannot all connect | Open | [fast-path-steps](fast-path-steps.md) |
 | K62 | About a hundred busy Node.js or Python workers use up a small node's connections, as each keeps up to 64 | Fixed in part | [node-blocking-handler-expires](bugs/node-blocking-handler-expires.md) |
@@ -213,40 +243,40 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K73 | `many-types.json` fails now and then: the worst healthy type waited 1.5 and 4 s | Open | [fast-path-steps](fast-path-steps.md) |
 | K74 | A two-core node that restarts under load delays jobs by up to 10 s | Open | [late-jobs-on-starved-nodes](bugs/late-jobs-on-starved-nodes.md) |
 | K75 | Healthy types that stall as others slow down stay under the slow types' limit, and wait about a minute | Fixed | [stall-limits-healthy-types](bugs/stall-limits-healthy-types.md) |
-| K76 | Where slow types outnumber the slots, a healthy type waits up to 9.6 s | Open | [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md) |
-| K77 | Isolation scenarios fail on fresh seeds: `takeover-paused` 5 of 40, the onset of `brownout` at scale 0.02 14 of 30, `swelling` 1 of 8, `delays` now and then | Open | [broken-worker-passes-for-overload](bugs/broken-worker-passes-for-overload.md) |
-| K78 | Rare slow types wait 8 to 12 s at p90 where their fair share is under twice their need | Open | [running-types-keep-the-slots](bugs/running-types-keep-the-slots.md) |
-| K79 | After a dispatcher restarts, a hung type can take a queue's last free poller, and healthy types fell 38 s behind | Open | [restart-gives-reserve-to-hung-type](bugs/restart-gives-reserve-to-hung-type.md) |
+| K76 | Where slow types outnumber the slots, a healthy type waits up to 9.6 s | Open | [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md), [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md) |
+| K77 | Isolation scenarios fail on fresh seeds: `takeover-paused` 5 of 40, the onset of `brownout` at scale 0.02 14 of 30, `swelling` 1 of 8, `delays` now and then | Open | [pause-holds-healthy-types](bugs/pause-holds-healthy-types.md) |
+| K78 | Rare slow types wait 8 to 12 s at p90 where their fair share is under twice their need | Open | [running-types-keep-the-slots](bugs/running-types-keep-the-slots.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
+| K79 | After a dispatcher restarts, a hung type can take a queue's last free poller, and healthy types fell 38 s behind | Open | [poll-kept-for-unknown-type](bugs/poll-kept-for-unknown-type.md), [restart-gives-reserve-to-hung-type](bugs/restart-gives-reserve-to-hung-type.md) |
 | K80 | A good job amid many failing ones of its type waits beside idle workers | Open | [breaker-holds-good-jobs](bugs/breaker-holds-good-jobs.md) |
-| K81 | One broken worker in a small fleet, or among pollers, gets its types backed off to a fifth of their rate or less | Fixed in part | [broken-worker-passes-for-overload](bugs/broken-worker-passes-for-overload.md) |
-| K82 | A worker that fails only one type keeps getting it, and uses up jobs' attempts | Open | [worker-fails-one-type](bugs/worker-fails-one-type.md) |
-| K83 | Quick retries hide a collapsing downstream, and no call succeeds | Open | [retries-hide-a-collapse](bugs/retries-hide-a-collapse.md) |
+| K81 | One broken worker in a small fleet, or among pollers, gets its types backed off to a fifth of their rate or less | Fixed in part | [bad-batch-idles-sound-worker](bugs/bad-batch-idles-sound-worker.md), [broken-worker-passes-for-overload](bugs/broken-worker-passes-for-overload.md) |
+| K82 | A worker that fails only one type keeps getting it, and uses up jobs' attempts | Open | [bad-batch-idles-sound-worker](bugs/bad-batch-idles-sound-worker.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
+| K83 | Quick retries hide a collapsing downstream, and no call succeeds | Open | [retries-hide-a-collapse](bugs/retries-hide-a-collapse.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
 | K84 | Two collapsing downstreams share one limit, and the smaller gets 25% of its best | Open | [collapses-share-a-limit](bugs/collapses-share-a-limit.md) |
 | K85 | A downstream that is overloaded from a type's first job is never backed off | Open | [mild-overload-passes-for-normal](bugs/mild-overload-passes-for-normal.md) |
-| K86 | A heavy `weight` gets half of its share or less where jobs are long and slots few | Open | [weight-ignored-among-many-types](bugs/weight-ignored-among-many-types.md) |
+| K86 | A heavy `weight` gets half of its share or less where jobs are long and slots few | Open | [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md), [weight-ignored-among-many-types](bugs/weight-ignored-among-many-types.md) |
 | K87 | On a queue with several dispatchers, new jobs took 291 of 485 starts ahead of an old backlog | Open | [new-jobs-pass-backlog](bugs/new-jobs-pass-backlog.md) |
 | K88 | After a restart or failover, and all the time on starved nodes, new jobs pass a backlog | Open | [new-jobs-pass-backlog](bugs/new-jobs-pass-backlog.md) |
-| K89 | Small tenants got 46% of the starts where half was due | Open | [outside-check](outside-check.md) |
+| K89 | Small tenants got 46% of the starts where half was due | Open | [new-jobs-pass-backlog](bugs/new-jobs-pass-backlog.md) |
 | K90 | A returned job loses its place in the backlog after a restore, or at format 4 | Fixed in part | [returned-job-goes-last](bugs/returned-job-goes-last.md) |
 | K91 | A job that is edited faster than a pull's round trip can miss every turn | Fixed in part | [edited-job-starves](bugs/edited-job-starves.md) |
 | K92 | Under a rate below one a second, a job waits a whole interval though none started: it was given back unstarted, or a link was cut | Fixed | [cut-link-uses-up-slow-start](bugs/cut-link-uses-up-slow-start.md), [unstarted-job-uses-slow-start](bugs/unstarted-job-uses-slow-start.md) |
 | K93 | Tens of thousands of types with such rates start slowly, and delayed another queue by 7.4 s | Open | [slow-rate-counts-unused-start](bugs/slow-rate-counts-unused-start.md) |
 | K94 | Past 100,000 waiting slow rates, a further type's first job waits | Open | [rate-limit-pins-types](bugs/rate-limit-pins-types.md) |
 | K95 | A standing lag of over 250 ms holds back senders of slow types | Open | [lag-holds-slow-types-senders](bugs/lag-holds-slow-types-senders.md) |
-| K96 | Slow crash suspects clear slowly on a lone worker: the last started after 51 s | Open | [simulator](simulator.md) |
+| K96 | Slow crash suspects clear slowly on a lone worker: the last started after 51 s | Open | [slow-suspects-clear-slowly](bugs/slow-suspects-clear-slowly.md) |
 | K97 | Older waits were never explained: 6 s with two of five nodes isolated; 12 s after a fault; a whole lease after a queue moved; 7.7 s and a needless election at a first spill; delayed jobs 21 s late among 30,000 types; limited jobs 4 s late after a full restart | Open | [known-bugs-account](known-bugs-account.md) |
 | K98 | A TLS caller that half-closes after its request gets no reply | Fixed | [own-certificates-stop-working](bugs/own-certificates-stop-working.md) |
 | K99 | In a burst of 800 large SQS batches on a busy machine, 95 got 408 | Open | [sqs-burst-refused-for-memory](bugs/sqs-burst-refused-for-memory.md) |
-| K100 | A finished job's record that was dropped for room can come back after a failover | Open | [finished-jobs](finished-jobs.md) |
+| K100 | A finished job's record that was dropped for room can come back after a failover | Open | [dropped-record-comes-back](bugs/dropped-record-comes-back.md) |
 | K101 | At format 4, `ListQueues` fails past 50,000 types, and an HTTP renewal is refused for a second after a stall, which can cost an attempt | Fixed | [format-4-still-served](bugs/format-4-still-served.md) |
-| K102 | A repair whose zone is full puts two of three copies in another zone | Open | [zones](zones.md) |
+| K102 | A repair whose zone is full puts two of three copies in another zone | Open | [lost-copy-fits-nowhere](bugs/lost-copy-fits-nowhere.md) |
 | K103 | Node.js handlers that block after an `await` can resume together, starve renewals and run twice | Fixed | [busy-interpreter-loses-leases](bugs/busy-interpreter-loses-leases.md) |
-| K104 | The dashboard's history keeps 16 queues by name, so a small queue's token sees gaps | Open | [history](history.md) |
+| K104 | The dashboard's history keeps 16 queues by name, so a small queue's token sees gaps | Open | [history-omits-small-queues](bugs/history-omits-small-queues.md) |
 | K105 | docs/known-issues.md says that it has every open bug, and lacks each row marked No here | Replaced by the README's list |  |
 | K106 | Stale texts mislead | Open | [known-bugs-account](known-bugs-account.md) |
 | K107 | If most of a shard's disks go back to old copies at once, later jobs are lost unnoticed | Stated limit |  |
 | K108 | After `accept-risk`, a finished job runs again if every record of its end is lost | Stated limit |  |
-| K109 | It also runs again if the record of its end survives behind damage or in set-aside files | Stated limit |  |
+| K109 | It also runs again if the record of its end survives behind damage or in set-aside files | Stated limit | [log-damage-undoes-completions](bugs/log-damage-undoes-completions.md) |
 | K110 | Salvaged dead letters may be of finished jobs | Stated limit |  |
 | K111 | A shard that lost every copy skips its schedules' ticks of the outage | Fixed in part | [ticks-after-salvage](bugs/ticks-after-salvage.md) |
 | K112 | A removed node's disk is salvaged only if its files are copied by hand | Stated limit |  |
@@ -286,7 +316,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K146 | `MovedHangTest` allows 1.1 s, not 1 | Reviewed | [checks-reviewed](checks-reviewed.md) |
 | K147 | `IsolationTest`'s two expected failures run 12 seeds, as one began to pass on its three | Reviewed | [checks-reviewed](checks-reviewed.md) |
 | K148 | The model's quick run stops once all pairs have met, and skips scripts with no new pair | Reviewed | [checks-reviewed](checks-reviewed.md) |
-| K149 | `check-upgrades.py` compares an error's code, not its text | Open |  |
+| K149 | `check-upgrades.py` compares an error's code, not its text | Open | [checks-reviewed](checks-reviewed.md) |
 | K150 | The beat's bound of 2.1 ms; `RelayRig.enqueue`; `aConnectionThatKeepsMoving`; a snoozed job's place; `large-payloads-tight`; the scripts of seeds that once failed | Was fixed already |  |
 | K151 | A backup may forget an ID | Open |  |
 | K152 | One `accept-risk` covers a second loss | Open |  |
@@ -302,7 +332,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K162 | Reproductions on real processes | Open | [checks-reviewed](checks-reviewed.md) |
 | K163 | The dashboard's chart labels; the Python driver's SIGTERM | Was fixed already |  |
 | K164 | `ChaosCommandTest` and `scripts/rolling-upgrade` waive `prompt`, `crash-isolation`, `no-rerun` and `pause-holds` | Open |  |
-| K165 | The model misses the planted `replaced-payload-still-starts`, `lease-past-horizon` and `shared-loss-charged`, and finds `lookup-during-redrive` only after thousands of scripts | Open |  |
+| K165 | The model misses the planted `replaced-payload-still-starts`, `lease-past-horizon` and `shared-loss-charged`, and finds `lookup-during-redrive` only after thousands of scripts | Open | [checks-reviewed](checks-reviewed.md) |
 | K166 | The simulator never accepts a loss, salvages, keeps one copy, runs an older node or checks a rate | Fixed in part |  |
 | K167 | The last outside check left out power cuts, upgrades, backups, TLS, tokens, wrong clocks, the Node.js and Python clients, wide queues, and faults above 1,000 jobs/s. 0b04fe73 came after it and after the sweeps | Open |  |
 | K168 | Some fixes have no test of their own: a tick after its schedule's deletion, bugs/evicted-type-frees-shared-slots.md, a split's wait for memory, failed reads of the index, and the second fix of bugs/node-batch-starves-renewals.md | Open | [evicted-type-frees-shared-slots](bugs/evicted-type-frees-shared-slots.md) |
