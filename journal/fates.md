@@ -76,6 +76,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `thin-link-catch-up-resends-pages` | Fixed | [A catch-up over a thin link sent everything five times](bugs/thin-link-catch-up-resends-pages.md) |
 | `unread-replies-kill-node` | Fixed | [Slow readers of large replies killed a small node](bugs/unread-replies-kill-node.md) |
 | `work-saves-part-of-a-result` | Fixed | [`work --result` saved part of a result](bugs/work-saves-part-of-a-result.md) |
+| `accepted-loss-reruns-cancelled-running-jobs` | Fixed | [After an accepted loss, jobs that were cancelled while they ran came back](bugs/accepted-loss-reruns-cancelled-running-jobs.md) |
 | `backup-drops-owed-ticks` | Fixed in part | [A backup of a cluster at its quota dropped the ticks that it owed](bugs/backup-drops-owed-ticks.md) |
 | `backup-drops-salvaged-ordered-jobs` | Fixed | [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](bugs/backup-drops-salvaged-ordered-jobs.md) |
 | `backup-fails-when-ordered-jobs-finish` | Fixed | [A backup could time out if thousands of ordered jobs completed meanwhile](bugs/backup-fails-when-ordered-jobs-finish.md) |
@@ -139,15 +140,16 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `salvage-gives-edit-to-other-job` | Fixed | [A salvage gave an edit to an older job with its ID](bugs/salvage-gives-edit-to-other-job.md) |
 | `salvage-keeps-older-edit` | Fixed | [A salvage kept the older of two edits](bugs/salvage-keeps-older-edit.md) |
 | `salvage-pins-raised-fifo-delay` | Fixed | [After a salvage, a FIFO delay that had been raised could not be lowered](bugs/salvage-pins-raised-fifo-delay.md) |
-| `salvage-runs-replaced-edit` | Fixed in part | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |
+| `salvage-runs-replaced-edit` | Open | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |
 | `salvage-shows-older-jobs-result` | Fixed | [After a salvage, a look-up gave an older job's result](bugs/salvage-shows-older-jobs-result.md) |
-| `second-merge-reruns-replaced-payload` | Fixed | [A second merge ran a replaced payload after its replacement](bugs/second-merge-reruns-replaced-payload.md) |
+| `second-merge-reruns-replaced-payload` | Fixed in part | [A second merge ran a replaced payload after its replacement](bugs/second-merge-reruns-replaced-payload.md) |
 | `second-salvage-revives-replaced-payload` | Fixed | [A second salvage made a dead letter of a replaced payload](bugs/second-salvage-revives-replaced-payload.md) |
 | `short-lease-passes-slow-rate` | Fixed | [A lease that ran out while it was being recorded passed a slow rate](bugs/short-lease-passes-slow-rate.md) |
 | `slewing-clock-drags-its-peer` | Fixed in part | [With a peer down, one slewing clock took the sound node along](bugs/slewing-clock-drags-its-peer.md) |
-| `spared-pollers-pass-for-reserve` | Fixed in part | [Broken pollers' idle slots pass for the reserve](bugs/spared-pollers-pass-for-reserve.md) |
+| `spared-pollers-pass-for-reserve` | Open | [Broken pollers' idle slots pass for the reserve](bugs/spared-pollers-pass-for-reserve.md) |
 | `split-after-sqs-duplicates-kills-node` | Fixed | [After many duplicate SQS sends, a split killed the new shard's leader](bugs/split-after-sqs-duplicates-kills-node.md) |
 | `split-kills-node-with-smaller-quota` | Fixed | [A split killed a node with a smaller quota than its peers](bugs/split-kills-node-with-smaller-quota.md) |
+| `split-leaves-results-unmendable` | Fixed | [A table of results that was damaged after a split could not be mended](bugs/split-leaves-results-unmendable.md) |
 | `sqs-retry-gets-another-messages-id` | Fixed | [An SDK's retry can get another message's `MessageId`](bugs/sqs-retry-gets-another-messages-id.md) |
 | `stepped-redrive-hides-silent-shard` | Fixed | [Beside a silent shard, a redrive in steps never ended](bugs/stepped-redrive-hides-silent-shard.md) |
 | `thin-uplink-worker-outruns-results` | Fixed | [On a slow uplink, a worker with large results completed hardly any job](bugs/thin-uplink-worker-outruns-results.md) |
@@ -184,13 +186,13 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K14 | With no fault, a lease runs out and costs no attempt | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K15 | After the issuer changes, a late answer of the old one can let more jobs start in a second than the rate | Fixed | [overtaken-issuer-forgets-starts](bugs/overtaken-issuer-forgets-starts.md) |
 | K16 | `chaos` once saw four jobs run under a `concurrency` of three, as a queue moved back after a restart | Was fixed already | [four-jobs-under-a-limit-of-three](bugs/four-jobs-under-a-limit-of-three.md) |
-| K17 | Statistics gave 513 dead letters while the listing had 929 | Open | [deposed-leader-gives-counts](bugs/deposed-leader-gives-counts.md) |
+| K17 | Statistics gave 513 dead letters while the listing had 929 | A likely cause is fixed | [deposed-leader-gives-counts](bugs/deposed-leader-gives-counts.md) |
 | K18 | A waiting look-up can show a job as unfinished though it ended during the wait | Fixed | [outside-check](outside-check.md) |
 | K19 | After all of a queue's dispatchers restart, slow or hung types get the cause `workers_busy`, whose advice is wrong | Fixed | [history](history.md) |
 | K20 | Counts by type are stale, and not marked so, while a disk hangs or is full | Fixed in part | [old-counts-are-not-marked](bugs/old-counts-are-not-marked.md) |
 | K21 | Past the budget of `LeftLeases`, a lease that has ended still shows as `leased`, and the list of workers omits it | Fixed | [spilled-leases-past-budget-never-end](bugs/spilled-leases-past-budget-never-end.md) |
 | K22 | `/v1/history` can answer with a gap, or without its last two samples, and does not say so | Fixed | [returning-node-gives-old-history](bugs/returning-node-gives-old-history.md) |
-| K23 | A good job can be charged for another's crash: if its dispatcher missed the worker's notice of other sources, or if one process has two workers on one queue | Fixed in part | [suspects-charged-across-a-drain](bugs/suspects-charged-across-a-drain.md) |
+| K23 | A good job can be charged for another's crash: if its dispatcher missed the worker's notice of other sources, or if one process has two workers on one queue | Fixed | [suspects-charged-across-a-drain](bugs/suspects-charged-across-a-drain.md) |
 | K24 | After over 65,000 words of endings in two minutes, a resent expiry takes effect twice, so a snoozed job can run early | Fixed | [resent-expiry](bugs/resent-expiry.md) |
 | K25 | An ID that a cancel freed is held again by an old dead letter, once the next job of that ID has finished or `remember_ms` is raised | Fixed | [reference-model](reference-model.md) |
 | K26 | An SQS send that was answered as a duplicate can still make a message, if an earlier try arrives after the ID is free | Fixed | [checks-reviewed](checks-reviewed.md) |
@@ -198,7 +200,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K28 | A restored cluster lacked the job of a schedule's last tick but one before the backup | A likely cause is fixed | [backup-drops-owed-ticks](bugs/backup-drops-owed-ticks.md) |
 | K29 | Two runs of `many-types.json` started jobs and retries early | Open | [stepped-clock-looks-early](bugs/stepped-clock-looks-early.md) |
 | K30 | Jobs reached a poller about 0.6 s after their expiry | A likely cause is fixed | [started-job-expires](bugs/started-job-expires.md) |
-| K31 | One starved run of `chaos` saw a job start 1.14 s after its shard lost its majority, where the rule allows 1 s | Open | [jobs-start-after-majority-is-lost](bugs/jobs-start-after-majority-is-lost.md) |
+| K31 | One starved run of `chaos` saw a job start 1.14 s after its shard lost its majority, where the rule allows 1 s | Fixed | [jobs-start-after-majority-is-lost](bugs/jobs-start-after-majority-is-lost.md) |
 | K32 | The Node.js and Python clients report too few removed jobs if a reply is lost | Fixed |  |
 | K33 | A FIFO send that is a duplicate, or is repeated after a failover, can get a higher `SequenceNumber` than its message has | Fixed |  |
 | K34 | At format 4: a queue's quota is inexact, a split counts jobs twice, an SQS retry can make a second message, a repeated `PurgeQueue` is not recognised, a new `concurrency` misses purged jobs past 1,024, a loss in a split makes dead letters of new jobs, and a merge brings finished jobs back | Fixed | [format-4-still-served](bugs/format-4-still-served.md) |
@@ -213,18 +215,18 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K43 | If root fills ext4's reserve, a node that is not root cannot drain | Open | [reserved-blocks-stop-draining](bugs/reserved-blocks-stop-draining.md) |
 | K44 | A shard stops if its majority needs a full replica that lacks jobs | Open | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
 | K45 | A shard stops if a new leader's uncommitted entries do not fit a full follower's shrunken log | Fixed in part | [tail-outgrows-shrunken-log](bugs/tail-outgrows-shrunken-log.md) |
-| K46 | A full follower that its shard needs takes the jobs in flight until its log fills, and the shard stalls | Open | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
-| K47 | Draining can still stop if small spills use up the inodes, or if a quota above 16 GB is lowered to just over what the node holds | Fixed in part | [no-inodes-stops-draining](bugs/no-inodes-stops-draining.md), [restart-on-full-disk](bugs/restart-on-full-disk.md) |
+| K46 | A full follower that its shard needs takes the jobs in flight until its log fills, and the shard stalls | Fixed | [full-majority-lacks-jobs](bugs/full-majority-lacks-jobs.md) |
+| K47 | Draining can still stop if small spills use up the inodes, or if a quota above 16 GB is lowered to just over what the node holds | Fixed | [no-inodes-stops-draining](bugs/no-inodes-stops-draining.md), [restart-on-full-disk](bugs/restart-on-full-disk.md) |
 | K48 | A leader that is over twice its memory budget on a disk with no room stops until there is some | Open | [full-disk-fills-memory](bugs/full-disk-fills-memory.md) |
 | K49 | HTTP workers stay at nodes that hold the majority of only one shard | Fixed in part | [workers-stay-at-cut-off-node](bugs/workers-stay-at-cut-off-node.md) |
 | K50 | After `accept-risk`, the only survivor's intact jobs become salvaged dead letters if it led while its disk lagged. 6dc3f893 brought this in | Fixed in part | [lagging-survivor-is-salvaged](bugs/lagging-survivor-is-salvaged.md) |
 | K51 | At format 4, a purge of tens of thousands of running jobs under a `concurrency` stops a node | Fixed | [format-4-still-served](bugs/format-4-still-served.md) |
 | K52 | If a queue's quota is first set or lowered while one shard is silent, every enqueue of that queue is `unknown`, on healthy shards too | Open | [quota-set-beside-silent-shard](bugs/quota-set-beside-silent-shard.md) |
-| K53 | One shard with no leader stops every bulk change that needs a bound | Open | [down-shard-ends-other-leases](bugs/down-shard-ends-other-leases.md), [leaderless-shard-stops-bulk-changes](bugs/leaderless-shard-stops-bulk-changes.md) |
+| K53 | One shard with no leader stops every bulk change that needs a bound | Fixed in part | [down-shard-ends-other-leases](bugs/down-shard-ends-other-leases.md), [leaderless-shard-stops-bulk-changes](bugs/leaderless-shard-stops-bulk-changes.md) |
 | K54 | The journal says that with one copy, a cut link in a split's last pass stops the child's range | Was fixed already | [cut-link-in-split-stops-range](bugs/cut-link-in-split-stops-range.md) |
 | K55 | On busy cores, a backlog of 100,000 types hardly drains, and shards lose their leaders now and then even on quiet ones | Open | [closing-checks](closing-checks.md) |
 | K56 | On starved machines a restarted node is not ready in 60 to 90 s, and enqueues time out | Open | [outside-check](outside-check.md) |
-| K57 | One node's memory passed its bound at 144 million jobs, which is the brief's hour | Open | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
+| K57 | One node's memory passed its bound at 144 million jobs, which is the brief's hour | Not reproduced | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
 | K58 | During a crowd of short-lived clients, and for five minutes after, new Java clients wait, and other clients' resends end as `unknown` | Open | [serials-fill-the-heap](bugs/serials-fill-the-heap.md), [short-lived-clients-kill-nodes](bugs/short-lived-clients-kill-nodes.md) |
 | K59 | A catch-up or split can be outrun by the backlog | Open | [split-is-outrun](bugs/split-is-outrun.md) |
 | K60 | A node that mends its index starts again by recursion, one level for each damaged block | Fixed | [recursion](recursion.md) |
@@ -243,21 +245,21 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K73 | `many-types.json` fails now and then: the worst healthy type waited 1.5 and 4 s | Open | [fast-path-steps](fast-path-steps.md) |
 | K74 | A two-core node that restarts under load delays jobs by up to 10 s | Open | [late-jobs-on-starved-nodes](bugs/late-jobs-on-starved-nodes.md) |
 | K75 | Healthy types that stall as others slow down stay under the slow types' limit, and wait about a minute | Fixed | [stall-limits-healthy-types](bugs/stall-limits-healthy-types.md) |
-| K76 | Where slow types outnumber the slots, a healthy type waits up to 9.6 s | Open | [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md), [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md) |
+| K76 | Where slow types outnumber the slots, a healthy type waits up to 9.6 s | Fixed in part | [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md), [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md) |
 | K77 | Isolation scenarios fail on fresh seeds: `takeover-paused` 5 of 40, the onset of `brownout` at scale 0.02 14 of 30, `swelling` 1 of 8, `delays` now and then | Open | [pause-holds-healthy-types](bugs/pause-holds-healthy-types.md) |
 | K78 | Rare slow types wait 8 to 12 s at p90 where their fair share is under twice their need | Open | [running-types-keep-the-slots](bugs/running-types-keep-the-slots.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
 | K79 | After a dispatcher restarts, a hung type can take a queue's last free poller, and healthy types fell 38 s behind | Open | [poll-kept-for-unknown-type](bugs/poll-kept-for-unknown-type.md), [restart-gives-reserve-to-hung-type](bugs/restart-gives-reserve-to-hung-type.md) |
 | K80 | A good job amid many failing ones of its type waits beside idle workers | Open | [breaker-holds-good-jobs](bugs/breaker-holds-good-jobs.md) |
 | K81 | One broken worker in a small fleet, or among pollers, gets its types backed off to a fifth of their rate or less | Fixed in part | [bad-batch-idles-sound-worker](bugs/bad-batch-idles-sound-worker.md), [broken-worker-passes-for-overload](bugs/broken-worker-passes-for-overload.md) |
-| K82 | A worker that fails only one type keeps getting it, and uses up jobs' attempts | Open | [bad-batch-idles-sound-worker](bugs/bad-batch-idles-sound-worker.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
-| K83 | Quick retries hide a collapsing downstream, and no call succeeds | Open | [retries-hide-a-collapse](bugs/retries-hide-a-collapse.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
+| K82 | A worker that fails only one type keeps getting it, and uses up jobs' attempts | Fixed in part | [bad-batch-idles-sound-worker](bugs/bad-batch-idles-sound-worker.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
+| K83 | Quick retries hide a collapsing downstream, and no call succeeds | Fixed | [retries-hide-a-collapse](bugs/retries-hide-a-collapse.md), [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md) |
 | K84 | Two collapsing downstreams share one limit, and the smaller gets 25% of its best | Open | [collapses-share-a-limit](bugs/collapses-share-a-limit.md) |
 | K85 | A downstream that is overloaded from a type's first job is never backed off | Open | [mild-overload-passes-for-normal](bugs/mild-overload-passes-for-normal.md) |
 | K86 | A heavy `weight` gets half of its share or less where jobs are long and slots few | Open | [scattered-calls-pass-for-healthy](bugs/scattered-calls-pass-for-healthy.md), [weight-ignored-among-many-types](bugs/weight-ignored-among-many-types.md) |
 | K87 | On a queue with several dispatchers, new jobs took 291 of 485 starts ahead of an old backlog | Open | [new-jobs-pass-backlog](bugs/new-jobs-pass-backlog.md) |
 | K88 | After a restart or failover, and all the time on starved nodes, new jobs pass a backlog | Open | [new-jobs-pass-backlog](bugs/new-jobs-pass-backlog.md) |
 | K89 | Small tenants got 46% of the starts where half was due | Open | [new-jobs-pass-backlog](bugs/new-jobs-pass-backlog.md) |
-| K90 | A returned job loses its place in the backlog after a restore, or at format 4 | Fixed in part | [returned-job-goes-last](bugs/returned-job-goes-last.md) |
+| K90 | A returned job loses its place in the backlog after a restore, or at format 4 | Fixed | [returned-job-goes-last](bugs/returned-job-goes-last.md) |
 | K91 | A job that is edited faster than a pull's round trip can miss every turn | Fixed in part | [edited-job-starves](bugs/edited-job-starves.md) |
 | K92 | Under a rate below one a second, a job waits a whole interval though none started: it was given back unstarted, or a link was cut | Fixed | [cut-link-uses-up-slow-start](bugs/cut-link-uses-up-slow-start.md), [unstarted-job-uses-slow-start](bugs/unstarted-job-uses-slow-start.md) |
 | K93 | Tens of thousands of types with such rates start slowly, and delayed another queue by 7.4 s | Open | [slow-rate-counts-unused-start](bugs/slow-rate-counts-unused-start.md) |
@@ -269,14 +271,14 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K99 | In a burst of 800 large SQS batches on a busy machine, 95 got 408 | Open | [sqs-burst-refused-for-memory](bugs/sqs-burst-refused-for-memory.md) |
 | K100 | A finished job's record that was dropped for room can come back after a failover | Open | [dropped-record-comes-back](bugs/dropped-record-comes-back.md) |
 | K101 | At format 4, `ListQueues` fails past 50,000 types, and an HTTP renewal is refused for a second after a stall, which can cost an attempt | Fixed | [format-4-still-served](bugs/format-4-still-served.md) |
-| K102 | A repair whose zone is full puts two of three copies in another zone | Open | [lost-copy-fits-nowhere](bugs/lost-copy-fits-nowhere.md) |
+| K102 | A repair whose zone is full puts two of three copies in another zone | Fixed in part | [lost-copy-fits-nowhere](bugs/lost-copy-fits-nowhere.md) |
 | K103 | Node.js handlers that block after an `await` can resume together, starve renewals and run twice | Fixed | [busy-interpreter-loses-leases](bugs/busy-interpreter-loses-leases.md) |
 | K104 | The dashboard's history keeps 16 queues by name, so a small queue's token sees gaps | Open | [history-omits-small-queues](bugs/history-omits-small-queues.md) |
 | K105 | docs/known-issues.md says that it has every open bug, and lacks each row marked No here | Replaced by the README's list |  |
-| K106 | Stale texts mislead | Open | [known-bugs-account](known-bugs-account.md) |
+| K106 | Stale texts mislead | Fixed | [known-bugs-account](known-bugs-account.md) |
 | K107 | If most of a shard's disks go back to old copies at once, later jobs are lost unnoticed | Stated limit |  |
 | K108 | After `accept-risk`, a finished job runs again if every record of its end is lost | Stated limit |  |
-| K109 | It also runs again if the record of its end survives behind damage or in set-aside files | Stated limit | [log-damage-undoes-completions](bugs/log-damage-undoes-completions.md) |
+| K109 | It also runs again if the record of its end survives behind damage or in set-aside files | Fixed in part | [log-damage-undoes-completions](bugs/log-damage-undoes-completions.md) |
 | K110 | Salvaged dead letters may be of finished jobs | Stated limit |  |
 | K111 | A shard that lost every copy skips its schedules' ticks of the outage | Fixed in part | [ticks-after-salvage](bugs/ticks-after-salvage.md) |
 | K112 | A removed node's disk is salvaged only if its files are copied by hand | Stated limit |  |
@@ -297,7 +299,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K127 | A low job at the front of an order key holds up high ones behind it, by 8 s in one test | Stated limit |  |
 | K128 | Disks and backups are not encrypted, and the tokens file holds the secrets | Stated limit |  |
 | K129 | `DRAINS_ON_A_FULL_DISK` excuses limited jobs while half of the hashes have no majority | Reviewed | [checks-reviewed](checks-reviewed.md) |
-| K130 | The model counts a split in a calm run as a move | Reviewed | [checks-reviewed](checks-reviewed.md) |
+| K130 | The model counts a split in a calm run as a move | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K131 | A poll may lose a job to slow reads, whether or not the job is limited | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K132 | A busy worker of the same pool, or a back-off, excuses a missed offer | Fixed in part | [lone-poller-is-refused](bugs/lone-poller-is-refused.md), [checks-reviewed](checks-reviewed.md) |
 | K133 | A dry redrive beside a deletion may count each dead letter | Reviewed | [checks-reviewed](checks-reviewed.md) |
@@ -305,7 +307,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K135 | A 503 to `GetQueueUrl` counts as unknown | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K136 | The model was fitted to the product in six rare races: a poll's hold, a second of rest for statistics, any dead letter's hold, a job given back late, a deleted letter's hold, a late rate | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K137 | Audits skip a script's late dead letter | Reviewed | [checks-reviewed](checks-reviewed.md) |
-| K138 | `chaos` excuses a refused `run_again` while a node is frozen | Reviewed | [checks-reviewed](checks-reviewed.md) |
+| K138 | `chaos` excuses a refused `run_again` while a node is frozen | Fixed | [checks-reviewed](checks-reviewed.md) |
 | K139 | `chaos` lets another queue's lease spare an attempt | Reviewed | [checks-reviewed](checks-reviewed.md) |
 | K140 | Below format 5 `chaos` sends no tenant, priority or key, and lets a lease lack `priority` | Fixed | [format-4-still-served](bugs/format-4-still-served.md), [checks-reviewed](checks-reviewed.md) |
 | K141 | A TLS half-close now expects no reply | Fixed | [own-certificates-stop-working](bugs/own-certificates-stop-working.md), [checks-reviewed](checks-reviewed.md) |
@@ -316,7 +318,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K146 | `MovedHangTest` allows 1.1 s, not 1 | Reviewed | [checks-reviewed](checks-reviewed.md) |
 | K147 | `IsolationTest`'s two expected failures run 12 seeds, as one began to pass on its three | Reviewed | [checks-reviewed](checks-reviewed.md) |
 | K148 | The model's quick run stops once all pairs have met, and skips scripts with no new pair | Reviewed | [checks-reviewed](checks-reviewed.md) |
-| K149 | `check-upgrades.py` compares an error's code, not its text | Open | [checks-reviewed](checks-reviewed.md) |
+| K149 | `check-upgrades.py` compares an error's code, not its text | Reviewed | [checks-reviewed](checks-reviewed.md) |
 | K150 | The beat's bound of 2.1 ms; `RelayRig.enqueue`; `aConnectionThatKeepsMoving`; a snoozed job's place; `large-payloads-tight`; the scripts of seeds that once failed | Was fixed already |  |
 | K151 | A backup may forget an ID | Open |  |
 | K152 | One `accept-risk` covers a second loss | Open |  |
@@ -332,12 +334,12 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K162 | Reproductions on real processes | Open | [checks-reviewed](checks-reviewed.md) |
 | K163 | The dashboard's chart labels; the Python driver's SIGTERM | Was fixed already |  |
 | K164 | `ChaosCommandTest` and `scripts/rolling-upgrade` waive `prompt`, `crash-isolation`, `no-rerun` and `pause-holds` | Open |  |
-| K165 | The model misses the planted `replaced-payload-still-starts`, `lease-past-horizon` and `shared-loss-charged`, and finds `lookup-during-redrive` only after thousands of scripts | Open | [checks-reviewed](checks-reviewed.md) |
+| K165 | The model misses the planted `replaced-payload-still-starts`, `lease-past-horizon` and `shared-loss-charged`, and finds `lookup-during-redrive` only after thousands of scripts | Fixed in part | [checks-reviewed](checks-reviewed.md) |
 | K166 | The simulator never accepts a loss, salvages, keeps one copy, runs an older node or checks a rate | Fixed in part |  |
 | K167 | The last outside check left out power cuts, upgrades, backups, TLS, tokens, wrong clocks, the Node.js and Python clients, wide queues, and faults above 1,000 jobs/s. 0b04fe73 came after it and after the sweeps | Open |  |
-| K168 | Some fixes have no test of their own: a tick after its schedule's deletion, bugs/evicted-type-frees-shared-slots.md, a split's wait for memory, failed reads of the index, and the second fix of bugs/node-batch-starves-renewals.md | Open | [evicted-type-frees-shared-slots](bugs/evicted-type-frees-shared-slots.md) |
+| K168 | Some fixes have no test of their own: a tick after its schedule's deletion, bugs/evicted-type-frees-shared-slots.md, a split's wait for memory, failed reads of the index, and the second fix of bugs/node-batch-starves-renewals.md | Fixed in part | [evicted-type-frees-shared-slots](bugs/evicted-type-frees-shared-slots.md) |
 | K169 | The journal records no run of the ballast on XFS, of Docker, a kubelet or a real cgroup, or of SQS FIFO against AWS. Parts of the consensus argument are unproved | Open |  |
 | K170 | With no fault, a job under a rate of 1 and a `concurrency` misses its second | Fixed | [unstarted-job-uses-slow-start](bugs/unstarted-job-uses-slow-start.md) |
 | K171 | A link that is cut in one direction can stop limited jobs for up to 5 s | Fixed | [cut-link-stops-limited-jobs](bugs/cut-link-stops-limited-jobs.md) |
 | K172 | Thousands of workers that each name their own long list of types are refused | Was fixed already | [many-names](many-names.md) |
-| K173 | A node whose quota was lowered below what it holds can grow further past it while it drains | Open | [smaller-quota-stops-draining](bugs/smaller-quota-stops-draining.md) |
+| K173 | A node whose quota was lowered below what it holds can grow further past it while it drains | Fixed in part | [smaller-quota-stops-draining](bugs/smaller-quota-stops-draining.md) |

@@ -7,6 +7,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A request with a whole URL got 404](absolute-url-is-not-found.md)
 - [`accept-risk` said "no longer waits" of a shard that still did](accept-risk-claims-too-much.md)
 - [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
+- [After an accepted loss, jobs that were cancelled while they ran came back](accepted-loss-reruns-cancelled-running-jobs.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
 - [A backup of a cluster at its quota dropped the ticks that it owed](backup-drops-owed-ticks.md)
 - [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](backup-drops-salvaged-ordered-jobs.md)
@@ -14,10 +15,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backup took a later job with the same ID for an ordered job's successor](backup-follows-reused-id.md)
 - [A backup forgot the ID of a dead letter that was deleted meanwhile](backup-forgets-deleted-letters-id.md)
 - [A backup under load left a hole in an order key's line](backup-leaves-gap-in-order-key.md)
+- [A backup missed an ordered message that moved to another queue and back](backup-misses-message-moved-back.md)
 - [A backup missed messages that moved to their dead-letter queue](backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](backup-of-replaced-payloads.md)
+- [A backup left out damaged results, and said nothing](backup-omits-damaged-results.md)
 - [A backup took its policies from a cut-off node](backup-takes-stale-policies.md)
 - [A backup with large results could not be restored, or killed its node](backup-with-results-cannot-be-restored.md)
+- [One batch of bad jobs left a sound worker idle](bad-batch-idles-sound-worker.md)
 - [A block that could be read again still cost its jobs (K113)](bad-block-is-never-read-again.md)
 - [An unreadable sector in a control file kept a node down](bad-control-sector-keeps-node-down.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bad-settings-restart-for-ever.md)
@@ -55,6 +59,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A thread of a worker could die and leave the rest running](client-thread-dies-alone.md)
 - [The Node.js and Python clients hid why an enqueue timed out](client-timeout-hides-cause.md)
 - [The HTTP clients dropped the path of an address](clients-drop-path-prefix.md)
+- [A clone that advertises a live node's address stops that node (open)](clone-stops-live-node.md)
 - [A Java bulk operation with a rate never ended if its client was closed](closed-client-hangs-bulk-operation.md)
 - [A closed Python client ran jobs and dropped their outcomes](closed-python-client-runs-jobs.md)
 - [Two collapsing downstreams share one limit](collapses-share-a-limit.md)
@@ -104,11 +109,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Healthy delayed jobs waited seconds while a mass of others fell due](delayed-jobs-wait-among-pulls.md)
 - [SQS confirmed a deletion that had been refused](delete-confirmed-but-message-stays.md)
 - [A FIFO queue that was deleted while producers sent came back](deleted-queue-comes-back-and-drops-messages.md)
+- [A deposed leader's counts passed for whole ones (K17)](deposed-leader-gives-counts.md)
 - [After `node remove`, `dev` could not open its directory again](dev-cannot-reopen-after-remove.md)
 - [One stopped shard ended a worker's leases on the others](down-shard-ends-other-leases.md)
+- [One blip of a downstream left sound pollers idle](downstream-blip-idles-sound-pollers.md)
 - [`node drain --wait` never ended on three nodes](drain-waits-for-ever.md)
 - [Jobs waited beside a drained dispatcher when the only other one crashed](drained-dispatcher-stands-by.md)
 - [A clock that went wrong in small steps was followed for good](drifting-clock.md)
+- [A record that was dropped for room comes back after a failover](dropped-record-comes-back.md)
 - [A dry redrive counts an ID twice beside a deletion](dry-redrive-beside-deletion.md)
 - [A restore passed its check, and was then refused halfway](dry-restore-passes-then-fails.md)
 - [A node that started before its peers gave up on damaged results](early-start-gives-up-on-results.md)
@@ -120,6 +128,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An empty node said that it was ready while its replicas were being repaired](empty-voter-says-ready.md)
 - [`enqueue` of one job did not say that it might be saved, nor under which ID](enqueue-hides-unknown-id.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](enqueue-misreads-lines.md)
+- [Every token can read every queue's policy](every-token-reads-the-map.md)
 - [A shared concurrency was exceeded just after a split](evicted-type-frees-shared-slots.md)
 - [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
 - [The expiry metric went by the wrong authority](expiring-authority-goes-unreported.md)
@@ -137,6 +146,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
 - [A cluster at format 4 kept eight known faults](format-4-still-served.md)
 - [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)
+- [A lost disk that turned up deleted a waiting job](found-disk-deletes-waiting-job.md)
 - [Four jobs ran under a concurrency of three](four-jobs-under-a-limit-of-three.md)
 - [A replica on a full disk applied its log without any bound on memory](full-disk-fills-memory.md)
 - [On a disk that another program had filled, jobs that failed again and again stopped all calls](full-index-keeps-old-rows.md)
@@ -149,13 +159,17 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Grown payloads ran a listing or a backup out of memory](grown-payloads.md)
 - [With tokens, a dispatcher did not hear that a worker has other sources](guard-drops-other-sources.md)
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
+- [After an accepted loss, a handover let finished jobs run again](handover-abandons-lost-finishes.md)
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
 - [While the format was held, a healthy node took itself for replaced](held-node-takes-itself-for-replaced.md)
 - [The history could have a gap, and did not say so](history-gap-is-not-marked.md)
+- [A small queue among many has no history](history-omits-small-queues.md)
 - [An order key that a hook set still merged different IDs](hook-order-key-merges-different-ids.md)
 - [A long lease that had ended still held up limited jobs](horizon-outlasts-its-lease.md)
 - [Jobs that never end filled a backoff's limit, and their type stopped for 30 s](hung-jobs-fill-backoff-limit.md)
+- [Behind a proxy, one renewal at a hung node cost a running job its lease](hung-node-behind-proxy-loses-leases.md)
+- [While a shard was down, idle HTTP workers left good nodes for silent ones](idle-workers-walk-into-hung-nodes.md)
 - [A program that keeps taking room can use up the ballast while the index is written](index-room-is-taken.md)
 - [On a full disk, large writes to the index stalled a node that had ballast left](index-works-in-borrowed-room.md)
 - [After a restore at the same addresses, Java workers stayed idle and said nothing](java-client-outlives-its-cluster.md)
@@ -164,7 +178,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An interrupted Java enqueue did not name its job](java-interrupted-enqueue-has-no-id.md)
 - [An order key merged different IDs](java-order-key-merges-different-ids.md)
 - [A Java job was saved with another job's bytes](java-unknown-keeps-buffer.md)
+- [A Java worker with large results seemed to outrun its reports](java-worker-outruns-its-results.md)
+- [A job that waited in its worker started after its expiry](job-awaiting-thread-starts-after-expiry.md)
 - [A Java worker failed jobs that only waited for a thread](job-waiting-for-thread-is-charged.md)
+- [Jobs started over a second after their shard had lost its majority (K31)](jobs-start-after-majority-is-lost.md)
 - [A purge of very many running limited jobs stalls or stops a node](kept-slots-outgrow-entry.md)
 - [Some order keys resumed 8 s after others](keys-resume-late.md)
 - [A killed node waits for a peer that is down](killed-node-waits-for-peer.md)
@@ -174,6 +191,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The only survivor's jobs become dead letters if its disk lagged](lagging-survivor-is-salvaged.md)
 - [Open: large workers take every node's connections, and keep later ones out](large-workers-take-every-seat.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
+- [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](last-releases-backup-drops-sequels.md)
 - [A new leader kept queues from a dispatcher that had only answered late](late-answer-moves-queues-twice.md)
 - [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)
@@ -192,7 +210,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The autoscaling query gave 0 for a queue with a backlog](later-queue-scales-to-zero.md)
 - [The launcher changed variables of the commands that `work` ran](launcher-changes-variables.md)
 - [A leader whose entries reached nobody kept its shard](leader-that-cannot-commit-keeps-leading.md)
-- [One shard with no leader stops every bulk change (K53, open)](leaderless-shard-stops-bulk-changes.md)
+- [One shard with no leader stopped every bulk change (K53, fixed in part)](leaderless-shard-stops-bulk-changes.md)
 - [A concurrency that is set while a shard is silent did not count that shard's leases](limit-set-while-a-shard-is-silent.md)
 - [Thousands of leases under a concurrency stopped other queues](limited-leases-fill-dispatcher.md)
 - [Limited jobs stop while half of the hashes have no majority](limits-need-most-shards.md)
@@ -210,6 +228,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A completed ID can read `dead` again](look-up-falls-back-to-other-types-letter.md)
 - [A look-up gave an older job's end](look-up-gives-older-jobs-end.md)
 - [A look-up missed a job that was being redriven](lookup-during-redrive.md)
+- [A lost copy was not replaced where no node had room for a whole shard](lost-copy-fits-nowhere.md)
 - [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
 - [A lost index ran completed, remembered jobs again](lost-index-reruns-remembered-jobs.md)
 - [A Java worker began jobs that it knew it had lost](lost-job-starts-when-thread-frees.md)
@@ -222,16 +241,21 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Many jobs that expired together ran a small node out of heap](mass-expiry-fills-memory.md)
 - [A purge of 10,000 running limited jobs ran a node out of heap](mass-purge-of-limited-jobs.md)
 - [Mending one sector dropped most of a table's results](mend-of-results-drops-intact-ones.md)
+- [A mend of results ended at a peer that had dropped them](mend-trusts-restarted-peer.md)
 - [A merge beside workers left a hole in an order key's line](merge-beside-workers-leaves-gap.md)
 - [Following a refused merge's advice deleted the backup's dead letters](merge-by-the-manual-deletes-letters.md)
+- [A merge failed with a conflict that it had caused itself](merge-conflicts-with-itself.md)
 - [A merge overwrote live policies, and so deleted dead letters](merge-deletes-dead-letters.md)
 - [A merge doubled finished records, and pushed out newer results](merge-doubles-finished-records.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](merge-drops-earlier-job.md)
+- [A merge deleted a producer's job that had a tick's ID and due time](merge-drops-job-booked-for-tick.md)
 - [A merge deleted a saved job that had the ID of a completed tick](merge-drops-repeated-tick.md)
 - [One SQS call before a merge cost the queue its attributes](merge-drops-sqs-attributes.md)
+- [A merge ended the run of a job that had changed in the other cluster](merge-ends-running-job.md)
 - [A merge expired jobs by the backup's policy, if they were edited there](merge-expires-edited-jobs.md)
 - [A merge expired the cluster's jobs by the backup's policy](merge-expires-live-jobs.md)
 - [A merge dropped the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
+- [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](merge-imports-queue-deletion.md)
 - [A merge kept a job's earlier stage](merge-keeps-earlier-stage.md)
 - [A merge ran a key's older job again, and left out the newer](merge-leaves-gap-in-order-key.md)
 - [A merge into a paused queue dropped the backup's paused types](merge-lifts-backups-pause.md)
@@ -265,8 +289,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The Node.js client's batches could be three times their limit](node-batch-counts-characters.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](node-batch-starves-renewals.md)
 - [A job whose handler blocked or crashed from its start expired half done](node-blocking-handler-expires.md)
+- [A Node.js handler that blocked past `max_run_ms` completed its job](node-blocking-handler-outruns-its-limit.md)
 - [Node.js handlers that blocked for a quarter of the lease still lost leases](node-blocking-still-loses-leases.md)
 - [With `orderKey: null`, a cancel missed the job that the same options had enqueued](node-cancel-misses-job-with-null-key.md)
+- [A Node.js worker failed a quick job if the next handler blocked](node-fails-job-that-ended-in-time.md)
 - [A Node.js enqueue was `NotDone`, and saved](node-not-done-yet-saved.md)
 - [A Node.js job with `id: null` was made anew by each try](node-null-id.md)
 - [A node could outlive one of its threads or repeated tasks](node-outlives-its-threads.md)
@@ -279,6 +305,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Release 0.2.0's backup dropped tenants and priorities in silence](old-backup-drops-tenants.md)
 - [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
 - [Old counts by type passed for fresh ones](old-counts-are-not-marked.md)
+- [A leader at 0.3.0 refused the cursors of a shard that was ever salvaged](old-leader-refuses-salvaged-shards-cursor.md)
 - [A lease of a lost cluster completed another job of the restored one](old-lease-completes-new-job.md)
 - [After two accepted losses, a returning disk brought back finished jobs](old-replica-reruns-finished-jobs.md)
 - [A program that filled the disk once stalled a node a minute later](one-fill-stops-shedding.md)
@@ -286,12 +313,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backlog behind an order key had an age of zero](ordered-backlog-shows-no-age.md)
 - [An ordered job could start after its expiry](ordered-job-starts-after-expiry.md)
 - [Ordered jobs passed a queue's quota](ordered-jobs-pass-queue-quota.md)
+- [A job of over a quarter of dispatch memory waits beside an idle worker](outsize-job-waits-for-room.md)
 - [In a lasting overload, workers dialled their witnesses again and again](overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](overload-saves-given-up-jobs.md)
 - [A command's background process outlived its job](overrun-leaves-children.md)
 - [An issuer that had been overtaken let 208 jobs start in a second, at a rate of 200](overtaken-issuer-forgets-starts.md)
 - [Ed25519 and P-521 certificates stopped working, and a half-closed TLS caller got no reply](own-certificates-stop-working.md)
 - [After `accept-risk`, a parent kept the range that its child had taken over](parent-forgets-handover.md)
+- [Behind nginx with a path, a cancel removed another job](path-proxy-cancels-another-job.md)
+- [After a pause, healthy types catch up slowly beside long jobs](pause-holds-healthy-types.md)
 - [A pause applied late if a link was cut](pause-late-in-link-cut.md)
 - [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
@@ -302,11 +332,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Pipelined sends to a new FIFO queue changed order](pipelined-fifo-sends-change-order.md)
 - [Policies within their limit ran small nodes out of heap](policies-fill-the-heap.md)
 - [The HTTP API refused a policy that was sent back as it was read](policy-not-taken-back.md)
+- [After a failover, a lone poller's poll was kept for a type that did not exist](poll-kept-for-unknown-type.md)
 - [A poller's job was charged for a crash that another dispatcher's job caused](poller-of-two-dispatchers.md)
 - [A poller that did not name its queues was charged for another dispatcher's job](poller-without-header.md)
 - [After a graceful restart, polls waited at the wrong dispatcher](polls-stranded-after-restart.md)
 - [A node with all its connections taken failed its liveness probe](probes-refused-at-connection-limit.md)
 - [A purge by time removed a payload that came after the cutoff](purge-by-time-takes-newer.md)
+- [A purge, redrive or listing that spanned a salvage ended early](purge-ends-early-at-salvage.md)
 - [A purge left an ID held by an older dead letter](purge-leaves-id-held.md)
 - [A job that was removed while it had no concurrency kept no slot](purge-then-concurrency-frees-slots.md)
 - [A purged FIFO message still blocked its group](purged-fifo-group-stays-blocked.md)
@@ -339,6 +371,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An enqueue was refused for its token, and saved](refused-after-token-change.md)
 - [Jobs were refused while a compaction was making room for them](refused-amid-a-compaction.md)
 - [On a file system smaller than the quota, jobs were refused before the log had shrunk](refused-before-the-log-shrinks.md)
+- [A refused listing kept an idle worker waiting for a second](refused-listing-delays-idle-worker.md)
+- [A release was confirmed after its lease was called stale](refused-start-is-not-final.md)
 - [A type on trial that had to wait held up all those behind it](refused-trial-blocks-others.md)
 - [A renewal was called stale, and yet kept its job from expiring](release-overtakes-renewal.md)
 - [A plain restore deleted a waiting job for a remembered ID](remembered-id-drops-job-in-restore.md)
@@ -370,6 +404,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a restart, a slow type was put down to busy workers](restart-hides-slow-cause.md)
 - [A node could not start on a full disk that also held its temporary folder](restart-on-full-disk.md)
 - [A restart ran out of heap as it replayed many failures](restart-replays-errors.md)
+- [After a restart, a lone poller got no job of a type until its long jobs ended](restart-stops-type-at-lone-poller.md)
+- [A poller that rested for over 5 s got the same types and tenant each time](resting-poller-starves-types-and-tenants.md)
 - [A restore at the quota answered `unknown`](restore-at-quota-is-unknown.md)
 - [A restore stored a field of format 6 in a cluster held at 5](restore-breaks-held-format.md)
 - [A restore buried a replaced job under an old dead letter](restore-buries-replaced-job.md)
@@ -380,13 +416,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A restore restarted the expiry of a job](restore-restarts-expiry.md)
 - [A restored rerun started an hour early](restore-runs-rerun-early.md)
 - [A restore left out deleted dead letters whose IDs were remembered](restore-skips-deleted-dead-letters.md)
+- [A restore or a salvage delayed a visible FIFO message again](restore-undoes-lowered-delay.md)
 - [After a restore, a begun job's newer payload did not expire](restored-begun-job-never-expires.md)
 - [A purge that started from a dry run's cursor left no audit line](resumed-purge-not-audited.md)
 - [A resumed restore ran the jobs of its last parts again](resumed-restore-reruns-jobs.md)
 - [A resumed restore reported jobs that it had left out](resumed-restore-skips-missing-jobs.md)
 - [Retries stopped all calls on a file system that only the node's own jobs had filled](retries-fill-small-file-system.md)
-- [Quick retries can hide a collapse](retries-hide-a-collapse.md)
+- [Timeouts passed for usual runs, and hid a collapse](retries-hide-a-collapse.md)
 - [A dry run of `retry-now` counted too many](retry-now-dry-run-counts-too-many.md)
+- [After a salvage or a restore, `retry-now` started jobs that still ran](retry-now-ends-carried-lease.md)
 - [`retry-now` ended the snooze of a job that had once failed](retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)
 - [A due retry waited behind a delayed job that the breaker held](retry-waits-behind-held-job.md)
@@ -401,20 +439,30 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
 - [A salvage made dead letters of jobs with no payload](salvage-buries-jobs-without-payload.md)
+- [A salvage dropped the newest edit of a batch, if it equalled an earlier one](salvage-drops-edit-that-goes-back.md)
 - [Salvage dropped a later payload whose status it could not read](salvage-drops-later-payload.md)
 - [A salvage dropped the last whole copy of a job whose damage the leader had forgotten](salvage-drops-whole-copy.md)
+- [After a salvage, a rate began afresh](salvage-forgets-starts.md)
+- [A salvage gave an edit to an older job with its ID](salvage-gives-edit-to-other-job.md)
 - [A moment of failed reads made a salvage give up an intact index](salvage-gives-up-on-index.md)
 - [Salvage could make a job out of a payload's bytes](salvage-invents-jobs.md)
+- [A salvage kept the older of two edits](salvage-keeps-older-edit.md)
 - [After a salvage, a replaced payload's delay still held its job](salvage-keeps-replaced-delay.md)
 - [A salvage runs a finished job again if every record of its finish is lost](salvage-lacks-every-finish.md)
+- [After a salvage, a FIFO delay that had been raised could not be lowered](salvage-pins-raised-fifo-delay.md)
 - [After a loss in a split's child, its old disk brought back finished jobs](salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](salvage-reruns-below-format-4.md)
 - [Salvage ran jobs again whose completion had been confirmed](salvage-reruns-completed-jobs.md)
+- [A salvage ran a replaced edit of a job that had ended](salvage-runs-replaced-edit.md)
 - [A salvage scrambled an order key, and dropped results](salvage-scrambles-order.md)
+- [After a salvage, a look-up gave an older job's result](salvage-shows-older-jobs-result.md)
 - [One failed read in a salvage destroyed intact jobs](salvage-skips-failed-read.md)
+- [A slow downstream that did not answer in line starved healthy types](scattered-calls-pass-for-healthy.md)
 - [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
 - [The second lost disk salvaged the same jobs again, though they had finished since](second-disk-reruns-salvaged-jobs.md)
+- [A second merge ran a replaced payload after its replacement](second-merge-reruns-replaced-payload.md)
 - [An ID got two unfinished jobs when the first was spilled during a search](second-read-misses-spilled-job.md)
+- [A second salvage made a dead letter of a replaced payload](second-salvage-revives-replaced-payload.md)
 - [A producer could write a shard's own records](sender-passes-for-shards-record.md)
 - [Senders' remembered serials had no bound in bytes](serials-fill-the-heap.md)
 - [A shared limit was multiplied by the queues that named it](shared-limit-doubles-across-queues.md)
@@ -429,10 +477,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A slow answer set a right clock back, and a retry ran early](slow-answer-sets-clock-back.md)
 - [One token's slow senders or readers held up the others](slow-callers-hold-up-other-tokens.md)
 - [One slow clock at a restart made jobs run and expire early](slow-clock-at-restart-runs-jobs-early.md)
+- [Slow commits keep a backlog well under its rate](slow-commits-lower-a-rate.md)
 - [One slow HTTP producer stopped every other enqueue at its node](slow-producer-stops-http.md)
 - [A slow rate charged a start that no job used](slow-rate-counts-unused-start.md)
 - [A waiting look-up showed a finished job as unfinished](slow-read-ends-a-wait.md)
 - [A few slow workers got other queues' replies refused](slow-readers-refuse-other-pollers.md)
+- [Slow crash suspects clear slowly on a lone worker](slow-suspects-clear-slowly.md)
 - [Slow types delay healthy ones where they outnumber the slots](slow-types-outnumber-slots.md)
 - [A valid 1 MiB job stopped a node whose file system was small](small-disk-large-job.md)
 - [As root on a small, full ext4, a node that had lost its index did not start](small-ext4-seems-to-have-room.md)
@@ -442,13 +492,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After the quota was lowered, enqueues never resumed](smaller-quota-never-resumes.md)
 - [A restart with a smaller quota stopped all draining](smaller-quota-stops-draining.md)
 - [A few snoozes backed a healthy type off](snoozes-back-off-type.md)
+- [Broken pollers' idle slots pass for the reserve](spared-pollers-pass-for-reserve.md)
 - [Spilled leases beyond the relay's budget showed as leased after their end](spilled-leases-past-budget-never-end.md)
 - [Adding a node killed the others, after many producers had sent large batches](split-after-many-batches-kills-nodes.md)
 - [After many duplicate SQS sends, a split killed the new shard's leader](split-after-sqs-duplicates-kills-node.md)
 - [Two new nodes that died during a split could not be removed](split-child-lost-blocks-removal.md)
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](split-defeats-survival.md)
 - [A split put two of three copies in one zone](split-ignores-zones.md)
+- [A split is outrun by a backlog that grows faster than it is copied](split-is-outrun.md)
 - [A split killed a node with a smaller quota than its peers](split-kills-node-with-smaller-quota.md)
+- [A table of results that was damaged after a split could not be mended](split-leaves-results-unmendable.md)
 - [Jobs saved after `accept-risk` were lost if their shard was splitting](split-misses-jobs-after-loss.md)
 - [Under a control leader of 5226a23d, a split can leave its range unserved](split-stuck-under-old-controller.md)
 - [A split never ended while a few delayed jobs failed](split-with-retries.md)
@@ -466,6 +519,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An SQS message that always failed never ended](sqs-message-never-ends.md)
 - [An SQS receive of ten large messages got no reply](sqs-reply-too-large.md)
 - [`MessageRetentionPeriod` took any text](sqs-retention-unchecked.md)
+- [An SQS retry confirmed settings that were not yet in force](sqs-retry-confirms-unapplied-settings.md)
 - [An SDK's retry can get another message's `MessageId`](sqs-retry-gets-another-messages-id.md)
 - [An SQS SDK's retry made a second message](sqs-retry-makes-second-message.md)
 - [A token's first SQS call used queue attributes of any age](sqs-stale-queue-delay.md)
@@ -486,7 +540,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [On a disk that another program had filled, many failures stopped all calls](statuses-need-free-room.md)
 - [A backup that was read steadily at 80 KB/s was cut off](steady-reader-is-cut-off.md)
 - [Jobs started early on a machine whose clock was probably stepped](stepped-clock-looks-early.md)
+- [Beside a silent shard, a redrive in steps never ended](stepped-redrive-hides-silent-shard.md)
 - [A caller with no token got signed SQS requests refused](strangers-stall-signed-requests.md)
+- [After an accepted loss, jobs that a split had taken were removed as finished](stray-removal-passes-for-finish.md)
 - [Enqueues that were not awaited swapped order](submit-swaps-order.md)
 - [A schedule with `SUN-THU` crashed every node of the last release](sunday-cron-kills-old-nodes.md)
 - [A survivor that was catching up lost jobs that were saved after `accept-risk`](survivor-ahead-of-its-log.md)
@@ -498,6 +554,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Some flipped bits of the index's tables were not mended](table-bit-not-mended.md)
 - [A follower's shrunken log can be too small for what a new leader must commit](tail-outgrows-shrunken-log.md)
 - [A catch-up over a thin link sent everything five times](thin-link-catch-up-resends-pages.md)
+- [On a slow uplink, a worker with large results completed hardly any job](thin-uplink-worker-outruns-results.md)
 - [Three wrong answers in one long run of the model](three-rare-answers.md)
 - [After a salvage, every past tick made its job again](ticks-after-salvage.md)
 - [Thousands of ticks a second fell ever further behind](ticks-fall-behind.md)
@@ -513,6 +570,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Two nodes that start cold may take the wrong one of their clocks](two-clocks-at-a-cold-start.md)
 - [A large batch of jobs beside a large batch of outcomes ran the smallest node out of heap](two-large-batches-kill-node.md)
 - [Two old disks, or one old and one lost, go unnoticed](two-old-disks.md)
+- [Two resting pollers with different lists got the same type each time](two-resting-pollers-starve-types.md)
 - [HTTPS callers could not name a host with an underscore](underscore-host-loses-https.md)
 - [The manual's way to undo a purge ran snoozed jobs early](undone-purge-runs-snoozed-jobs-early.md)
 - [A far replica on an uneven link gets few pages ahead](uneven-link-gets-few-pages-ahead.md)
@@ -538,8 +596,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`work` exited on `wrong_cluster` and left its commands running](work-leaves-commands-running.md)
 - [`work --result` saved part of a result](work-saves-part-of-a-result.md)
 - [Closing one Python or Node.js worker waited for the client's other workers](worker-close-waits-for-other-worker.md)
-- [A worker that fails only one of its types keeps getting that type](worker-fails-one-type.md)
+- [A worker that failed only one of its types kept getting that type](worker-fails-one-type.md)
 - [After the authority was replaced, a running worker stopped for good in silence](worker-keeps-old-authority.md)
+- [Behind nginx, a worker's clean stop cost a job that it never started an attempt](worker-stop-behind-nginx-buries-jobs.md)
 - [A Java worker whose token was removed idled in silence](worker-with-removed-token-idles.md)
 - [Workers that do not fit in dispatch memory take turns of seconds](workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](workers-stay-at-cut-off-node.md)
