@@ -4,10 +4,12 @@
 
 **Cause.** A parent logs the removal of a stray like a finish. Only its range tells them apart, and damage had hidden the entry with that.
 
-**Fix.** While there are strays, every entry that removes a record repeats the range.
+**Tried first.** Entries repeated the range while there were strays, and a log with no range was taken to have removed none. But 0.3.0 does not repeat it, so its logs still lost the jobs.
 
-**Not taken.** Ignoring a log with no range would ignore most damaged logs.
+**Fix.** Old files prove a finish only if they say where the range ended. From cluster format 6 each entry that ends a job does, in a `Note.RangeEnd`.
 
-**Left.** Entries that 0.3.0 wrote do not repeat it.
+**Not taken.** The map cannot vouch for a log. After a loss it may lack the split, and its format may have been raised since the log was written.
 
-**Test.** `LostFinishesTest.jobsThatASplitTookAreNotTakenForFinished`, which failed before.
+**Cost.** One hash in each such entry. A damaged log from before format 6 mostly proves nothing, so its finished jobs run again, as they did in 0.3.0.
+
+**Test.** `LostFinishesTest.jobsThatASplitTookAreNotTakenForFinished`. At format 5 it has 0.3.0's entries, and failed while a log with no range was believed.

@@ -132,8 +132,10 @@ class LostFinishesTest {
     cluster.lead(1);
   }
 
-  @Test
-  void jobsThatASplitTookAreNotTakenForFinished() throws IOException {
+  @ParameterizedTest(name = "logged at format {0}")
+  @ValueSource(ints = {5, 6})
+  void jobsThatASplitTookAreNotTakenForFinished(int format) throws IOException {
+    cluster.setFormat(format);
     cluster.enqueueBacklog("", 5_000);
     var parent = new Sequences(Objects.requireNonNull(cluster.host(1).program().leader).store());
     cluster.startSplit();
@@ -162,6 +164,7 @@ class LostFinishesTest {
       Disasters.garbleIn("wal", host, "the damage is here");
     }
     cluster.forgetSplit();
+    cluster.setFormat(6);
     loseTwoIndexes();
     cluster.lookUp("once it serves");
 

@@ -110,6 +110,10 @@ public final class Proposals {
     int statusBytes;
     long index;
     byte @Nullable [] entry;
+
+    boolean endsAnyJob() {
+      return !finished.isEmpty() || statuses.stream().anyMatch(JobRef::isEnding);
+    }
   }
 
   final Activity.Mean commitTime = new Activity.Mean();
@@ -714,9 +718,8 @@ public final class Proposals {
       if (!open.ended.isEmpty()) {
         open.notes.add(new Note.Ended(open.ended, nextFinished));
       }
-      // Whoever reads only part of a damaged log must not take a stray's removal for its finish.
-      if (range != null && range.strays() && !open.finished.isEmpty()) {
-        open.range = range;
+      if (range != null && open.endsAnyJob() && hasFormat(6)) {
+        open.notes.add(new Note.RangeEnd(range.lastHash()));
       }
       open.entry =
           builder.finish(

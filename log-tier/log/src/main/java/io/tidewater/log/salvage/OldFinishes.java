@@ -1,7 +1,6 @@
 package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
-import io.tidewater.log.store.entry.Changes;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.Topology;
@@ -28,11 +27,12 @@ record OldFinishes(LongPredicate hasFinished, long lastHash) {
     for (OldLog.Stretch proposal : log.lastProposals(shard)) {
       states.apply(Remains.read(aside, proposal));
     }
+    Long lastHash = states.lastOwnHash();
+    if (lastHash == null) {
+      return NONE;
+    }
     Roaring64Bitmap ending = states.ending();
     LongPredicate finished = states::hasFinished;
-    // With no range among the entries, none of them removed a stray.
-    Changes.Range range = states.range();
-    return new OldFinishes(
-        finished.or(ending::contains), range == null ? Long.MAX_VALUE : range.lastHash());
+    return new OldFinishes(finished.or(ending::contains), lastHash);
   }
 }

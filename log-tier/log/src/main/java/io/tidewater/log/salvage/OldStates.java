@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
@@ -72,6 +73,7 @@ final class OldStates {
   private Rows.@Nullable Shard shardRow;
   private boolean knowsPlaces;
   private Changes.@Nullable Range loggedRange;
+  private @Nullable Long notedLastHash;
   private long lastEnqueuedAtMillis;
 
   OldStates(@Nullable Index oldIndex, int shard, Topology topology) throws IOException {
@@ -113,6 +115,11 @@ final class OldStates {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());
     }
+    for (Note note : changes.notesOrNone()) {
+      if (note instanceof Note.RangeEnd(long lastHash)) {
+        notedLastHash = lastHash;
+      }
+    }
     changes.statuses().forEach(job -> changedInLog.put(job.sequence(), job));
     for (long sequence : changes.finished()) {
       finishedInLog.addLong(sequence);
@@ -127,6 +134,12 @@ final class OldStates {
     return loggedRange == null || (indexed != null && indexed.lastHash() < loggedRange.lastHash())
         ? indexed
         : loggedRange;
+  }
+
+  /** No job up to this hash was removed as a stray. Null if any may have been. */
+  @Nullable Long lastOwnHash() {
+    Changes.Range range = range();
+    return range == null ? notedLastHash : Long.valueOf(range.lastHash());
   }
 
   /** Whether the index has all that comes before a log which starts after this index. */

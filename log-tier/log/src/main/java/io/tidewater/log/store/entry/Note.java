@@ -14,6 +14,7 @@ public sealed interface Note
     permits Allowance,
         Note.BulkCall,
         Note.TimePassed,
+        Note.RangeEnd,
         Note.Reach,
         Note.Cancelled,
         Note.CancelsDropped,
@@ -67,6 +68,13 @@ public sealed interface Note
       return job.sequence() >= fromSequence && job.newestSequence() < belowSequence;
     }
   }
+
+  /**
+   * Lets whoever has only part of a log tell a finish from the removal of a stray, which has a
+   * higher hash. From cluster format 6, in each entry that ends a job.
+   */
+  @Tag(1604)
+  record RangeEnd(long lastHash) implements Note {}
 
   /** A dispatcher may still start the cancelled job whose hash has these low bits. */
   @Tag(474)
