@@ -8,6 +8,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,9 +21,14 @@ import java.util.function.LongConsumer;
 final class Export implements BackedUpLines.Source, Closeable {
   private static final int JOBS_PER_PART = 4_096;
 
+  private interface Choice {
+    boolean takes(JobView view) throws IOException;
+  }
+
   private final Engine engine;
   private final Admin admin;
   private final OutputStream out;
+  private final Path folder;
   private final LongConsumer progress;
   private final BackedUpLines lines;
 
@@ -42,6 +48,7 @@ final class Export implements BackedUpLines.Source, Closeable {
     this.engine = engine;
     this.admin = admin;
     this.out = out;
+    this.folder = folder;
     this.progress = progress;
     lines = new BackedUpLines(folder);
     copied = new FiledSet(folder);
@@ -86,15 +93,50 @@ final class Export implements BackedUpLines.Source, Closeable {
     return FiledSet.hashOf(key.hash(), key.sequence());
   }
 
+  /**
+   * A successor may stand behind jobs that were saved since the backup began. Without those its
+   * line would have a hole, so all of its key's are then taken, in a second reading.
+   */
   @Override
   public void readSuccessors(Departures gone, Backups.PartVisitor visitor) throws IOException {
+    try (var linesPassed = new FiledSet(folder);
+        var keysWithGaps = new FiledSet(folder)) {
+      readLater(
+          view -> {
+            if (!view.isInLine()) {
+              return gone.isCarriedOnBy(view);
+            }
+            if (!gone.isCarriedOnBy(view)) {
+              linesPassed.add(Restore.lineOf(view));
+              return false;
+            }
+            boolean followsGap = linesPassed.contains(Restore.lineOf(view));
+            if (followsGap) {
+              keysWithGaps.add(view.key().hash());
+            }
+            return !followsGap;
+          },
+          visitor);
+      if (!keysWithGaps.isEmpty()) {
+        readLater(
+            view ->
+                keysWithGaps.contains(view.key().hash())
+                    && (view.isInLine() || gone.isCarriedOnBy(view)),
+            visitor);
+      }
+    }
+  }
+
+  private void readLater(Choice choice, Backups.PartVisitor visitor) throws IOException {
     forEachPage(
         Operation.EXPORT,
         laterJobs,
         page -> {
           List<JobView> fresh = new ArrayList<>();
           for (JobView view : page) {
-            if (gone.isCarriedOnBy(view) && !copied.contains(hashOf(view.key()))) {
+            if (OrderedId.isOne(view.job().id())
+                && !copied.contains(hashOf(view.key()))
+                && choice.takes(view)) {
               fresh.add(view);
             }
           }

@@ -57,6 +57,10 @@ final class FiledSet implements Closeable {
     return hashOf(JobKey.hashOf("/" + job.queue() + "/" + job.id()), Lineage.of(job).first());
   }
 
+  boolean isEmpty() {
+    return first.isEmpty();
+  }
+
   boolean contains(long hash) throws IOException {
     for (long slots = lastSlots; file != null && slots >= FIRST_SLOTS; slots /= GROWTH) {
       if (read(find(hash, slots)) != FREE) {

@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +51,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -884,6 +886,61 @@ class BackupTest {
 
       assertThat(client.admin().backups().write(OutputStream.nullOutputStream(), move).jobs())
           .isOne();
+    }
+  }
+
+  @Test
+  void aGroupHasNoHoleThoughALaterMessageRepeatsAFinishedOnesBody() throws Exception {
+    List<String> restored =
+        bodiesRestoredIf(client -> {
+          report(client, "a", Outcome.Action.COMPLETE, 0);
+          client.enqueue(message(3, "close"));
+          client.enqueue(message(4, "lock"));
+        });
+
+    assertThat(List.of("open", "close", "lock")).startsWith(restored.toArray(String[]::new));
+  }
+
+  @Test
+  void norThoughOneIsRedrivenToBehindALaterOne() throws Exception {
+    List<String> restored =
+        bodiesRestoredIf(client -> {
+          report(client, "a", Outcome.Action.FAIL_PERMANENTLY, 0);
+          client.enqueue(message(3, "close"));
+          client.admin().redrive(Selections.all()).run();
+        });
+
+    assertThat(restored).containsExactly("open", "close", "lock");
+  }
+
+  /** With an ID as SQS gives it. */
+  private static JobRequest message(int number, String body) {
+    return JobRequest.of("t", body).queue("a").id("a:" + number).orderKey("door");
+  }
+
+  private List<String> bodiesRestoredIf(Consumer<Tidewater> duringBackup) throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      old.client().enqueue(message(1, "lock"));
+      old.client().enqueue(message(2, "open"));
+      var out = new ByteArrayOutputStream();
+      var ran = new AtomicBoolean();
+      LongConsumer once =
+          _ -> {
+            if (!ran.getAndSet(true)) {
+              duringBackup.accept(old.client());
+            }
+          };
+      old.client().admin().backups().write(out, once);
+
+      List<String> bodies = new ArrayList<>();
+      var leases = fresh.client().leases();
+      for (long left = restore(fresh, out.toByteArray(), false); left > 0; left--) {
+        var next = leases.lease("a", List.of(), 1, 30_000, 30_000).jobs().join().getFirst();
+        bodies.add(new String(next.job().payload(), UTF_8));
+        leases.report(List.of(new Outcome(next.lease(), Outcome.Action.COMPLETE, "", 0))).join();
+      }
+      return bodies;
     }
   }
 
