@@ -165,3 +165,17 @@ These verdicts too are from an independent, model-run review, by reading alone.
 | The jobs of a poll that hangs up use no attempt (`http.md`) | Unless the reply had left |
 | The HTTP clients work behind a proxy (`http-clients.md`) | Closing may take 15 s. An ID with a `/` may be `unsupported` at an older node. A worker also stops taking jobs at 256 KiB of small results |
 | Only counts by type can lag (`monitoring.md`) | Totals can too |
+
+## The test that 756d100c replaced
+
+A model that wrote neither compared `ExportTest.atFormatSixAnEarlierReleaseIsRefused` with `aClientThatMayDropATenantIsRefused`, and ran `ExportTest` with four faults planted in `Sweeps`.
+
+| Planted fault | Caught |
+|---|---|
+| No export is refused | Yes |
+| Only one with a tenant or priority is, as before the fix | Yes |
+| Exports are refused at format 5 too | Yes, by `aClientThatWouldDropSomethingGetsNoBackup` |
+| All are refused but one with a tenant or priority | **No** |
+
+**Verdict: stricter about a plain job, but narrower.** It had dropped the job with a tenant, which was the old test's subject. That case is back, and the fourth fault is now caught.
+The old demand that a plain job's export succeed is gone on purpose, and is [the fix's recorded cost](bugs/last-releases-backup-drops-sequels.md).

@@ -94,9 +94,12 @@ class ExportTest {
     var undeclared =
         new Sweep(2, 1, Operation.EXPORT, ALL, false, 9, new byte[0], Long.MAX_VALUE, null, null);
     user.enqueue("plain", "");
+    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
+
+    user.cluster.enqueue(ShardUser.job("owned", "", 0).with(new Standing("acme", Priority.NORMAL)));
 
     assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
-    assertThat(user.contents()).hasSize(1);
+    assertThat(user.contents()).hasSize(2);
   }
 
   @ParameterizedTest
