@@ -8,6 +8,21 @@
 
 **Cost.** A tick from below format 6 that was made by its due time may run in both clusters if its schedule's payload has changed since.
 
-**Not tried.** By reading, a producer's job that was saved after the tick and has completed still counts for the other cluster's tick, if that has yet to begin.
-
 **Test.** `MergeTest.aProducersJobThatIsDueWithATickIsKept`.
+
+## What that left: the tick was dropped instead (fixed in part)
+
+**Found by** a model's reading, and then shown on real nodes. A producer used the IDs of two past ticks that its cluster had not made, and one of those jobs completed. A merge left out both of the other cluster's waiting ticks.
+
+**Cause.** `Kin` asked only the waiting side to show that it was a tick. Any job or completion with that ID and type, from after the tick, counted as its twin.
+
+**Fix.** An unfinished job must show it too. A completion cannot, as a tick from below format 6 leaves the same as a producer's job.
+So from format 6, a job with a tick's ID and no lineage leaves one that dates from before every tick (`Lineage.ofNoTick`). The two are then any two jobs with one ID, and on the real nodes both ticks became `displaced` dead letters.
+
+**Rejected on paper.** Counting only completions with a tick's lineage. Every tick that a cluster at format 5 had completed would [run again](merge-reruns-remembered-ticks.md).
+
+**Cost.** A lineage in such a job's record. A tick that an operator has enqueued again by its ID no longer keeps out the real one. Nor does a tick from below format 6 that has begun, or that completes at format 6.
+
+**Still open.** A producer's job that completed below format 6 counts for the tick. Its record holds no payload to tell them apart by. `MergeTest.alsoIfThatCompletedBelowFormatSix` is expected to fail.
+
+**Tests.** In `MergeTest`: `aTickIsKeptThoughAProducersJobWithItsIdHasCompleted` and `aTickIsKeptBesideAProducersUnfinishedJobWithItsId`. Both failed without the fix.

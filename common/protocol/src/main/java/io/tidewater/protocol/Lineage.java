@@ -32,6 +32,19 @@ public record Lineage(long firstMillis, long first, long payload, Map<Long, Long
   }
 
   /**
+   * That of the completion of a job which has a tick's ID, but not its lineage. It names the
+   * payload as any does, and dates from before every tick, so that no merge takes it for one's.
+   */
+  public static Lineage ofNoTick(Job job) {
+    long identity = job.identity();
+    return new Lineage(0, identity, identity, Map.of());
+  }
+
+  public boolean isOfTick(String type) {
+    return equals(ofTick(firstMillis, type));
+  }
+
+  /**
    * That of a payload which has taken this one's place in the given cluster. One that a merge has
    * brought says itself where it was edited.
    */

@@ -834,6 +834,70 @@ class MergeTest {
     assertThat(target.contents()).singleElement().asString().startsWith("own ");
   }
 
+  /** One cluster makes a tick. The other missed it, and a producer there then uses its ID. */
+  private String useIdOfMissedTick(boolean isHere) {
+    ShardUser producing = isHere ? target : source;
+    long at = (producing.cluster.host(1).wallMillis() / 60_000 + 1) * 60_000;
+    var schedule = new Schedule("", "UTC", 60_000, ShardUser.job("", "usual", 0));
+    for (ShardUser user : List.of(source, target)) {
+      runUntil(user, at + 5_000);
+      var scheduled = new Definitions.Scheduled(schedule, user.equals(producing) ? at + 1 : at - 1);
+      user.cluster.define(new Definitions(Map.of(), Map.of("report", scheduled)));
+      waitASecond(user);
+    }
+    String id = Schedule.jobIdOf("report", at);
+    producing.enqueue(id, "own");
+    return id;
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, it completed here: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aTickIsKeptThoughAProducersJobWithItsIdHasCompleted(boolean byRecord, boolean isHere) {
+    keepEnds(byRecord);
+    (isHere ? target : source).run(useIdOfMissedTick(isHere), Action.COMPLETE);
+
+    target.restore(allOf(source));
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).singleElement().asString().startsWith("usual ");
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-drops-job-booked-for-tick", withExceptions = AssertionError.class)
+  void alsoIfThatCompletedBelowFormatSix() {
+    source.cluster.setFormat(5);
+    aTickIsKeptThoughAProducersJobWithItsIdHasCompleted(true, false);
+  }
+
+  @ParameterizedTest(name = "it has begun: {0}, it is here: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aTickIsKeptBesideAProducersUnfinishedJobWithItsId(boolean begins, boolean isHere) {
+    String id = useIdOfMissedTick(isHere);
+    if (begins) {
+      (isHere ? target : source).run(id, Action.FAIL);
+    }
+
+    target.restore(allOf(source));
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).hasSize(2).contains("usual DEAD").doesNotContain("own DEAD");
+  }
+
+  @ParameterizedTest(name = "by a record: {0}, it completed here: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aProducersJobWithATicksIdIsKnownByItsOwnCompletion(boolean byRecord, boolean isHere) {
+    keepEnds(byRecord);
+    String id = useIdOfMissedTick(false);
+    target.run(id, Action.COMPLETE);
+    target.restore(allOf(source));
+    assertThat(target.contents()).containsExactly("own WAITING");
+    (isHere ? target : source).run(id, Action.COMPLETE);
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).isEmpty();
+  }
+
   private static void runUntil(ShardUser user, long millis) {
     user.cluster.world.runFor(millis - user.cluster.host(1).wallMillis());
   }

@@ -92,7 +92,7 @@ final class Kin {
     return scheduled != null && job.version() == null ? scheduled.schedule() : null;
   }
 
-  /** A schedule makes no job before its tick. */
+  /** A schedule makes no job before its tick. See also {@link Lineage#ofNoTick}. */
   private static boolean mayBeOfTick(Lineage lineage, String id) {
     Schedule.Tick tick = Schedule.tickOf(id);
     return tick != null
@@ -192,7 +192,7 @@ final class Kin {
     long madeAt = lineage.firstMillis();
     return waiting.fellDueAtMillis() == dueAt
         && (madeAt > dueAt
-            || lineage.equals(Lineage.ofTick(tick.atMillis(), withId.type()))
+            || lineage.isOfTick(withId.type())
             || lineage.payload() == Job.of(schedule.job(), madeAt, dueAt).identity());
   }
 
@@ -208,6 +208,17 @@ final class Kin {
         && here.job().name().type().equals(arrived.type())
         && own.lineage != null
         && mayBeOfTick(own.lineage, arrived.id());
+  }
+
+  /** A producer's unfinished job must not keep out the tick whose ID it has. */
+  private boolean standsForTick(JobRef record, Job tick) {
+    if (record.isStandIn()) {
+      return !isRemoval(record);
+    }
+    Lineage own = known(record).lineage;
+    return own != null
+        && !record.isDead()
+        && (own.isOfTick(tick.type()) || waitsAsTick(record.state(), own, tick));
   }
 
   private static boolean isRemoval(JobRef record) {
@@ -243,8 +254,7 @@ final class Kin {
     if (!own.hasPayloadOf(lineage)
         && isSameTick(here, job)
         && waitsAsTick(arrived)
-        && !isRemoval(here.job())
-        && !here.job().isDead()) {
+        && standsForTick(here.job(), job)) {
       return Relation.SAME_OR_LATER_STAGE;
     }
     if (newest.hasPayloadOf(lineage)) {

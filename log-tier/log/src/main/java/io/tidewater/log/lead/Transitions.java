@@ -27,6 +27,7 @@ import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Lineage;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
 import java.util.Map;
@@ -128,7 +129,7 @@ final class Transitions {
   /** For a completion. Its stand-in names the payload, so that a restore leaves the job out. */
   void propose(CurrentJob job, Job payload, Decision decision) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
-    Lineage lineage = isWanted ? Lineage.of(payload) : null;
+    Lineage lineage = isWanted ? Lineage.of(toldFromTick(payload)) : null;
     propose(
         job.job(),
         decision,
@@ -136,6 +137,13 @@ final class Transitions {
             ? SqsMessage.namedLike(payload, standInFor(job, payload.id())).with(lineage)
             : null);
     hideEarlierRecords(job, payload.id(), decision);
+  }
+
+  /** What a producer's job leaves would otherwise look like a tick's from below format 6. */
+  private Job toldFromTick(Job ended) {
+    return ended.lineage() == null && Schedule.tickOf(ended.id()) != null && proposals.hasFormat(6)
+        ? ended.with(Lineage.ofNoTick(ended))
+        : ended;
   }
 
   /** A job that leaves no epitaph gets one that has already expired. */
@@ -165,7 +173,7 @@ final class Transitions {
       proposals.keep(
           JobView.finished(
               job.key(),
-              record,
+              toldFromTick(record),
               end.cancelled() ? JobView.State.CANCELLED : JobView.State.COMPLETED,
               end.attempts(),
               end.atMillis(),

@@ -27,8 +27,8 @@ public record Finished(
   /**
    * A restored job has no number, and {@code sequence} is then 0.
    *
-   * @param lineage only of a completed job whose time a redrive or an edit had changed. From
-   *     cluster format 6
+   * @param lineage only of a completed job whose time a redrive or an edit had changed, or that has
+   *     a tick's ID. From cluster format 6
    */
   record Details(
       long sequence,
