@@ -7,6 +7,7 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.WorkerTag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Workers that fail a type which their peers complete. */
 class FailedTypesTest {
+  /** The size of a job that fails at any worker. */
+  private static final int BAD = 100;
+
   private final Rig rig = new Rig(1, 16 << 20, 1, 1);
   private final FakeShard shard = rig.shards.getFirst();
   private int failures;
@@ -44,23 +48,70 @@ class FailedTypesTest {
   @ValueSource(ints = {1, 8})
   void badJobsThatFallToASoundPollerLeaveNoneOfItsSlotsIdle(int batches) {
     shard.retryNanos = 3_600 * Nanos.SECOND;
-    FakeWorker.Handler handler =
-        (job, done) -> {
-          Action action = job.payloadBytes == 100 ? Action.FAIL : Action.COMPLETE;
-          rig.after(job.payloadBytes * Nanos.MILLI, () -> done.accept(action));
-        };
-    startPoller("busy", 1, handler);
+    startPoller("busy", 1, this::runUnlessBad);
     IntStream.range(0, 300).forEach(_ -> shard.enqueue("a", 10, 0));
     rig.runMillis(5_000);
-    startPoller("unlucky", 50, handler);
+    startPoller("unlucky", 50, this::runUnlessBad);
     rig.runMillis(100);
     for (int batch = 0; batch < batches; batch++) {
       shard.enqueue("a", 50, 0);
       rig.runMillis(20);
-      IntStream.range(0, 8 / batches).forEach(_ -> shard.enqueue("a", 100, 0));
+      IntStream.range(0, 8 / batches).forEach(_ -> shard.enqueue("a", BAD, 0));
       rig.runMillis(500);
     }
     rig.runMillis(10_000);
+
+    assertABurstStartsWithinASecond();
+  }
+
+  @ParameterizedTest(name = "and one more later: {0}")
+  @ValueSource(booleans = {false, true})
+  void norThoseOfASubscribedWorkerThatCompletesAnotherType(boolean failsAgain) {
+    FakeWorker unlucky = failABatchAtASubscribedWorker();
+    for (int before = unlucky.started; unlucky.started == before; rig.runMillis(100)) {
+      shard.enqueue("b", 10, 0);
+    }
+    rig.runMillis(10_000);
+    if (failsAgain) {
+      // The workers take turns, so the peer completes the first.
+      shard.enqueue("a", 50, 0);
+      rig.runMillis(10);
+      shard.enqueue("a", BAD, 0);
+      rig.runMillis(200);
+    }
+
+    assertABurstStartsWithinASecond();
+  }
+
+  @Test
+  @ExpectedToFail(value = "bad-batch-idles-sound-worker", withExceptions = AssertionError.class)
+  void norThoseOfOneThatHasHadNoJobSince() {
+    failABatchAtASubscribedWorker();
+    rig.runMillis(10_000);
+
+    assertABurstStartsWithinASecond();
+  }
+
+  private FakeWorker failABatchAtASubscribedWorker() {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    new FakeWorker(rig, List.of(), 1, false, this::runUnlessBad);
+    IntStream.range(0, 300).forEach(_ -> shard.enqueue("a", 10, 0));
+    rig.runMillis(5_000);
+    shard.enqueue("a", 50, 0);
+    rig.runMillis(10);
+    var unlucky = new FakeWorker(rig, List.of(), 100, false, this::runUnlessBad);
+    IntStream.range(0, 8).forEach(_ -> shard.enqueue("a", BAD, 0));
+    rig.runMillis(500);
+    return unlucky;
+  }
+
+  /** A job's size is its run time in milliseconds. */
+  private void runUnlessBad(FakeJob job, Consumer<Action> done) {
+    Action action = job.payloadBytes == BAD ? Action.FAIL : Action.COMPLETE;
+    rig.after(job.payloadBytes * Nanos.MILLI, () -> done.accept(action));
+  }
+
+  private void assertABurstStartsWithinASecond() {
     List<FakeJob> jobs =
         IntStream.range(0, 40).mapToObj(_ -> shard.enqueue("a", 5_000, 0)).toList();
     rig.runMillis(1_000);

@@ -1,6 +1,6 @@
 package io.tidewater.dispatch.lease;
 
-import io.tidewater.dispatch.policy.WorkerHealth;
+import io.tidewater.dispatch.policy.TypeStreak;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Lease;
@@ -21,7 +21,7 @@ public final class FailedTypes {
   private record Pair(long worker, TypeName type) {}
 
   /** The one that has gone longest without a failure comes first. */
-  private final SequencedMap<Pair, WorkerHealth> streaks = new LinkedHashMap<>();
+  private final SequencedMap<Pair, TypeStreak> streaks = new LinkedHashMap<>();
 
   private int faulty;
 
@@ -38,15 +38,15 @@ public final class FailedTypes {
     if (pair == null) {
       return false;
     }
-    WorkerHealth health = remove(pair);
-    health = health == null ? new WorkerHealth(pair.worker()) : health;
-    health.judge(lease.type().peerResults(), lease.startedAt(), false, now);
-    streaks.put(pair, health);
-    faulty += health.isFaulty() ? 1 : 0;
+    TypeStreak streak = remove(pair);
+    streak = streak == null ? new TypeStreak(pair.worker()) : streak;
+    streak.failed(lease.type().peerResults(), lease.startedAt(), now);
+    streaks.put(pair, streak);
+    faulty += streak.isFaulty() ? 1 : 0;
     if (streaks.size() > STREAKS_MAX) {
       remove(streaks.firstEntry().getKey());
     }
-    return health.isFaulty();
+    return streak.isFaulty();
   }
 
   /** Who is to have the type's next job, of those with a free slot; null if it is to wait. */
@@ -63,28 +63,27 @@ public final class FailedTypes {
         .orElse(now - claim.type().startedAt() >= HELD_MAX ? first : null);
   }
 
-  /** A rest ends with a single job. */
   public void started(Taker taker, JobType type, long now) {
-    WorkerHealth health = healthOf(taker, type);
-    if (health != null) {
-      health.restIfFaulty(now);
+    TypeStreak streak = streakOf(taker, type);
+    if (streak != null) {
+      streak.started(now);
     }
   }
 
   private boolean isSpared(Taker taker, JobType type, long now) {
-    WorkerHealth health = healthOf(taker, type);
-    return health != null && health.isResting(now);
+    TypeStreak streak = streakOf(taker, type);
+    return streak != null && streak.isResting(now);
   }
 
   /** Null also while none is faulty. */
-  private @Nullable WorkerHealth healthOf(Taker taker, JobType type) {
+  private @Nullable TypeStreak streakOf(Taker taker, JobType type) {
     return faulty == 0 ? null : streaks.get(pairOf(taker, type));
   }
 
-  private @Nullable WorkerHealth remove(Pair pair) {
-    WorkerHealth health = streaks.remove(pair);
-    faulty -= health != null && health.isFaulty() ? 1 : 0;
-    return health;
+  private @Nullable TypeStreak remove(Pair pair) {
+    TypeStreak streak = streaks.remove(pair);
+    faulty -= streak != null && streak.isFaulty() ? 1 : 0;
+    return streak;
   }
 
   /** Null for a poll, as a batch of bad jobs would leave a sound poller idle. */

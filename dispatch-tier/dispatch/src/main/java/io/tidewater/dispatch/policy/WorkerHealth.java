@@ -71,7 +71,7 @@ public final class WorkerHealth {
   }
 
   /** Like {@link #ran}, for a run that is in the type's results already. */
-  public void judge(PeerResults type, long startedAt, boolean good, long now) {
+  void judge(PeerResults type, long startedAt, boolean good, long now) {
     streakSince = isInStreak() ? streakSince : now;
     if (good || (isFaulty() && now - type.goodAt > MEMORY)) {
       chance = 1;
@@ -84,7 +84,7 @@ public final class WorkerHealth {
     }
   }
 
-  public void restIfFaulty(long now) {
+  void restIfFaulty(long now) {
     restsUntil = isFaulty() ? now + Math.clamp((now - streakSince) / 4, NOISE, MEMORY) : NEVER;
   }
 }
