@@ -1,4 +1,4 @@
-# A clone that advertises a live node's address stops that node (open)
+# A clone that advertised a live node's address stopped that node
 
 **Found by** reading, and then shown on three real nodes.
 
@@ -6,6 +6,18 @@
 
 **Cause.** `AddressBook.screen` doubts only a sender that claims another address. So the clone's [run](../fencing-by-run.md) is heard, and it names the live one as its forerunner.
 
-**No fix was built.** Peers could admit a later run only once the earlier no longer answers at that address, as `AddressClaims` does for a new address. Each restart would wait for that check, and so must word of a run that comes through a third node.
+**Fix.** Before it listens, a node whose `--advertise` differs from its `--listen` dials that address as a peer (`OwnAddress`). If a node with its own ID welcomes it, it stops, and no peer has heard of its run. No message or format changes.
 
-**Test.** `ClonedNodeTest` is expected to fail.
+**Wrong guess.** That peers must do the check, as `AddressClaims` does for a new address. Each restart would have waited for it, and so would word of a run that comes through a third node.
+
+**Cost.** Three seconds at each start if that address is silent. One run each of a clone on real nodes, without TLS and with it:
+
+| The live node | The clone | Plain | TLS |
+|---|---|---|---|
+| Runs, and goes on | Stops | 1.5 s | 2.9 s |
+| Is dead | Listens | 1.6 s | 3.0 s |
+| Is frozen | Listens | 4.6 s | 5.8 s |
+
+**The limit.** A clone that gets no welcome in that time, or whose machine has the live node's very IP address, still replaces that node. It looks the same as a replacement for one that is frozen or cut off, which must start.
+
+**Test.** `ClonedNodeTest`, which failed without the fix.

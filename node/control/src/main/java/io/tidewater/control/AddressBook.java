@@ -68,6 +68,11 @@ public final class AddressBook {
     return new AddressBook(Identity.establish(disk, id, random), address, seeds);
   }
 
+  /** Why a second process with that node's ID must stop. */
+  public static String idInUse(int node, String ownersAddress) {
+    return "ID " + node + " is in use by the node at " + ownersAddress;
+  }
+
   public int self() {
     return self;
   }

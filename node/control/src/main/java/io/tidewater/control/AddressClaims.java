@@ -191,7 +191,7 @@ final class AddressClaims {
   private void turnAway(
       int node, String address, long boot, String ownersAddress, @Nullable Run owner) {
     if (boot != 0) {
-      String reason = "ID " + node + " is in use by the node at " + ownersAddress;
+      String reason = AddressBook.idInUse(node, ownersAddress);
       ClusterMap.Member listed = cache.topology().member(node);
       boolean isListed = listed != null && listed.address().equals(ownersAddress);
       send(

@@ -16,6 +16,7 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.net.Clients;
 import io.tidewater.server.net.NativeAcceptor;
 import io.tidewater.server.net.NetLimits;
+import io.tidewater.server.net.OwnAddress;
 import io.tidewater.server.net.Peers;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
@@ -98,6 +99,10 @@ final class Life implements AutoCloseable {
               security.clusterSecret(),
               limits,
               (from, message) -> node().dismissal(from, message));
+      // Binding an address shows by itself that no other process has it.
+      if (!config.advertise().equals(config.listen())) {
+        OwnAddress.checkVacant(book, peers);
+      }
 
       clients = new Clients(log, dispatch, loops, limits);
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);

@@ -10,13 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedNodeTest {
   private static final String SNAPSHOT = "kill -STOP $0; cp -a \"$1\" \"$2\"; kill -CONT $0";
 
   @Test
-  @ExpectedToFail(value = "clone-stops-live-node", withExceptions = AssertionError.class)
   void aCloneThatAdvertisesALiveNodesAddressIsTurnedAway(@TempDir Path directory) throws Exception {
     var settings =
         new LocalCluster.Settings(directory).memoryBytes(512 << 20).quotaBytes(300 << 20);
