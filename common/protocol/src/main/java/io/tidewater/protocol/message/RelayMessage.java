@@ -342,7 +342,7 @@ public sealed interface RelayMessage extends Message {
    * @param losses those with which a suspect's expired lease began, as its record may show fewer
    * @param leaseMillis the length with which an extended lease began
    * @param begun its worker has renewed the lease, or was given the job with no expiry
-   * @param run of a completion under {@code keep_finished_ms}
+   * @param run of a completion, for {@code keep_finished_ms}
    */
   record Report(
       long id,

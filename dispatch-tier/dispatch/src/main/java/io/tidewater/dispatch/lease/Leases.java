@@ -501,12 +501,8 @@ public final class Leases {
       PendingReport report = extend(lease, endOf(lease, outcome, now));
       return repeat ? payForRepeat(report) : report;
     }
-    // The shard decides whether to keep it, and may have a newer policy.
+    // The shard decides whether to keep the result and the run, and may have a newer policy.
     byte[] result = outcome.action() == Action.COMPLETE ? outcome.result() : null;
-    boolean isKept =
-        result != null
-            || (outcome.action() == Action.COMPLETE
-                && lease.type().policy().keepFinishedMillis() > 0);
     if (result != null && !payForResult(lease.session(), result.length)) {
       lease.markSentToShard();
       return null;
@@ -533,7 +529,7 @@ public final class Leases {
             new Outcome(lease.token(), outcome.action(), kept, outcome.millis())
                 .withResult(result));
     report.hold((paid ? errorBytes : 0) + report.outcome().resultBytes());
-    if (isKept) {
+    if (outcome.action() == Action.COMPLETE) {
       long heldMillis = Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX);
       long millis = Math.max(0, (now - lease.startedAt()) / Nanos.MILLI - heldMillis);
       report.describe(new LastRun(lease.taker().workerName(), millis));

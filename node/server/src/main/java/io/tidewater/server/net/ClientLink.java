@@ -60,6 +60,9 @@ final class ClientLink implements Link {
   /** Made at the first enqueue. */
   private EnqueueTurns.@Nullable Sender sender;
 
+  /** Kept, as each completion of an unnamed worker carries it. */
+  private String address = "";
+
   private boolean passesOn;
   private int handledBytes;
   private int largeReplies;
@@ -262,9 +265,10 @@ final class ClientLink implements Link {
 
   @Override
   public String address() {
-    return connection.remoteAddress() instanceof InetSocketAddress at
-        ? NetUtil.toSocketAddressString(at)
-        : "";
+    if (address.isEmpty() && connection.remoteAddress() instanceof InetSocketAddress at) {
+      address = NetUtil.toSocketAddressString(at);
+    }
+    return address;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ResultsTest {
@@ -74,6 +76,18 @@ class ResultsTest {
 
   @Test
   void aCompletionThatReachesItsDispatcherBeforeThePolicyLeavesItsResultOrNoRecord() {
+    assertThat(completeJustBeforeThePolicy(new byte[7]))
+        .allSatisfy(end -> assertThat(end.result()).hasSize(7));
+  }
+
+  @Test
+  void oneWithNoResultStillNamesItsRun() {
+    assertThat(completeJustBeforeThePolicy(null))
+        .singleElement()
+        .satisfies(end -> assertThat(end.run()).isNotNull());
+  }
+
+  private static List<JobView.End> completeJustBeforeThePolicy(byte @Nullable [] result) {
     SmallCluster cluster = new SmallCluster(1);
     cluster.world.runFor(3_000);
     Topology topology = cluster.node(1).topology();
@@ -95,7 +109,7 @@ class ResultsTest {
     cluster.enqueue(new NewJob(id, queue, "a", 0, 0, Map.of(), new byte[1]));
     var poll = new WorkerRequest.Poll(1, queue, List.of(), 1, 3_000, 60_000);
     Delivery job = ((WorkerReply.Deliveries) cluster.ask(dispatcher, poll)).jobs().getFirst();
-    Outcome done = Outcome.of(job.lease(), Outcome.Action.COMPLETE).withResult(new byte[7]);
+    Outcome done = Outcome.of(job.lease(), Outcome.Action.COMPLETE).withResult(result);
 
     List<Object> answers = new ArrayList<>();
     var worker = cluster.host(dispatcher).connect(answers::add);
@@ -117,8 +131,8 @@ class ResultsTest {
     cluster.world.await("the completion is answered", () -> !answers.isEmpty(), 5_000);
 
     var lookUp = new ShardRequest.Lookup(1, shard, List.of(queue), id, true, true, null);
-    assertThat(((ShardReply.Page) cluster.ask(leader, lookUp)).jobs())
-        .allSatisfy(view -> assertThat(Objects.requireNonNull(view.end()).result()).hasSize(7));
+    var page = (ShardReply.Page) cluster.ask(leader, lookUp);
+    return page.jobs().stream().map(view -> Objects.requireNonNull(view.end())).toList();
   }
 
   private static String nameThat(Predicate<String> suits) {
