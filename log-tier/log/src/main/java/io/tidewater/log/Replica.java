@@ -14,6 +14,7 @@ import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.limits.StoppedIssuer;
 import io.tidewater.log.salvage.LostFinishes;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.ShardStore;
@@ -73,6 +74,7 @@ final class Replica implements StateMachine {
   private final PendingRequests pending;
   private final Predecessors predecessors = new Predecessors();
   private @Nullable ShardLeader leader;
+  private @Nullable StoppedIssuer stoppedIssuer;
   private @Nullable SplitImport splitImport;
   private @Nullable LostFinishes lostFinishes;
   private long appliedAtMillis;
@@ -196,7 +198,7 @@ final class Replica implements StateMachine {
   public void stoppedLeading() {
     if (leader != null) {
       checkpointer.countReaders().release();
-      leader.stop(pending::addInterrupted);
+      stoppedIssuer = leader.stop(pending::addInterrupted);
     }
     leader = null;
     splitImport = null;
@@ -260,6 +262,8 @@ final class Replica implements StateMachine {
   void receive(int from, LimitMessage.ToLeader message) {
     if (leader != null) {
       leader.receive(from, message);
+    } else if (stoppedIssuer != null && message instanceof LimitMessage.QuietWanted wanted) {
+      stoppedIssuer.receive(from, wanted);
     }
   }
 

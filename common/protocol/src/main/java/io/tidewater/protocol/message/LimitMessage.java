@@ -168,6 +168,24 @@ public sealed interface LimitMessage extends Message {
     }
   }
 
+  /** From a new issuer to its shard's replicas. Only the one that led in that term answers. */
+  @Tag(322)
+  record QuietWanted(int shard, String queue, long term) implements ToLeader {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
+  /** That term's issuer has stopped, and for so long has let no dispatcher have or keep a start. */
+  @Tag(323)
+  record Quiet(int shard, String queue, long term, long millis) implements ToLeader {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
   /**
    * The leases, by type, that were open in a range of hashes when the epoch began and still are.
    */

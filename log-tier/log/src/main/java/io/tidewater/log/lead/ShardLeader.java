@@ -5,6 +5,7 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.limits.Issuer;
+import io.tidewater.log.limits.StoppedIssuer;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Sequences;
@@ -342,13 +343,14 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   /** Leaves each open call, by its client and number, to be redirected. */
-  public void stop(ObjLongConsumer<Link> interrupted) {
+  public StoppedIssuer stop(ObjLongConsumer<Link> interrupted) {
     proposals.stop();
     store.listen(null);
     calls.giveUpAll(interrupted);
     if (relay != null) {
       relay.stopped();
     }
+    return issuer.stop();
   }
 
   /** Whether it has given up its term with no successor, as when it hears no majority. */
@@ -415,6 +417,8 @@ public final class ShardLeader implements Issuer.Host {
       case LimitMessage.HorizonGranted granted -> fences.receive(granted);
       case LimitMessage.LogStarts request -> loggedStarts.receive(from, request);
       case LimitMessage.StartsLogged logged -> issuer.receive(logged);
+      case LimitMessage.Quiet quiet -> issuer.receive(quiet);
+      case LimitMessage.QuietWanted _ -> {}
     }
   }
 

@@ -10,6 +10,7 @@ import io.tidewater.protocol.message.LimitMessage.HorizonWanted;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import io.tidewater.protocol.message.LimitMessage.Quiet;
 import io.tidewater.protocol.message.LimitMessage.StartsLogged;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,6 +110,21 @@ public final class Issuer {
     if (account != null) {
       account.receive(logged);
     }
+  }
+
+  public void receive(Quiet quiet) {
+    QueueAccount account = openAccountFor(quiet.queue());
+    if (account != null) {
+      account.receive(quiet);
+    }
+  }
+
+  /** It must be given no request after this. */
+  public StoppedIssuer stop() {
+    Map<String, Long> quietSinceMillis = new HashMap<>();
+    accounts.forEach((queue, account) ->
+        account.quietSinceMillis().ifPresent(millis -> quietSinceMillis.put(queue, millis)));
+    return new StoppedIssuer(host.term(), quietSinceMillis, platform);
   }
 
   /** A stand-in that has been overtaken yields here too, as a new count would hide that it was. */

@@ -18,6 +18,8 @@ import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Permit;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import io.tidewater.protocol.message.LimitMessage.Quiet;
+import io.tidewater.protocol.message.LimitMessage.QuietWanted;
 import io.tidewater.protocol.message.LimitMessage.StartsLogged;
 import io.tidewater.protocol.message.LimitMessage.Want;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -95,10 +98,13 @@ final class QueueAccount {
   private @Nullable Long fullUntilMillis;
 
   /**
-   * When the last issuer was deposed, if it was this shard's leader. Any other goes on until
-   * counted.
+   * When the last issuer was deposed or fell {@link Quiet}, if it was this shard's leader. Any
+   * other goes on until counted.
    */
   private @Nullable Long lastIssuerEndMillis;
+
+  /** Since then neither this issuer nor an earlier one has let a dispatcher have a start. */
+  private long quietSinceMillis;
 
   private long horizonMillis;
   private @Nullable List<Distant> distant;
@@ -130,8 +136,36 @@ final class QueueAccount {
     Epoch last = host.epochOf(queue);
     boolean succeeds = last != null && last.shard() == host.shard() && last.term() < host.term();
     lastIssuerEndMillis = succeeds ? termStartMillis : null;
+    quietSinceMillis = platform.clock().monotonicMillis() - IDLE_MILLIS;
     census = new Census(queue, epochAfter.apply(last), host, platform);
     slowRates = new SlowRates(queue, census.epoch, host, platform);
+    if (succeeds) {
+      askLastIssuer();
+    }
+  }
+
+  /** Nothing waits for the answer, which takes less time than the census. */
+  private void askLastIssuer() {
+    ClusterMap.Shard own = host.topology().shard(host.shard());
+    if (own != null) {
+      var wanted = new QuietWanted(own.id(), queue, host.term() - 1);
+      own.replicas().stream()
+          .filter(node -> node != platform.self())
+          .forEach(node -> platform.network().send(node, wanted));
+    }
+  }
+
+  void receive(Quiet quiet) {
+    // A term in between may have had an issuer too.
+    if (lastIssuerEndMillis != null && quiet.term() == host.term() - 1) {
+      lastIssuerEndMillis =
+          Math.min(lastIssuerEndMillis, platform.clock().wallMillis() - quiet.millis());
+    }
+  }
+
+  /** Empty while it cannot speak for other issuers. */
+  OptionalLong quietSinceMillis() {
+    return fullUntilMillis == null ? OptionalLong.empty() : OptionalLong.of(quietSinceMillis);
   }
 
   /** Null for a request that a later one has overtaken. */
@@ -192,6 +226,9 @@ final class QueueAccount {
           Rivals rivals = rivalsOf(holder, want, turns);
           starts = rivals.ahead() == 0 && rivals.handedOut() == want.keptStarts() ? 1 : 0;
         }
+      }
+      if (want.keptStarts() + starts > 0 || claims != null) {
+        quietSinceMillis = now;
       }
       int held = current ? Math.max(want.held(), runningMax) : 0;
       holder.shares.put(
@@ -422,8 +459,11 @@ final class QueueAccount {
                   any.untilMillis() + LimitMessage.STARTS_LAST_MILLIS_MAX > wallMillis - 1_000);
       long endMillis = lastIssuerEndMillis == null ? wallMillis : lastIssuerEndMillis;
       fullUntilMillis = wasIssuing ? endMillis + StartBucket.SAVINGS_MILLIS : 0;
-      long freeAtMillis =
-          platform.clock().monotonicMillis() + Math.max(0, fullUntilMillis - wallMillis);
+      long now = platform.clock().monotonicMillis();
+      if (wasIssuing) {
+        quietSinceMillis = Math.max(quietSinceMillis, now + endMillis - wallMillis);
+      }
+      long freeAtMillis = now + Math.max(0, fullUntilMillis - wallMillis);
       buckets.values().forEach(bucket -> bucket.emptyUntil(freeAtMillis));
     }
     return fullUntilMillis;
