@@ -69,8 +69,12 @@ record Backup(ClusterMap map, List<JobView> jobs) {
             .toList());
   }
 
+  /** The jobs of an order key share a hash, so a restore can give one the old key of another. */
   private static boolean isSame(JobView old, JobView now) {
-    return old.key().equals(now.key()) && old.job().originMillis() == now.job().originMillis();
+    return old.key().equals(now.key())
+        && old.job().queue().equals(now.job().queue())
+        && old.job().id().equals(now.job().id())
+        && old.job().originMillis() == now.job().originMillis();
   }
 
   private static boolean lasts(JobView view, long untilMillis) {
