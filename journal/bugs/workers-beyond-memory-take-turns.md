@@ -3,6 +3,7 @@
 **Open.** **Found by** a model's comparison of promise 5 with the manual, and shown in the dispatcher's model.
 
 **How it shows.** Workers may take 7/16 of dispatch memory. Past that they take turns, and a job waits over a second if no worker of its queue has one. Those workers are told `dispatch_memory_full`. Every job still runs.
+Simulator seed 388007000131 shows it at 299f3045, with a dispatcher of 64 KB: an idle worker lost its turn for 5 s.
 
 **Cause.** A subscription needs a record, and the bound on memory is a promise too.
 
