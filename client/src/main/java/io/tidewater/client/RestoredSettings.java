@@ -144,9 +144,12 @@ final class RestoredSettings {
     }
   }
 
-  /** A merge brings no queue's deletion, and so must not bring the holds that one has ended. */
+  /**
+   * A merge brings no queue's deletion, and so must not bring the holds that one has ended. Nor
+   * does a plain restore, as the merge that finishes it must number the jobs alike.
+   */
   List<JobView> withoutFreedIds(List<JobView> jobs) {
-    return merge ? jobs.stream().filter(view -> !isFreed(view)).toList() : jobs;
+    return jobs.stream().filter(view -> !isFreed(view)).toList();
   }
 
   private boolean isFreed(JobView view) {

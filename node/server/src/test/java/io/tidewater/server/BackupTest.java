@@ -394,6 +394,38 @@ class BackupTest {
     }
   }
 
+  @Test
+  void itGoesOnAtTheRightJobThoughADeletedQueueHadFreedIds() throws Exception {
+    int jobs = 14_000;
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      Policy remembering = Policy.EMPTY.withRemember(3_600_000L);
+      set(old, "default", "freed", remembering);
+      enqueue(old.client(), 100, i -> JobRequest.of("freed", "").id("freed" + i));
+      completeAll(old);
+      String now = Long.toString(old.client().admin().stats(false).timeMillis());
+      set(old, "default", "*", Policy.EMPTY.withLabels(Map.of(SqsLabels.LAST_DELETED, now)));
+      enqueue(old.client(), jobs, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      // Like a process that is killed, it leaves only the shards' notes of its progress.
+      LongConsumer kill =
+          restored -> {
+            if (restored > 8_000) {
+              throw new InternalError("killed");
+            }
+          };
+      assertThatThrownBy(
+              () -> after.backups().restore(new ByteArrayInputStream(whole), false, kill))
+          .hasMessage("killed");
+      long finished = completeAll(fresh);
+
+      restore(fresh, whole, true);
+
+      assertThat(after.purge(Selections.all()).run()).isEqualTo(jobs - finished);
+    }
+  }
+
   private static long completeAll(DatedNode node) {
     long count = node.client().admin().stats(false).unfinished();
     for (long left = count; left > 0; ) {
