@@ -7,6 +7,8 @@ import io.tidewater.dispatch.state.JobType;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ final class TypeStats {
       Set<TypeName> leasedElsewhere,
       long now) {
     double runTime = 0;
-    for (Claim claim : type.claims()) {
+    for (Claim claim : presentClaims(type, now)) {
       runTime = Math.max(runTime, claim.flow().meanRun());
     }
     BufferedJob oldest = type.oldest();
@@ -65,11 +67,25 @@ final class TypeStats {
     if (limit != Cause.NONE && !lacksOnlyASlot) {
       return limit;
     }
-    return type.claims().stream()
+    return presentClaims(type, now).stream()
         .filter(claim -> lacksOnlyASlot || claim.flow().isWaiting())
         .findFirst()
         .map(claim -> causeOf(claim.pool().controller().reasonOf(claim.flow(), now)))
         .orElse(Cause.NONE);
+  }
+
+  /** A pool outlasts its workers, and then speaks for the type only if it was the last in use. */
+  private static List<Claim> presentClaims(JobType type, long now) {
+    List<Claim> inUse =
+        type.claims().stream()
+            .filter(claim -> !claim.pool().isUnused() || claim.pool().isPolled(now))
+            .toList();
+    return inUse.isEmpty()
+        ? type.claims().stream()
+            .max(Comparator.comparingLong(claim -> claim.pool().usedAt()))
+            .stream()
+            .toList()
+        : inUse;
   }
 
   private static boolean hasLongHung(JobType type, long now) {
