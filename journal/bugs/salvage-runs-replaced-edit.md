@@ -6,6 +6,11 @@
 
 **Cause.** The middle edit was dropped before the log's start, so only the lost index knew. The log ends only a job's own record and its newest edit.
 
-**Open.** The plan, not yet run: read ahead for the edits whose ends the log shows, and leave out earlier edits of the same jobs. One from before cluster format 6 names no job, and would become a dead letter.
+**Fix.** At the first edit that no status claims, the salvage reads ahead for the edits whose ends the log shows (`EndedEdits`). It leaves out earlier edits of the same jobs.
+One from before cluster format 6 names no job, and may be the payload of an earlier dead letter with that ID. So it becomes a salvaged dead letter.
 
-**Test.** `SalvagedPayloadTest.aReplacedEditOfAJobThatHasEndedDoesNotRun`, expected to fail.
+**Cost.** One more reading of the old files in such a salvage, and two pairs of numbers in memory for each edited job that the log ends.
+
+**What stays.** The log has only the number of the newest edit. If that record is damaged, or its space has been freed, even by a salvage that was then interrupted, the earlier edit still runs.
+
+**Tests.** `SalvagedPayloadTest.aReplacedEditOfAJobThatHasEndedDoesNotRun`, `norDoesOneOfADeadLetter` and `norOneFromFormatFive`, which failed before. `theEndOfALaterJobTakesNoEditFromADeadLetter` guards against leaving out too much.

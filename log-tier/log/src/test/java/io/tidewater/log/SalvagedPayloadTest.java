@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvagedPayloadTest {
   private static final long QUOTA_BYTES = 16_000_000;
@@ -114,21 +113,33 @@ class SalvagedPayloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
   void aReplacedEditOfAJobThatHasEndedDoesNotRun() {
     endAfterTwoEdits(6, Outcome.Action.COMPLETE, "");
   }
 
   @Test
-  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
   void norDoesOneOfADeadLetter() {
     endAfterTwoEdits(6, Outcome.Action.FAIL_PERMANENTLY, "v3 DEAD");
   }
 
   @Test
-  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
   void norOneFromFormatFive() {
     endAfterTwoEdits(5, Outcome.Action.COMPLETE, "v2 DEAD");
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {5, 6})
+  void theEndOfALaterJobTakesNoEditFromADeadLetter(int format) {
+    ShardUser user = userAt(format);
+    user.enqueue("doc", "v1");
+    user.edit("doc", "failed", 0);
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    user.enqueue("doc", "next");
+    user.edit("doc", "done", 0);
+    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    user.run("doc", Outcome.Action.COMPLETE);
+
+    assertThat(afterLosingIndex(user, false)).anyMatch(job -> job.startsWith("failed"));
   }
 
   private static void endAfterTwoEdits(int format, Outcome.Action end, String left) {

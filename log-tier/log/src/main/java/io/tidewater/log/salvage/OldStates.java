@@ -49,6 +49,9 @@ final class OldStates {
   private static final String UNPROVEN =
       "salvaged: this was found beside damage, and may be only part of another job's payload";
 
+  private static final String EDITED_SINCE =
+      "salvaged: this edit had been replaced, or its job had ended";
+
   /** A tick that was due this long before a job was added had been made by then. */
   private static final long TICK_LAG_MILLIS = 1_000;
 
@@ -56,6 +59,7 @@ final class OldStates {
   private record Owner(long enqueuedAtMillis, Status status) {}
 
   private final Authenticity authenticity = new Authenticity();
+  private final EndedEdits endedEdits = new EndedEdits();
   private final OldFences fences = new OldFences();
   private final @Nullable ShardIndex index;
   private final Topology topology;
@@ -265,7 +269,31 @@ final class OldStates {
     }
     takenPayloads.addLong(record.sequence());
     Owner owner = ownersByPayload().get(record.sequence());
-    return owner == null ? Status.of(Waiting.of(record.job())) : owner.status();
+    if (owner != null) {
+      return owner.status();
+    }
+    if (!endedEdits.hasOneAfter(record)) {
+      return Status.of(Waiting.of(record.job()));
+    }
+    // One that names no job may be the newest payload of an earlier dead letter.
+    return record.job().ownerMillis() == null ? dead(record.job(), EDITED_SINCE) : null;
+  }
+
+  /** If so, {@link #noteIfEndedEdit} must see every record before this one is taken. */
+  boolean mayPrecedeEndedEdit(RecordScan.Found record) {
+    return record.job().version() != null
+        && !hasFinished(record.sequence())
+        && !ownersByPayload().containsKey(record.sequence());
+  }
+
+  void noteIfEndedEdit(RecordScan.Found record) {
+    if (record.job().version() != null && authenticity.of(record) == Authenticity.Verdict.REAL) {
+      Owner owner = ownersByPayload().get(record.sequence());
+      if (finishedInLog.contains(record.sequence())
+          || (owner != null && owner.status().state() instanceof Dead)) {
+        endedEdits.add(record);
+      }
+    }
   }
 
   /** A later payload from before cluster format 6 does not itself say whose it is. */

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,8 @@ public final class Remains {
 
   /** The highest number of such a job in the parts that have been read, or 0. */
   private long lastOrdered;
+
+  private boolean knowsEndedEdits;
 
   /** {@code ownsHash} picks the shard's jobs out of damaged batches, which name no shard. */
   public Remains(
@@ -300,9 +303,10 @@ public final class Remains {
         continue;
       }
       boolean hadOrdered = lastOrdered > 0;
-      Part part = unread.remove();
+      Part part = unread.element();
       Stretch stretch = part.scan().stretch();
       if (part.source() == Source.KEPT_SEGMENT) {
+        unread.remove();
         partsOf(stretch.file()).reversed().forEach(unread::addFirst);
         continue;
       }
@@ -313,12 +317,14 @@ public final class Remains {
                   (int) left,
                   record -> {
                     learnSeal(part.source(), record);
+                    states.noteIfEndedEdit(record);
                     if (OrderedId.isOne(record.job().id())) {
                       lastOrdered = Math.max(lastOrdered, record.sequence());
                     } else {
                       take(part.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add);
                     }
                   });
+      unread.remove();
       if (!hadOrdered && lastOrdered > 0) {
         ordered.add(() -> orderedIn(part));
         for (Part later : unread) {
@@ -349,26 +355,36 @@ public final class Remains {
   private List<Spot> orderedIn(Part whole) throws IOException {
     String file = whole.scan().stretch().file();
     List<Spot> spots = new ArrayList<>();
+    readAhead(
+        whole,
+        (source, record) -> {
+          if (OrderedId.isOne(record.job().id())) {
+            spots.add(
+                new Spot(record.sequence(), source, file, record.position(), record.framed()));
+          }
+        });
+    return spots;
+  }
+
+  private void readAhead(Part whole, BiConsumer<Source, RecordScan.Found> visitor)
+      throws IOException {
+    String file = whole.scan().stretch().file();
     for (Part part : whole.source() == Source.KEPT_SEGMENT ? partsOf(file) : List.of(whole)) {
       for (RecordScan scan = part.scan(); !scan.isDone(); ) {
-        scan =
-            scan.next(
-                aside,
-                LISTING_BYTES,
-                record -> {
-                  if (OrderedId.isOne(record.job().id())) {
-                    spots.add(
-                        new Spot(
-                            record.sequence(),
-                            part.source(),
-                            file,
-                            record.position(),
-                            record.framed()));
-                  }
-                });
+        scan = scan.next(aside, LISTING_BYTES, record -> visitor.accept(part.source(), record));
       }
     }
-    return spots;
+  }
+
+  private void findEndedEdits() {
+    try {
+      for (Part part : unread) {
+        readAhead(part, (_, record) -> states.noteIfEndedEdit(record));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    knowsEndedEdits = true;
   }
 
   private void learnSeal(Source source, RecordScan.Found record) {
@@ -384,6 +400,9 @@ public final class Remains {
     JobKey key = new JobKey(record.hash(), record.sequence());
     if (!isTakenFrom(source, key)) {
       return Optional.empty();
+    }
+    if (!knowsEndedEdits && states.mayPrecedeEndedEdit(record)) {
+      findEndedEdits();
     }
     Status status =
         switch (states.authenticity().of(record)) {
