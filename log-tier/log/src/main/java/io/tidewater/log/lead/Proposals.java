@@ -61,6 +61,8 @@ public final class Proposals {
   /** About what a note, an outcome or a mark takes in an entry. */
   private static final int SMALL_CHANGE_BYTES = 24;
 
+  private static final long REPEAT_TICKS_MILLIS = 1_000;
+
   /** It keeps its hash, as its strings have left the cache by the time it is removed. */
   private record Name(String queue, String id, int hash) {
     Name(String queue, String id) {
@@ -145,6 +147,7 @@ public final class Proposals {
   private long successorsBelow;
   private long succeededBelow;
 
+  private long repeatTicksAtMillis = Long.MIN_VALUE;
   private long sentAtNanos;
   private long lookUpEndsAtNanos;
   private long errorChars;
@@ -710,6 +713,16 @@ public final class Proposals {
     }
   }
 
+  /** Should the index be lost, only the log can say which ticks had been made. */
+  private void repeatTicksIfDue(Proposal proposal) {
+    long now = clock.monotonicMillis();
+    if (now >= repeatTicksAtMillis
+        && !policies.get().topology().map().defined().schedules().isEmpty()) {
+      repeatTicksAtMillis = now + REPEAT_TICKS_MILLIS;
+      proposal.range = range;
+    }
+  }
+
   private void seal() {
     if (open != null) {
       if ((fronts.turnsShared() & ~notes.turnsShared()) != 0) {
@@ -721,6 +734,7 @@ public final class Proposals {
       if (range != null && open.endsAnyJob() && hasFormat(6)) {
         open.notes.add(new Note.RangeEnd(range.lastHash()));
       }
+      repeatTicksIfDue(open);
       open.entry =
           builder.finish(
               new Changes(

@@ -4,12 +4,15 @@ import static io.tidewater.server.node.OnlyCopy.ids;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.world.Drive;
@@ -88,6 +91,32 @@ class DamagedIndexTest {
             LongStream.range(0, done.size())
                 .mapToObj(i -> Schedule.jobIdOf("bill", first + i * everyMillis))
                 .toList());
+  }
+
+  @Test
+  void aTickOfTheOutageIsMadeThoughTheLogHasNeitherATickNorAJob() {
+    long everyMillis = 120_000;
+    node.world.runFor(everyMillis - node.host.wallMillis() % everyMillis + 1_000);
+    long tickMillis = (node.host.wallMillis() / everyMillis + 1) * everyMillis;
+    var job = new NewJob("", SmallCluster.QUEUE, "tick", 0, 0, Map.of(), new byte[1]);
+    var schedule = new Schedule("", Schedule.DEFAULT_ZONE, everyMillis, job);
+    node.cluster.ask(1, new ControlRequest.PutSchedule(1, "bill", schedule));
+    node.save(ids("job", 1_500));
+    var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 100, 1_000, 60_000);
+    for (int failed = 0; failed < 1_500; ) {
+      assertThat(node.host.wallMillis()).isLessThan(tickMillis);
+      for (Delivery each : ((WorkerReply.Deliveries) node.cluster.ask(1, poll)).jobs()) {
+        node.cluster.tellDispatcher(
+            new Outcome(each.lease(), Outcome.Action.FAIL_PERMANENTLY, "x".repeat(2_000), 0));
+        failed++;
+      }
+    }
+    node.host.crash();
+    node.world.runFor(everyMillis);
+    node.loseIndex(false);
+    node.awaitRecovery();
+
+    assertThat(node.drain()).containsOnlyOnce(Schedule.jobIdOf("bill", tickMillis));
   }
 
   private List<String> workFor(long millis) {
