@@ -299,6 +299,7 @@ public final class MemoryIndex implements Index {
     MemoryIndex moved = new MemoryIndex(drive);
     moved.restore(snapshot());
     moved.damaged = damaged && keyWithDamagedEnd == null;
+    moved.damagedPlaces.putAll(damagedPlaces);
     clear();
     return moved;
   }

@@ -8,6 +8,7 @@ import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
 import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.log.store.index.Keys;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard with one copy still has after it has lost its index. */
@@ -43,6 +45,10 @@ class SalvagedStateTest {
     if (!isReadable) {
       cluster.host(1).drive().index().damage();
     }
+    loseIndex();
+  }
+
+  private void loseIndex() {
     Disasters.loseIndex(cluster.host(1));
     cluster.host(1).start();
     cluster.world.runFor(20_000);
@@ -161,6 +167,36 @@ class SalvagedStateTest {
 
     assertThat(endsOf("invoice1")).hasSize(1);
     assertThat(endsOf("invoice0")).isEmpty();
+  }
+
+  @ParameterizedTest(name = "at byte {0}")
+  @ValueSource(ints = {2_000, 4_800, 10_000})
+  void aDamagedRecordLetsNoEarlierOneOfItsIdShow(int position) {
+    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
+    List<String> ids = IntStream.range(0, 100).mapToObj(i -> "invoice" + i).toList();
+    for (String error : List.of("old", "x".repeat(2_000))) {
+      for (String id : ids) {
+        user.enqueue(id, "");
+        user.report(new Outcome(user.lease(id), Action.FAIL, error, HOUR));
+        cluster.cancel(id);
+      }
+    }
+    cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    cluster.world.runFor(5_000);
+    Keys keys = new Keys(1);
+    cluster
+        .host(1)
+        .drive()
+        .index()
+        .damageBlobs(keys.of(Keys.FINISHED_BLOB), keys.after(Keys.FINISHED_BLOB), position);
+
+    loseIndex();
+
+    assertThat(ids)
+        .flatMap(this::endsOf)
+        .map(JobView::lastError)
+        .doesNotContain("old")
+        .hasSizeBetween(80, 99);
   }
 
   private List<JobView> endsOf(String id) {

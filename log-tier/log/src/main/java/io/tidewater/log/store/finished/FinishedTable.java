@@ -292,6 +292,25 @@ public final class FinishedTable {
     }
   }
 
+  /** Leaves out those that a damaged record may have replaced. */
+  static List<Finished> sureAmong(List<Finished> records, List<FinishedTable> tables)
+      throws IOException {
+    List<FinishedTable> damaged = tables.stream().filter(FinishedTable::isDamaged).toList();
+    List<Finished> sure = new ArrayList<>();
+    for (Finished record : records) {
+      boolean isSure = true;
+      for (FinishedTable table : damaged) {
+        isSure &=
+            table.lastNumber() <= record.number()
+                || table.visit(record.id(), hashOf(record.id()), false, _ -> false);
+      }
+      if (isSure) {
+        sure.add(record);
+      }
+    }
+    return sure;
+  }
+
   private void visitSlots(String id, long hash, boolean mayCache, Predicate<Finished> visitor)
       throws IOException {
     IntBuffer all = cachedSlots;

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The records of finished jobs in a set-aside index and log, as far as they follow the last damage.
- * One from before that could pass for the latest of its ID. They are given oldest first, since a
- * shard keeps one that has expired only to hide those that it already has. Blocking.
+ * The records of finished jobs in a set-aside index and log, but for those that damage could let
+ * pass for the latest of their IDs. They are given oldest first, since a shard keeps one that has
+ * expired only to hide those that it already has. Blocking.
  */
 public final class OldEnds {
   private static final Logger LOG = LoggerFactory.getLogger(OldEnds.class);
@@ -50,11 +50,12 @@ public final class OldEnds {
       return;
     }
     try {
-      for (FinishedTable table : FinishedTable.all(index, new Keys(shard))) {
+      List<FinishedTable> tables = FinishedTable.all(index, new Keys(shard));
+      for (FinishedTable table : tables) {
         unread.add(() -> {
           List<Finished> records = new ArrayList<>();
           table.visitFrom(0, records::add);
-          return records;
+          return FinishedTable.sureAmong(records, tables);
         });
       }
     } catch (DamagedIndexException e) {

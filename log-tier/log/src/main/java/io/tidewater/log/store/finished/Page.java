@@ -41,20 +41,7 @@ final class Page {
   Note.Ended fillWithLatest(List<FinishedTable> tables, List<List<Finished>> unwritten)
       throws IOException {
     Note.Ended all = fill(tables, unwritten);
-    List<FinishedTable> damaged = tables.stream().filter(FinishedTable::isDamaged).toList();
-    List<Finished> sure = new ArrayList<>();
-    for (Finished record : all.records()) {
-      boolean isSure = true;
-      for (FinishedTable table : damaged) {
-        isSure &=
-            table.lastNumber() <= record.number()
-                || table.visit(record.id(), FinishedTable.hashOf(record.id()), false, _ -> false);
-      }
-      if (isSure) {
-        sure.add(record);
-      }
-    }
-    return new Note.Ended(sure, all.below());
+    return new Note.Ended(FinishedTable.sureAmong(all.records(), tables), all.below());
   }
 
   private boolean take(Finished record) {
