@@ -8,4 +8,4 @@
 
 **Left.** Those handovers, and a crash, still abandon the rest. A successor would need the end of the old history to be stored.
 
-**Test.** `LostFinishesTest.theSurvivorKeepsTheLeadUntilItHasRemovedThemAll`, which failed before.
+**Test.** `LostFinishesTest.theSurvivorKeepsTheLeadUntilItHasRemovedThemAll`, which failed before. `theNextLeaderRemovesWhatTheSurvivorHadLeft` is expected to fail.

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 3 survives from an earlier time, and the others' replicas are set aside. */
 class LostFinishesTest {
@@ -102,8 +103,7 @@ class LostFinishesTest {
     assertThat(cluster.lookUp("running")).hasSize(1);
   }
 
-  @Test
-  void theSurvivorKeepsTheLeadUntilItHasRemovedThemAll() {
+  private void acceptLossOfAFinishThatIsSlowToRead() {
     user.enqueue("doc", "");
     cluster.enqueueBacklog("", 4_200);
     leaveNodeThreeBehind();
@@ -126,6 +126,22 @@ class LostFinishesTest {
         });
     acceptLoss();
     readAtMillis.set(cluster.world.nowMillis() + 20_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "handover-abandons-lost-finishes", withExceptions = AssertionError.class)
+  void theNextLeaderRemovesWhatTheSurvivorHadLeft() {
+    acceptLossOfAFinishThatIsSlowToRead();
+    cluster.world.runFor(10_000);
+    cluster.host(3).crash();
+    awaitSalvage();
+
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
+
+  @Test
+  void theSurvivorKeepsTheLeadUntilItHasRemovedThemAll() {
+    acceptLossOfAFinishThatIsSlowToRead();
     awaitSalvage();
 
     assertThat(cluster.lookUp("doc")).isEmpty();
