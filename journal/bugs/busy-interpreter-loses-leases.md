@@ -12,7 +12,10 @@ On a real node, 30 handlers that each blocked for 500 ms under a lease of 3 s ea
 **Cost.** A thread for each client that has workers, and a message for each poll, neither measured. A handler that loops for ever keeps its process's jobs until `max_run_ms`, as in Java.
 A bundler may drop the thread's file, and the worker then warns and goes on without it.
 
-**No fix was built for Python.** These were weighed on paper.
+**Tried for Python.** In a prototype, a child process renewed each running job's lease over plain HTTP. On a real node, the job in the native call then ran once.
+But a worker that was paused for 14 s kept its job under a lease of 4 s, while another stood idle. It was not kept: through a pipe, a paused parent looks the same as a busy one.
+
+The rest was weighed on paper.
 
 | Option | What stands in the way |
 |---|---|

@@ -18,3 +18,13 @@ That bound never leaves the run, and the cursor stays where it was, so neither n
 | Give out the bound of the shards that answer | A silent one that returns has no tie, and its clock may have been ahead. A purge could succeed and leave its last jobs, or take jobs restored since |
 | Take a bound for each shard as the sweep gets there | A late copy would take new bounds |
 | A bound that names the hashes that it covers | Safe, but it needs a new form of `to_ms` in each client |
+
+**Tried.** The first option was built, and makes that test pass. The Python client then purged a queue on three real nodes with one copy, once with each node dead:
+
+| Dead node | Reachable jobs left |
+|---|---|
+| 1 | 37 of 37 |
+| 2 | 19 of 42 |
+| 3 | 0 of 41 |
+
+Each call ended as `Unknown`. That client sends one step a request, and its cursor cannot pass the silent shard. So a bound alone is no fix, and it was undone. A fix also needs a cursor that names the shards still to do, which every node must be able to read.

@@ -14,4 +14,7 @@ A healthy shard cannot tell them apart. Saving the job passes the quota in the s
 
 **Tried.** A shard whose request went unanswered took a quarter of its even share. That saved the job in both clusters, so `norIsItPassedIfTheSilentShardHoldsMore` failed, and it was undone.
 
+**Tried next.** Each shard kept its allowance less the whole cut, which needs no word from any other. On three shards a quota that was lowered by a tenth then took jobs, and no quota test broke. One that was halved still took none.
+It was undone. It helps only a cut below one shard's share, and never a first quota. And by reading, a shard that had missed a time without any quota would use an allowance that no longer bounds the others.
+
 **Test.** `QueueQuotaAcrossShardsTest.aQuotaThatIsLoweredBesideASilentShardStopsNoOther` is expected to fail.
