@@ -68,4 +68,28 @@ class OlderBackupTest {
 
     assertThat(merged.contents()).isEmpty();
   }
+
+  @Test
+  void soItDoesForEachDeadLetterThatHasCompletedSince() {
+    source.cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
+    List<LeaseToken> leases = Stream.of("one", "two", "three").map(this::bury).toList();
+    List<JobView> older = backUp();
+    source.report(leases.getFirst(), Action.COMPLETE, 0);
+    source.report(leases.getLast(), Action.COMPLETE, 0);
+    source.enqueue("doc", "next");
+    source.run("doc", Action.COMPLETE);
+    var before = source.contents();
+
+    source.restore(older);
+
+    assertThat(source.contents()).isEqualTo(before).hasSize(1);
+  }
+
+  private LeaseToken bury(String payload) {
+    source.enqueue("doc", payload);
+    LeaseToken lease = source.lease("doc");
+    source.report(lease, Action.FAIL_PERMANENTLY, 0);
+    source.cluster.world.runFor(10);
+    return lease;
+  }
 }

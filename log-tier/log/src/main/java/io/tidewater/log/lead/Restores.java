@@ -29,7 +29,9 @@ import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -131,7 +133,7 @@ final class Restores {
         proposals.latestLetters(),
         matches -> {
           ids.stream().filter(id -> hasJob(matches.of(id))).forEach(hadJob::add);
-          List<Search> searches = request.jobs().stream().map(this::searchFor).toList();
+          List<Search> searches = searchesFor(request.jobs());
           store
               .finished()
               .findEnds(
@@ -143,21 +145,26 @@ final class Restores {
         });
   }
 
-  /** Later jobs with its ID may have finished after an unfinished one has. */
-  private Search searchFor(JobView view) {
-    Job job = view.job();
-    Search search =
-        new Search(job.id(), List.of(job.queue()), null, Long.MAX_VALUE, clock.wallMillis());
-    Lineage lineage = job.lineage();
-    // This cluster may have made a tick earlier than the other did.
-    long sinceMillis =
-        lineage != null && lineage.editedAtMillis().isEmpty()
-            ? lineage.firstMillis()
-            : job.enqueuedAtMillis();
-    return switch (view.state()) {
-      case WAITING, DELAYED, DISPATCHED, LEASED -> search.reachingBackTo(sinceMillis);
-      case DEAD, REMEMBERED, COMPLETED, CANCELLED -> search;
-    };
+  /** Later jobs with its ID may have finished after a job has. An ID's letters share one walk. */
+  private List<Search> searchesFor(List<JobView> views) {
+    long now = clock.wallMillis();
+    Map<ScopedId, Search> searches = new LinkedHashMap<>();
+    for (JobView view : views) {
+      Job job = view.job();
+      Search search =
+          searches.computeIfAbsent(
+              ScopedId.of(job.queue(), job.id()),
+              _ -> new Search(job.id(), List.of(job.queue()), null, Long.MAX_VALUE, now));
+      if (view.end() == null && view.state() != JobView.State.REMEMBERED) {
+        Lineage lineage = job.lineage();
+        // This cluster may have made a tick earlier than the other did.
+        search.reachingBackTo(
+            lineage != null && lineage.editedAtMillis().isEmpty()
+                ? lineage.firstMillis()
+                : job.enqueuedAtMillis());
+      }
+    }
+    return List.copyOf(searches.values());
   }
 
   private static boolean hasJob(List<JobRef> sameId) {

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,8 @@ public final class Search {
   private final Map<String, JobView> best = new TreeMap<>();
   private final Map<String, JobView> bestKept = new TreeMap<>();
   private final Set<String> settled = new HashSet<>();
-  private long sinceMillis = Long.MAX_VALUE;
-  private @Nullable JobView firstSince;
+  private final NavigableSet<Long> sinceMillis = new TreeSet<>();
+  private final Map<Long, JobView> firstSince = new TreeMap<>();
 
   /**
    * Starts a search as of a moment, which is given by its time and by the next record's number.
@@ -40,9 +42,9 @@ public final class Search {
     this.nowMillis = nowMillis;
   }
 
-  /** Has it also find the first job that was enqueued at that time or later. */
+  /** Has it also find the first job that was enqueued at that time or later. Calls add up. */
   public Search reachingBackTo(long enqueuedAtMillis) {
-    sinceMillis = enqueuedAtMillis;
+    sinceMillis.add(enqueuedAtMillis);
     return this;
   }
 
@@ -52,7 +54,7 @@ public final class Search {
     best.clear();
     bestKept.clear();
     settled.clear();
-    firstSince = null;
+    firstSince.clear();
     for (List<Finished> batch : unwritten.reversed()) {
       for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
         if (batch.get(i).id().equals(id)) {
@@ -70,7 +72,7 @@ public final class Search {
       }
     }
     // The latest hides the others even once it has expired.
-    return Stream.concat(best.values().stream(), Stream.ofNullable(firstSince))
+    return Stream.concat(best.values().stream(), firstSince.values().stream())
         .filter(this::isKept)
         .toList();
   }
@@ -107,13 +109,14 @@ public final class Search {
     }
     best.merge(queue, view, Search::later);
     long enqueuedAt = view.job().enqueuedAtMillis();
-    if (enqueuedAt >= sinceMillis
-        && (firstSince == null || enqueuedAt < firstSince.job().enqueuedAtMillis())) {
-      firstSince = view;
+    Long since = sinceMillis.floor(enqueuedAt);
+    if (since != null) {
+      firstSince.merge(
+          since, view, (first, _) -> enqueuedAt < first.job().enqueuedAtMillis() ? view : first);
     }
     if (isKept(view)) {
       bestKept.merge(queue, view, Search::later);
-      if (view.key().sequence() != 0 && enqueuedAt <= sinceMillis) {
+      if (view.key().sequence() != 0 && sinceMillis.lower(enqueuedAt) == null) {
         settled.add(queue);
       }
     }
