@@ -283,6 +283,10 @@ public final class HashRange {
     }
     Refill refill = store.storage().refill();
     PastTicks sure = refill.pastTicksOf(store.shard());
+    if (sure != null && map.version() < sure.mapVersion()) {
+      // An edit was confirmed before this node had saved its map.
+      return;
+    }
     boolean inDoubt =
         sure != null
             && sure.isUnknown()
@@ -314,7 +318,9 @@ public final class HashRange {
     for (String name : map.defined().schedules().keySet()) {
       last.put(name, Math.min(past.lastOf(name), latest));
     }
-    return last.isEmpty() ? null : new Ticked(map.version(), last, inDoubt ? now : null);
+    return last.isEmpty() && past.mapVersion() == 0
+        ? null
+        : new Ticked(map.version(), last, inDoubt ? now : null);
   }
 
   private void sealIfQuiet(Range range) {

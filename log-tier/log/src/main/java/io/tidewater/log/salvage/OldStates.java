@@ -201,12 +201,14 @@ final class OldStates {
     }
     return lastEnqueuedAtMillis == 0
         ? PastTicks.UNKNOWN
-        : new PastTicks(indexed.lastMillis(), lastEnqueuedAtMillis - TICK_LAG_MILLIS);
+        : new PastTicks(
+            indexed.lastMillis(), lastEnqueuedAtMillis - TICK_LAG_MILLIS, indexed.mapVersion());
   }
 
   private static PastTicks ticksIn(Changes.@Nullable Range range) {
-    return new PastTicks(
-        range == null || range.ticked() == null ? Map.of() : range.ticked().lastMillis(), 0);
+    return range == null || range.ticked() == null
+        ? new PastTicks(Map.of(), 0, 0)
+        : new PastTicks(range.ticked().lastMillis(), 0, range.ticked().mapVersion());
   }
 
   /** Like {@link #take}, for a record that may be only part of a payload. */

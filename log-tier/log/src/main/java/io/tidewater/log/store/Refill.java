@@ -11,15 +11,20 @@ public interface Refill {
   /**
    * The ticks that a shard had made before it lost its state: for each schedule, those through the
    * later of two times.
+   *
+   * @param mapVersion the latest that it had logged with them, or for an edit; 0 if none is known
    */
-  record PastTicks(Map<String, Long> lastMillis, long allThroughMillis) {
+  record PastTicks(Map<String, Long> lastMillis, long allThroughMillis, long mapVersion) {
     /** Any tick of the past may have been made. */
-    public static final PastTicks UNKNOWN = new PastTicks(Map.of(), Long.MAX_VALUE);
+    public static final PastTicks UNKNOWN = new PastTicks(Map.of(), Long.MAX_VALUE, 0);
 
     public PastTicks with(PastTicks other) {
       Map<String, Long> last = new HashMap<>(lastMillis);
       other.lastMillis.forEach((name, millis) -> last.merge(name, millis, Math::max));
-      return new PastTicks(last, Math.max(allThroughMillis, other.allThroughMillis));
+      return new PastTicks(
+          last,
+          Math.max(allThroughMillis, other.allThroughMillis),
+          Math.max(mapVersion, other.mapVersion));
     }
 
     public boolean isUnknown() {
