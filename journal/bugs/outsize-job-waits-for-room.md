@@ -3,7 +3,7 @@
 **Open.** **Found by** simulator seed 300821000031, with no fault and a dispatcher of 64 KB.
 
 **How it shows.** A job with 9,000 bytes of headers needed a pull of 18,633 bytes, which was sent only after 2.4 s. A worker got nothing meanwhile.
-Seeds 88007000168 and 88010000021 show it at 299f3045.
+Seeds 88007000168, 88010000021 and 88010000393 show it at 299f3045.
 
 **Cause,** by reading. Records and credit may take two thirds of the memory, and a sixteenth is kept back. That leaves 27% for one job, and clearing the buffer takes no credit back.
 It is enough for the largest payload at the least memory of 4 MiB. But headers weigh twice their length, so a job with very large ones needs more.

@@ -14,7 +14,7 @@ Both messages are advisory, and nothing waits for them.
 
 **Cost.** Two new messages, once for each limited queue and term.
 
-**What remains.** The wait is as before if the last issuer has died, is of an earlier release, led another shard or answers after the census. The time is the queue's, so one type's starts can delay another's by up to two seconds.
+**What remains.** The wait is as before if the last issuer has died, is of an earlier release, [led another shard](rate-late-after-split.md) or answers after the census. The time is the queue's, so one type's starts can delay another's by up to two seconds.
 Simulator seed 388007000382 shows the wait at 299f3045, after three handovers in two seconds. The last issuer had not finished its census, and such a one still does not answer.
 
 **Test.** `HandedBackRateTest.aJobStartsAtOnceIfNoneHasForTwoSeconds` failed before, at 2,040 ms, as did the script `rate-late-after-hand-back.txt`. `aStartJustBeforeTheHandBackStillCounts` guards the rate.

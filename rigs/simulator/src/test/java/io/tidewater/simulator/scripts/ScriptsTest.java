@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class ScriptsTest {
@@ -42,6 +43,27 @@ class ScriptsTest {
   void soDoScriptsWithSalvagesLossesAndMerges() {
     String[] arguments = "--seed 0 --count 120 --disasters --any-pairs --whole".split(" ", -1);
     assertThat(new CommandLine(new ScriptsMain()).execute(arguments)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "rate-late-after-split", withExceptions = AssertionError.class)
+  void aRateThatHasBeenIdleSinceASplitHoldsNoJob() {
+    String script =
+        """
+        seed 1
+        set-rate to=1
+        enqueue
+        poll wait=1100
+        complete
+        split
+        wait for=2500
+        enqueue
+        wait
+        poll wait=1100
+        """;
+    Trial trial = WorldDoor.play(Script.parse(script), null);
+
+    assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
   }
 
   /** The simulator's seeds that once failed play these. The sum is that of 0a8de011. */
