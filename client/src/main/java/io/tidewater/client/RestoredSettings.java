@@ -9,6 +9,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.TypeName;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a backup's policies, limits and schedules do to a cluster. A merge only fills gaps. */
@@ -149,13 +151,21 @@ final class RestoredSettings {
    * does a plain restore, as the merge that finishes it must number the jobs alike.
    */
   List<JobView> withoutFreedIds(List<JobView> jobs) {
-    return jobs.stream().filter(view -> !isFreed(view)).toList();
+    return jobs.stream()
+        .flatMap(view -> isOfDeletedQueue(view) ? withoutHold(view) : Stream.of(view))
+        .toList();
   }
 
-  private boolean isFreed(JobView view) {
+  private static Stream<JobView> withoutHold(JobView view) {
+    if (view.state() == JobView.State.DEAD && view.sequel() == null) {
+      return Stream.of(Records.with(JobView.class, view, "sequel", JobView.Sequel.QUEUE_DELETED));
+    }
+    return view.state() == JobView.State.REMEMBERED ? Stream.of() : Stream.of(view);
+  }
+
+  private boolean isOfDeletedQueue(JobView view) {
     Policy queue = backup.policies().get(new TypeName(view.job().queue(), TypeName.ANY));
-    return view.state() == JobView.State.REMEMBERED
-        && queue != null
+    return queue != null
         && view.job().enqueuedAtMillis() < SqsLabels.number(queue, SqsLabels.LAST_DELETED);
   }
 

@@ -801,6 +801,26 @@ class MergeTest {
     aPayloadThatAMergeGaveARunningJobStaysReplaced(false);
   }
 
+  @Test
+  void soDoesOneThatHadFailedInTheOtherCluster() {
+    keepEnds(true);
+    source.enqueue("doc", "first");
+    target.restore(allOf(source));
+    waitASecond(target);
+    LeaseToken lease = target.lease("doc");
+    target.report(lease, Action.EXTEND, HOUR);
+    source.edit("doc", "second", 0);
+    target.restore(allOf(source));
+    target.report(lease, Action.COMPLETE, 0);
+    source.run("doc", Action.FAIL);
+    target.restore(allOf(source));
+    target.edit("doc", "third", 0);
+
+    target.restore(allOf(source));
+
+    assertThat(target.contents()).singleElement().asString().startsWith("third ");
+  }
+
   @ParameterizedTest(name = "by a record: {0}, booked here: {1}, the schedule's delay: {2}")
   @CsvSource({
     "false, false, 0",

@@ -1152,6 +1152,27 @@ class BackupTest {
   }
 
   @Test
+  void norDoTheDeletedQueuesDeadLettersHoldTheirIdsAgain() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Policy remembering = Policy.EMPTY.withRemember(3_600_000L);
+      set(old, "default", "*", remembering);
+      JobRequest job = JobRequest.of("t", "").id("j");
+      old.client().enqueue(job);
+      var leases = old.client().leases();
+      var run = leases.lease("default", List.of(), 1, 60_000, 20_000).jobs().join().getFirst();
+      leases.report(List.of(Outcome.of(run.lease(), Outcome.Action.FAIL_PERMANENTLY))).join();
+      String after = Long.toString(run.job().enqueuedAtMillis() + 1);
+      set(old, "default", "*", remembering.withLabels(Map.of(SqsLabels.LAST_DELETED, after)));
+
+      restore(fresh, backUp(old), true);
+
+      assertThat(fresh.client().admin().stats(false).dead()).isEqualTo(1);
+      assertThat(fresh.client().enqueue(job).status()).isEqualTo(Receipt.Status.SAVED);
+    }
+  }
+
+  @Test
   void aMergeGoesOnIfAPolicyAlreadyIsWhatItWouldSet() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {

@@ -225,7 +225,9 @@ public final class Lifecycle {
     }
     Long version = job.payload().version();
     Whole next =
-        version == null ? elsewhere : elsewhere.with(elsewhere.payload().inRecord(version));
+        version == null
+            ? elsewhere
+            : elsewhere.with(elsewhere.payload().inRecord(version, job.payload().lineage()));
     return become(
         job instanceof Blocked blocked && next instanceof Waiting waiting
             ? new Blocked(waiting, blocked.isOvertaken())

@@ -35,8 +35,8 @@ public record Payload(
     return new Payload(null, expiresInMillis, null, false);
   }
 
-  public Payload inRecord(long sequence) {
-    return new Payload(sequence, expiresInMillis, fellDueAtMillis, begun);
+  public Payload inRecord(long sequence, @Nullable Lineage recorded) {
+    return new Payload(sequence, expiresInMillis, fellDueAtMillis, begun, recorded);
   }
 
   public Payload expiringFrom(long millis) {

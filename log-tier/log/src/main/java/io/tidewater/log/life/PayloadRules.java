@@ -56,7 +56,8 @@ public final class PayloadRules {
 
   static Decision mend(Mend mend) {
     Whole state = mend.state();
-    return take(mend.payload(), state.with(state.payload().inRecord(mend.sequence())));
+    Payload mended = state.payload().inRecord(mend.sequence(), state.payload().lineage());
+    return take(mend.payload(), state.with(mended));
   }
 
   private static Decision take(Job payload, Whole state) {

@@ -151,7 +151,7 @@ class KindsOfStateTest {
   private static List<JobState> states() {
     var lease = new Lease(8, 2_000, 30_000L);
     var failed = new Past(2, 1, "broke", 7L, null);
-    Payload edited = Payload.first(JOB.expiresInMillis()).inRecord(3);
+    Payload edited = Payload.first(JOB.expiresInMillis()).inRecord(3, null);
     return List.of(
         new Waiting(3_000, new Waiting.Hold(2_000, false), failed, edited),
         new Waiting(900, null, Past.NONE.withPlace(20L), edited.expiringFrom(20), true),
