@@ -96,6 +96,11 @@ public final class Consensus implements Component {
     return host.wal().groups().contains(group) ? host.wal().storeOf(group).log().end().term() : 0;
   }
 
+  /** That of the group's last entry on this node, or 0. */
+  public long lastIndex(int group) {
+    return host.wal().groups().contains(group) ? host.wal().storeOf(group).log().last() : 0;
+  }
+
   /** Tells an open replica of a term that this node had reached before it lost its log. */
   public void recallTerm(int group, long term) {
     Replica replica = byGroup.get(group);

@@ -128,6 +128,9 @@ public final class LogTier implements Component {
             salvage);
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover(salvage.neededCheckpoints());
+    for (ShardStore store : unopened.values()) {
+      Provenance.noteEditsPastLog(store, consensus);
+    }
   }
 
   public Group open(int shard) {

@@ -1,5 +1,6 @@
 package io.tidewater.log.copy;
 
+import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.LogMessage.Page;
@@ -8,9 +9,11 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.index.Rows.Lead;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,21 @@ public final class Provenance {
     recoveredBelow = lead == null ? store.durable().coldBelow() : store.nextSequence();
   }
 
+  /**
+   * Damage may have cut the log short of an edit that the index has. The store is then ahead of its
+   * log, as a job names a payload by a number that a loss would free for another. Blocks.
+   */
+  public static void noteEditsPastLog(ShardStore store, Consensus consensus) throws IOException {
+    long end = Math.max(consensus.lastIndex(store.shard()), store.checkpoint().index());
+    long term = Math.max(consensus.lastTerm(store.shard()), store.checkpoint().term());
+    for (SpillFile file : store.cold().filesByFirst().values()) {
+      if (file.statusIndex() > end
+          && store.index().namesPayloadFrom(file, store.durable().coldBelow())) {
+        store.setLead(extended(store.lead(), Epochs.of(term), file.statusIndex()));
+      }
+    }
+  }
+
   /** Stops the node before its store takes a new job for one that it had before the restart. */
   public void checkBeforeApplying(byte[] entry) {
     changedAtIndex = group.applied().index();
@@ -122,11 +140,13 @@ public final class Provenance {
 
   /** The store takes state through this index, which its own disk's log does not have yet. */
   public void runAheadTo(long index) {
-    Lead before = lead;
-    lead =
-        before == null
-            ? new Lead(group.epoch(), index)
-            : new Lead(before.epoch(), Math.max(before.index(), index));
+    lead = extended(lead, group.epoch(), index);
+  }
+
+  private static Lead extended(@Nullable Lead before, long epoch, long index) {
+    return before == null
+        ? new Lead(epoch, index)
+        : new Lead(before.epoch(), Math.max(before.index(), index));
   }
 
   /** That state is going to disk without its log. */

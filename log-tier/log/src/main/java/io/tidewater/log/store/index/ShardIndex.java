@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** One shard's rows in the node's index. Its reads block, so only background tasks make them. */
 public final class ShardIndex {
@@ -83,17 +84,30 @@ public final class ShardIndex {
 
   /** For a file whose row is from before cluster format 5, and so does not mark them. */
   public void markSalvaged(SpillFile file) throws IOException {
+    file.salvaged().or(whoseStatus(file, Status::isSalvaged));
+    file.salvaged().and(file.dead());
+  }
+
+  /** Whether a job of the file has its newest payload in a record of this number or higher. */
+  public boolean namesPayloadFrom(SpillFile file, long sequence) throws IOException {
+    Predicate<Status> namesOne =
+        status -> status.versionSequence() != null && status.versionSequence() >= sequence;
+    return RoaringBitmap.intersects(whoseStatus(file, namesOne), file.live());
+  }
+
+  private RoaringBitmap whoseStatus(SpillFile file, Predicate<Status> test) throws IOException {
+    RoaringBitmap bits = new RoaringBitmap();
     index.scan(
         keys.of(Keys.STATUS, file.first()),
         keys.of(Keys.STATUS, file.last() + 1),
         row -> {
           Rows.Stored job = STORED_ROW.decode(row.value());
-          if (job.status() != null && job.status().isSalvaged()) {
-            file.salvaged().add(file.bit(job.slot().sequence()));
+          if (job.status() != null && test.test(job.status())) {
+            bits.add(file.bit(job.slot().sequence()));
           }
           return true;
         });
-    file.salvaged().and(file.dead());
+    return bits;
   }
 
   /**
