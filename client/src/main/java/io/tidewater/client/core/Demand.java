@@ -42,7 +42,7 @@ public record Demand(
 
   /** What is wrong with it, naming the field, or null. */
   public @Nullable String check() {
-    String problem = Limits.checkExactName("queue", queue);
+    String problem = Limits.checkName("queue", queue);
     for (var each = types.iterator(); problem == null && each.hasNext(); ) {
       problem = Limits.checkExactName("type", each.next());
     }

@@ -45,6 +45,12 @@ final class PollTest {
   }
 
   @Test
+  void aQueueThatTakesJobsCanBePolledThoughItIsNamedLikeAPattern() {
+    cluster.core.poll(new Demand("mail.*", List.of(), 5, 0), 20_000);
+    assertThat(cluster.expect(WorkerRequest.Poll.class, 10).message().queue()).isEqualTo("mail.*");
+  }
+
+  @Test
   void aLosingDispatcherThatNeverAnsweredIsToldThatItsJobsDidNotArrive() {
     cluster.core.poll(DEMAND, 20_000);
     Arrival<WorkerRequest.Poll> unanswered = expectPollAt(first, 10);
