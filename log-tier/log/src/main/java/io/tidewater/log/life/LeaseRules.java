@@ -213,10 +213,7 @@ final class LeaseRules {
     if (job.rerunAtMillis() != null) {
       decision = become(PayloadRules.rerunFrom(job, nowMillis, past.placeMillis()));
     } else if (past.losses() < Relayed.SHARED_LOSSES_MAX && !isVisibilityTimeout(leaseId)) {
-      int losses =
-          Math.max(
-              past.losses() + 1, policy.isLast(past.attempts()) ? Relayed.LOSSES_OF_A_SUSPECT : 0);
-      decision = spare(past.withLosses(losses), job.payload());
+      decision = spare(past.withLosses(past.losses() + 1), job.payload());
     } else {
       decision = charge(job, past.withError(LEASE_EXPIRED), leaseId, null);
     }

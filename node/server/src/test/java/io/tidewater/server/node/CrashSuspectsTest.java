@@ -242,7 +242,7 @@ class CrashSuspectsTest {
       cluster.world.runFor(2 * LEASE_MILLIS);
     }
 
-    assertThat(crashes).isBetween(8, 9);
+    assertThat(crashes).isEqualTo(9);
   }
 
   @ParameterizedTest(name = "the node {0} after its dispatcher")

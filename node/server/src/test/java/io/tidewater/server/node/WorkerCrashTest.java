@@ -55,8 +55,8 @@ class WorkerCrashTest {
 
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
-    // With no dispatcher no loss is known to be lone. On a last attempt the first counts as two.
-    int firstRuns = failovers ? 8 + retries : 3;
+    // With no dispatcher no loss is known to be lone.
+    int firstRuns = failovers ? 9 : 3;
     List<Integer> attempts = new ArrayList<>(Collections.nCopies(firstRuns, 1));
     attempts.addAll(Collections.nCopies(retries, 2));
     assertThat(poisonAttempts).isEqualTo(attempts);
