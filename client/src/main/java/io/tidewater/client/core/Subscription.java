@@ -50,6 +50,7 @@ public final class Subscription implements Part {
   private final Feeds feeds;
   private final Scheduler.Alarm upkeep;
   private final HeldOutcomes held;
+  private final LargeResults results;
   private final Chain<Lease> running = new Chain<>();
   private final ArrayDeque<Lease> excess = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
@@ -72,6 +73,7 @@ public final class Subscription implements Part {
     slots = demand.count();
     upkeep = scheduler.alarm(this::upkeep);
     held = new HeldOutcomes(scheduler, this::settle);
+    results = new LargeResults(scheduler, this::settle);
     feeds = new Feeds(cluster, demand, new Intake());
   }
 
@@ -135,7 +137,12 @@ public final class Subscription implements Part {
   private void finish(Lease lease, Outcome outcome) {
     if (running.remove(lease)) {
       suspects.ended(lease);
-      held.add(lease, outcome, running);
+      if (LargeResults.isLarge(outcome) && !stopping && !lease.isStuck()) {
+        held.release();
+        results.add(lease, outcome);
+      } else {
+        held.add(lease, outcome, running);
+      }
       startExcess();
       feeds.slotFreed(lease);
     }
@@ -158,6 +165,7 @@ public final class Subscription implements Part {
     if (!stopping) {
       stopping = true;
       held.release();
+      results.sendAll();
       feeds.stop();
       while (!excess.isEmpty()) {
         release(excess.remove());
@@ -260,11 +268,16 @@ public final class Subscription implements Part {
   }
 
   private void settle(Lease lease, Outcome outcome) {
+    settle(lease, outcome, () -> {});
+  }
+
+  private void settle(Lease lease, Outcome outcome, Runnable then) {
     unconfirmed++;
     settlements
         .report(outcome)
         .whenComplete((status, failure) -> {
           unconfirmed--;
+          then.run();
           if (failure == null) {
             listener.confirmed(lease, outcome, status);
           }
@@ -284,6 +297,7 @@ public final class Subscription implements Part {
     }
     startExcess();
     running.forEach(lease -> keepAlive(lease, now));
+    results.waiting().forEach(lease -> renewIfDue(lease, now));
   }
 
   private void keepAlive(Lease lease, long now) {
@@ -303,6 +317,10 @@ public final class Subscription implements Part {
     if (now < lease.endsAtMillis()) {
       upkeep.ringBy(lease.endsAtMillis());
     }
+    renewIfDue(lease, now);
+  }
+
+  private void renewIfDue(Lease lease, long now) {
     if (lease.isRenewing() || lease.isStale()) {
       return;
     }
@@ -316,7 +334,9 @@ public final class Subscription implements Part {
 
   private void renew(Lease lease, long now) {
     long neededMillis =
-        lease.awaitsThread() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
+        lease.awaitsThread() || !running.contains(lease)
+            ? Long.MAX_VALUE
+            : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
     long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
     Boolean precedesStart = lease.owesStart() ? true : null;
@@ -327,7 +347,7 @@ public final class Subscription implements Part {
           lease.answered();
           if (status == Outcome.Status.STALE) {
             lease.lose();
-          } else if (running.contains(lease)) {
+          } else if (running.contains(lease) || results.isWaiting(lease)) {
             if (status == Outcome.Status.OK) {
               lease.extendTo(now + millis);
               lease.checkEnd(scheduler.now());
@@ -369,7 +389,7 @@ public final class Subscription implements Part {
 
     @Override
     public List<LeaseToken> busyAt(int dispatcher) {
-      return Stream.concat(running.stream(), excess.stream())
+      return Stream.concat(Stream.concat(running.stream(), excess.stream()), results.waiting())
           .filter(lease -> lease.dispatcher() == dispatcher)
           .map(lease -> lease.delivery().lease())
           .toList();

@@ -1,0 +1,126 @@
+package io.tidewater.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest.Report;
+import io.tidewater.protocol.message.WorkerRequest.Subscribe;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Of a worker's jobs, all but one end at once with a large result. */
+final class LargeResultsTest {
+  private static final int SLOTS = 128;
+  private static final long LEASE_MILLIS = 30_000;
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final List<Lease> started = new ArrayList<>();
+  private final Map<LeaseToken, Long> leaseEnds = new HashMap<>();
+  private final Subscription worker =
+      cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of(), SLOTS, 0), started::add);
+
+  @BeforeEach
+  void finishAllButOne() {
+    cluster.run(10);
+    int node = cluster.dispatcher(0);
+    Arrival<Subscribe> feed =
+        cluster.take(Subscribe.class).stream()
+            .filter(a -> a.node() == node)
+            .findAny()
+            .orElseThrow();
+    List<Delivery> jobs =
+        IntStream.rangeClosed(1, SLOTS)
+            .mapToObj(number -> FakeCluster.delivery(node, number))
+            .map(job -> new Delivery(job.lease(), job.job(), LEASE_MILLIS, 600_000))
+            .toList();
+    jobs.forEach(job -> leaseEnds.put(job.lease(), cluster.monotonicMillis() + LEASE_MILLIS));
+    feed.answer(
+        new WorkerReply.Deliveries(feed.message().subscription(), jobs, 0, cluster.stamp()));
+    cluster.run(1);
+    assertThat(started).hasSize(SLOTS);
+    started.stream().skip(1).forEach(lease -> worker.complete(lease, new byte[60_000]));
+  }
+
+  @Test
+  void noLeaseRunsOutOnAThinUplink() {
+    carry(125, 70_000);
+    assertThat(leaseEnds).containsOnlyKeys(started.get(0).delivery().lease());
+  }
+
+  @Test
+  @ExpectedToFail(value = "java-results-hold-up-renewals", withExceptions = AssertionError.class)
+  void norOnOneThatTakesSecondsForEachResult() {
+    carry(20, 200_000);
+  }
+
+  @Test
+  void aFastLinkIsSoonFilled() {
+    carry(1_000_000, 100);
+    assertThat(leaseEnds).hasSize(1);
+  }
+
+  @Test
+  void resultsThatGetNoAnswerDoNotStopTheRest() {
+    cluster.run(10);
+    int unanswered = takeOutcomeCount();
+    carry(1_000_000, 4_200);
+    assertThat(leaseEnds).hasSize(1 + unanswered);
+  }
+
+  @Test
+  void aWorkerThatStopsKeepsNoneBack() {
+    worker.stop();
+    cluster.run(10);
+    assertThat(takeOutcomeCount()).isEqualTo(SLOTS - 1);
+  }
+
+  private int takeOutcomeCount() {
+    return cluster.take(Report.class).stream().mapToInt(a -> a.message().outcomes().size()).sum();
+  }
+
+  /** Answers reports in order, as a link of that speed would bring them. */
+  private void carry(long bytesPerMilli, long millis) {
+    ArrayDeque<Arrival<Report>> link = new ArrayDeque<>();
+    long carried = 0;
+    for (long passed = 0; passed < millis; passed += 10) {
+      cluster.run(10);
+      assertThat(Collections.min(leaseEnds.values())).isGreaterThan(cluster.monotonicMillis());
+      link.addAll(cluster.take(Report.class));
+      carried = link.isEmpty() ? 0 : carried + 10 * bytesPerMilli;
+      while (!link.isEmpty() && bytesOf(link.element()) <= carried) {
+        carried -= bytesOf(link.element());
+        accept(link.remove());
+      }
+    }
+  }
+
+  private static int bytesOf(Arrival<Report> report) {
+    return report.message().outcomes().stream().mapToInt(each -> 50 + each.resultBytes()).sum();
+  }
+
+  private void accept(Arrival<Report> report) {
+    List<Outcome> outcomes = report.message().outcomes();
+    for (Outcome outcome : outcomes) {
+      if (outcome.action() == Outcome.Action.EXTEND) {
+        leaseEnds.put(outcome.lease(), cluster.monotonicMillis() + outcome.millis());
+      } else {
+        leaseEnds.remove(outcome.lease());
+      }
+    }
+    report.answer(
+        new WorkerReply.Settled(
+            report.message().requestId(), Collections.nCopies(outcomes.size(), Outcome.Status.OK)));
+  }
+}
