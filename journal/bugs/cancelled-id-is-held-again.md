@@ -10,4 +10,4 @@
 
 **Cost.** It needs cluster format 6. A letter that was followed before that is marked only when the next job comes.
 
-**Tests.** `HeldIdTest.aFreedIdStaysFreeWhenThePolicyIsRaisedAndAfterARestore` and `.andWhenItsNextJobHasFinished`.
+**Tests.** `HeldIdTest.aFreedIdStaysFreeWhenThePolicyIsRaisedAndAfterARestore` and `.andWhenItsNextJobHasFinished`. `aFreedIdStaysFreeBelowFormatSixToo` is expected to fail.

@@ -33,4 +33,4 @@ A second look closed one case: an SDK's `PurgeQueue` that is over five minutes l
 
 A bare caller sends one request and reads one reply, so the node cannot ask it which. Acting is wrong in one history, and ignoring the request is wrong in the other. Refusing is safe in both, but breaks the second, which the manual allows. Only the caller can add what tells them apart: a key, a sender or a call's ID.
 
-**Tests.** `AbandonedRequestsTest.aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob`, `BoundTest` and `HttpRemovalsTest`. `AbandonedRequestsTest.soDoesALateCopyOfOneThatNamesNone` is expected to fail.
+**Tests.** `AbandonedRequestsTest.aCopyThatWasDelayedWithNoSignOfThatRemovesNoLaterJob`, `BoundTest` and `HttpRemovalsTest`. `AbandonedRequestsTest.soDoesALateCopyOfOneThatNamesNone` is expected to fail. So are `aLateCopyOfAnEditWithNoSenderSparesTheNewerPayload` and `aLateCopyOfAPurgeQueueWithNoSdksHeadersSparesALaterJob`.

@@ -13,4 +13,4 @@
 
 Neither was built.
 
-**Test.** `FinishedJobsTest.aFailoverDoesNotChangeWhichAreShown` is expected to fail.
+**Test.** `FinishedJobsTest.aFailoverDoesNotChangeWhichAreShown` is expected to fail. So is `oneQueuesRecordsDoNotPushOutAnothers`.

@@ -12,4 +12,5 @@
 
 **Test.** `TurnsTest.aLowerPriorityIsPassedNoMoreOftenThanPromised`, which failed before.
 
-What is left was not reproduced. In six simulated runs with the normal jobs on disks that take 100 ms, and polls for 1 to 50 jobs, none was passed more than 10 times.
+`TurnsTest.alsoWhileItIsSlowToRead` shows what is left, and is expected to fail. With each read put off by 200 ms at both ends, 32 high jobs start before the first normal one.
+An earlier try missed it. In six simulated runs with the normal jobs on disks that take 100 ms, and polls for 1 to 50 jobs, none was passed more than 10 times.

@@ -15,7 +15,7 @@
 
 **Cost.** A job that its worker ends in that way shows one attempt, though no handler saw it.
 
-**Not covered.** A job whose start was told, and that goes back unstarted before its expiry, as at a shutdown, still counts as begun.
+**Not covered.** A job whose start was told, and that goes back unstarted before its expiry, as at a shutdown, still counts as begun. `ExpiryTest.aJobThatGoesBackUnseenExpiresThoughItsStartWasTold` shows the cluster's part, and is expected to fail.
 
 **Tests.** `SubscriptionTest.aRenewalDuringTheWaitForAThreadTellsOfNoStart` and `aJobThatIsHeldUpAfterItsStartWasToldStartsOnlyInTime` failed before.
 
@@ -25,4 +25,4 @@ Their checks of late jobs were plain renewals, as HTTP had no other kind, and th
 
 `ConformanceTest.aJobThatExpiresOnItsWayFromTheGatewayNeverStarts` and `norDoesOneThatExpiresWhileItIsChecked` failed before for both.
 
-**Not covered.** Clusters below format 6. Also, `start_within_ms` counts from the dispatcher's sending, so a job that its gateway had to check can start up to 750 ms late. That is from reading.
+**Not covered.** Clusters below format 6. Also, `start_within_ms` counts from the dispatcher's sending, so a job that its gateway had to check can start up to 750 ms late. `LateDeliveryTest.aPollsCheckDoesNotPutOffAJobsDeadline` is expected to fail: after a pause of 900 ms, the figures that a gateway passes on put the deadline 901 ms late.

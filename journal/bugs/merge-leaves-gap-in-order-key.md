@@ -18,4 +18,4 @@
 
 Taking every job that an earlier run has sent to have come back was rejected. A job that completed between the two runs would then run again, behind later ones.
 
-**Still open.** A shard keeps notes of 64 parts, of up to 4,096 jobs each. If the first job lies further back than that, the gap remains. `MergeTest.alsoManyPartsLater` is expected to fail.
+**Still open.** A shard keeps notes of 64 parts, of up to 4,096 jobs each. If the first job lies further back than that, the gap remains. `MergeTest.alsoManyPartsLater` and `alsoIfItWasCutShortBelowFormatSix` are expected to fail.

@@ -15,3 +15,5 @@
 **Not covered.** Turns are kept in memory. They start again after a restart of the dispatcher, and after each rest while it is short of memory for records.
 
 **Test.** `RestingPollerTest` failed before in all three forms, as with starts of 0, 0 and 12 for three tenants. With the fix it also passed once with rests of 300 s, and for three types on three nodes. Those forms were left out for their time.
+
+`alsoWhileAnotherQueuesRunningTypesLeaveTheDispatcherShortOfRecords` is expected to fail. With 8 MB of dispatch memory and running jobs of 6,000 other types, the tenants get 0, 0 and 12 again. Beside 4,000 they take turns.

@@ -18,3 +18,4 @@ But a record's header can already have a standing, which no stand-in has. A blan
 **A false lead.** `StandIns.OF_REMOVAL` was thought never to be written. `IdHolders` writes it, and `theHeldIdOfADeletedLetterDoesNotBecomeAJob` shows that. A salvage does not let it end the job itself, which a restore may have brought back since.
 
 **Tests.** In `SalvagedStateTest`: `aJobWithNoPayloadCarriesOn`, `soDoesOneInAQueueThatRemembersIds` and `norDoesOneFromTheBackupOfAnEarlierRelease`.
+`SalvageOfOlderRecordsTest.soDoesAJobWithNoPayloadInAQueueThatRemembersIds` writes a record with no standing, as 0.3.0 did, and is expected to fail.

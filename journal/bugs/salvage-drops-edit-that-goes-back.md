@@ -8,6 +8,6 @@
 
 **Fix.** Such edits arrive in order. One that differs from its job's newest payload, and has that payload's time, replaces it. A batch that is sent again ends on the same payload.
 
-**Limit.** By the code, an edit from before cluster format 6, which names no job, still loses to `off` if the index is unreadable. It is then kept as a `displaced` dead letter.
+**Limit.** An edit from before cluster format 6, which names no job, still loses to `off` if the index is unreadable. It is then kept as a `displaced` dead letter.
 
-**Test.** `SalvagedPayloadTest.anEditThatGoesBackWithinAMillisecondCarriesOn`.
+**Test.** `SalvagedPayloadTest.anEditThatGoesBackWithinAMillisecondCarriesOn`. Its namesake in `SalvageOfOlderRecordsTest` shows the limit, and is expected to fail.

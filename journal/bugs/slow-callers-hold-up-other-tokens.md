@@ -13,3 +13,4 @@
 **What is left.** A second slow token can hold the spare turn. Bounded memory allows only so many turns. With no file, a body of over 3 MiB that exceeds its budget still waits for another such body.
 
 **Tests.** `ReadGateTest.oneTokensSlowFramesLeaveAnotherItsTurns`; `HttpServerTest.withNoTemporaryFileTheyHoldUpNoOtherTokensRequest` and `withNoTemporaryFileItGetsNoOtherTokenRefused`.
+`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` show what is left, and are expected to fail.

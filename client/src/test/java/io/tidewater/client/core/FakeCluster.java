@@ -214,6 +214,19 @@ final class FakeCluster implements Dialer, Clock {
     return taken.get(0);
   }
 
+  static Delivery expiringDelivery(int dispatcher, long withinMillis) {
+    Delivery plain = delivery(dispatcher, 1);
+    return new Delivery(
+        plain.lease(),
+        plain.job(),
+        plain.leaseMillis(),
+        plain.maxRunMillis(),
+        null,
+        true,
+        withinMillis,
+        null);
+  }
+
   static Delivery delivery(int dispatcher, long number) {
     Job job = new Job("job-" + number, QUEUE, "t", 0, 0, Map.of(), new byte[0]);
     LeaseToken lease = new LeaseToken(new JobKey(number, number), 1, dispatcher, number);

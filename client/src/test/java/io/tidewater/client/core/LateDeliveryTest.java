@@ -18,6 +18,7 @@ import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delivery that may be old is checked before it starts, and no other is. */
 @NullUnmarked
@@ -114,6 +115,27 @@ final class LateDeliveryTest {
     answerCheck(0, Status.STALE, Status.OK);
     assertThat(poll.jobs().getNow(null)).extracting(job -> job.job().id()).containsExactly("job-2");
     assertThat(poll.waitedMillis()).isBetween(3_000L, 3_010L);
+  }
+
+  /** A gateway passes both figures on, and its worker adds them to the time of its request. */
+  @Test
+  @ExpectedToFail(
+      value = "job-awaiting-thread-starts-after-expiry",
+      withExceptions = AssertionError.class)
+  void aPollsCheckDoesNotPutOffAJobsDeadline() {
+    Poll poll = cluster.core.poll(DEMAND, 20_000);
+    long askedAt = cluster.monotonicMillis();
+    Arrival<WorkerRequest.Poll> leg = cluster.expect(WorkerRequest.Poll.class, 10);
+    long deadline = cluster.monotonicMillis() + 1_000;
+    List<Delivery> jobs = List.of(FakeCluster.expiringDelivery(leg.node(), 1_000));
+    leg.answer(new WorkerReply.Deliveries(leg.message().requestId(), jobs, 0, cluster.stamp()));
+    cluster.pauseClient(900);
+    cluster.run(1);
+
+    answerCheck(0, Status.OK);
+
+    long withinMillis = poll.jobs().getNow(null).get(0).startWithinMillis();
+    assertThat(askedAt + poll.waitedMillis() + withinMillis).isLessThanOrEqualTo(deadline);
   }
 
   private void subscribe() {

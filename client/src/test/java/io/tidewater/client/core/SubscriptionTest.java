@@ -380,17 +380,7 @@ final class SubscriptionTest implements Subscription.Listener {
   private void deliverExpiring(long withinMillis, long transitMillis) {
     subscribe();
     Arrival<Subscribe> feed = feeds.get(first);
-    Delivery plain = FakeCluster.delivery(first, 1);
-    var job =
-        new Delivery(
-            plain.lease(),
-            plain.job(),
-            plain.leaseMillis(),
-            plain.maxRunMillis(),
-            null,
-            true,
-            withinMillis,
-            null);
+    Delivery job = FakeCluster.expiringDelivery(first, withinMillis);
     var sent =
         new WorkerReply.Deliveries(feed.message().subscription(), List.of(job), 0, cluster.stamp());
     cluster.run(transitMillis);

@@ -415,6 +415,20 @@ class FinishedJobsTest {
     assertThat(kept("job", 100)).isEqualTo(before);
   }
 
+  @Test
+  @ExpectedToFail(value = "dropped-record-comes-back", withExceptions = AssertionError.class)
+  void oneQueuesRecordsDoNotPushOutAnothers() {
+    Policy keeps = Policy.EMPTY.withKeepFinished(HOUR);
+    cluster.setPolicies(Map.of(new TypeName("q", "*"), keeps, new TypeName("quiet", "*"), keeps));
+    cluster.enqueue(new NewJob("lone", "quiet", "type", 0, 0, Map.of(), new byte[1]));
+    complete("lone", 0);
+
+    finish("job", 600, 10_000);
+    cluster.world.runFor(10_000);
+
+    assertThat(resultOf("lone")).isEqualTo("lone");
+  }
+
   /** Another program fills the disk for a while. */
   private void dropAllOn(int node) {
     Drive drive = cluster.host(node).drive();

@@ -1030,4 +1030,11 @@ class MergeTest {
   void alsoManyPartsLater() {
     finishMergeOfTwoEdits(true, 64);
   }
+
+  @Test
+  @ExpectedToFail(value = "merge-leaves-gap-in-order-key", withExceptions = AssertionError.class)
+  void alsoIfItWasCutShortBelowFormatSix() {
+    target.cluster.setFormat(5);
+    finishMergeOfTwoEdits(true, 0);
+  }
 }

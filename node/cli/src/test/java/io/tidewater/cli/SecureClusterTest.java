@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tidewater.client.JobRequest;
@@ -23,25 +24,35 @@ import io.tidewater.transport.Settings;
 import io.tidewater.transport.Transport;
 import io.tidewater.transport.TransportException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** TLS and tokens on two real nodes, so that peers have to admit each other too. */
 @Timeout(180)
@@ -215,15 +226,61 @@ class SecureClusterTest {
   void aPeerNeedsBothTheClustersSecretAndACertificate() throws Exception {
     String secret = TokenFile.read(folder.resolve("tokens.json")).clusterSecret();
     try (Transport transport = new Transport(1)) {
-      Function<String, Handshake.Hello> asPeer =
-          token ->
-              new Handshake.Hello(
-                  Handshake.PROTOCOL_VERSION, 0, 9, 0, Message.Traffic.URGENT, token);
-      assertThat(dial(transport, cluster.addresses().getFirst(), asPeer.apply(mail)).join())
+      assertThat(dial(transport, cluster.addresses().getFirst(), asPeer(mail)).join())
           .hasMessageContaining("cluster_secret");
-      assertThat(dial(transport, cluster.addresses().getFirst(), asPeer.apply(secret)).join())
+      assertThat(dial(transport, cluster.addresses().getFirst(), asPeer(secret)).join())
           .hasMessageContaining("certificate");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any-certificate-passes-as-a-nodes",
+      withExceptions = AssertionError.class)
+  void aCertificateThatTheAuthorityGaveAnotherServiceWillNotDo() throws Exception {
+    String secret = TokenFile.read(folder.resolve("tokens.json")).clusterSecret();
+    Settings settings = Settings.of(Node.codec()).withTls(asAnotherService());
+    try (Transport transport = new Transport(1)) {
+      Probe probe = new Probe(transport, cluster.addresses().getFirst(), asPeer(secret), settings);
+      CompletableFuture.anyOf(probe.opened, probe.ended).join();
+
+      assertThat(probe.opened).as("its welcome as a peer").isNotDone();
+    }
+  }
+
+  /** Its certificate names no node and no host. */
+  private static SslContext asAnotherService() throws Exception {
+    Path authority = Objects.requireNonNull(cluster.access().authority());
+    var issuer = (X509CertificateHolder) pemIn(authority);
+    var issuersKey = (PrivateKeyInfo) pemIn(authority.resolveSibling(Certificates.AUTHORITY_KEY));
+    var keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    var signer =
+        new JcaContentSignerBuilder("SHA256withECDSA")
+            .build(new JcaPEMKeyConverter().getPrivateKey(issuersKey));
+    var draft =
+        new JcaX509v3CertificateBuilder(
+            issuer.getSubject(),
+            BigInteger.ONE,
+            issuer.getNotBefore(),
+            issuer.getNotAfter(),
+            new X500Name("CN=billing"),
+            keys.getPublic());
+    return SslContextBuilder.forClient()
+        .keyManager(
+            keys.getPrivate(),
+            new JcaX509CertificateConverter().getCertificate(draft.build(signer)))
+        .trustManager(authority.toFile())
+        .build();
+  }
+
+  private static Object pemIn(Path file) throws IOException {
+    try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+      return parser.readObject();
+    }
+  }
+
+  private static Handshake.Hello asPeer(String token) {
+    return new Handshake.Hello(Handshake.PROTOCOL_VERSION, 0, 9, 0, Message.Traffic.URGENT, token);
   }
 
   /** Returns, once the handshake is over, a future of why the connection ends. */

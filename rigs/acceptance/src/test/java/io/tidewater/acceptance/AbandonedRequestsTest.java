@@ -299,6 +299,35 @@ class AbandonedRequestsTest {
     assertThat(api.get("/v1/jobs/" + id).status()).isEqualTo(200);
   }
 
+  @Test
+  @ExpectedToFail(value = "delayed-http-copy-looks-new", withExceptions = AssertionError.class)
+  void aLateCopyOfAnEditWithNoSenderSparesTheNewerPayload(LocalCluster cluster) {
+    Api api = new Api(cluster);
+    String id = UUID.randomUUID().toString();
+    String edit =
+        "{'jobs':[{'id':%s,'queue':%s,'type':'t','payload':%s,'if_running':'run_again'}]}";
+    api.post("/v1/jobs", edit, id, id, "old").ok();
+    api.post("/v1/jobs", edit, id, id, "new").ok();
+
+    api.post("/v1/jobs", edit, id, id, "old");
+
+    assertThat(api.get("/v1/jobs/" + id).ok().get("payload").asString()).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(value = "delayed-http-copy-looks-new", withExceptions = AssertionError.class)
+  void aLateCopyOfAPurgeQueueWithNoSdksHeadersSparesALaterJob(LocalCluster cluster) {
+    Api api = new Api(cluster);
+    Api purges = api.with("x-amz-target", "AmazonSQS.PurgeQueue");
+    String id = UUID.randomUUID().toString();
+    purges.post("/", "{'QueueUrl':%s}", "/0/" + id).ok();
+    api.post("/v1/jobs", "{'jobs':[{'id':%s,'queue':%s,'type':'t'}]}", id, id).ok();
+
+    purges.post("/", "{'QueueUrl':%s}", "/0/" + id);
+
+    assertThat(api.get("/v1/jobs/" + id).status()).isEqualTo(200);
+  }
+
   private static int countOf(Api.Reply reply) {
     return reply.ok().iterator().next().asInt();
   }

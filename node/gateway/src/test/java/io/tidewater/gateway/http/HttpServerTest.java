@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
@@ -409,6 +410,23 @@ class HttpServerTest {
       assertThat(threads.submit(() -> connect().send(large).reply()))
           .succeedsWithin(Duration.ofSeconds(20));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-callers-hold-up-other-tokens",
+      withExceptions = AssertionError.class)
+  void norOneOfOverThreeMebibytes() throws Exception {
+    temporaryBytes = 0;
+    start();
+    String large = post("/echo", "x".repeat(4 << 20));
+    connect().send(large.substring(0, large.length() - 1));
+    while (server.traffic.bufferedBytes() < 7 << 19) {
+      Thread.sleep(10);
+    }
+
+    assertThat(threads.submit(() -> connect().send(asAnotherToken(large)).reply()))
+        .succeedsWithin(Duration.ofSeconds(5));
   }
 
   private static String asAnotherToken(String request) {

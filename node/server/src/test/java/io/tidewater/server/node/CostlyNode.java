@@ -30,8 +30,12 @@ final class CostlyNode implements Program {
   private final Map<Link, Producer> producers = new HashMap<>();
 
   CostlyNode(Platform machine, Host<?> host) throws IOException {
+    this(machine, host, HostedNode.on(machine).node());
+  }
+
+  CostlyNode(Platform machine, Host<?> host, Node node) {
     this.host = host;
-    node = HostedNode.on(machine).node();
+    this.node = node;
     turns = new EnqueueTurns(machine.clock()::monotonicNanos);
   }
 

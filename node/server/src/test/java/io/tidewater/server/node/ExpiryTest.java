@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease that costs no attempt leaves a job's deadline where it was. */
 class ExpiryTest {
@@ -127,6 +128,20 @@ class ExpiryTest {
     cluster.world.runFor(2_000);
 
     assertThat(leaseOne().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "job-awaiting-thread-starts-after-expiry",
+      withExceptions = AssertionError.class)
+  void aJobThatGoesBackUnseenExpiresThoughItsStartWasTold() {
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
+    cluster.tellDispatcher(Outcome.givingBack(lease));
+    runUntil(deadline + 100);
+
+    assertAllExpired(1);
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of a type's jobs start first: higher priorities, and then tenants in turn. */
 class TurnsTest {
@@ -64,9 +65,22 @@ class TurnsTest {
   @ParameterizedTest(name = "{0}, {1} at once")
   @CsvSource({"MEMORY,1", "MEMORY,50", "DISK,1"})
   void aLowerPriorityIsPassedNoMoreOftenThanPromised(Place place, int atOnce) {
+    checkHowOftenLowerOnesArePassed(place, atOnce, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "first-lower-priority-turn-is-late",
+      withExceptions = AssertionError.class)
+  void alsoWhileItIsSlowToRead() {
+    checkHowOftenLowerOnesArePassed(Place.DISK, 1, 200);
+  }
+
+  private void checkHowOftenLowerOnesArePassed(Place place, int atOnce, long readDelayMillis) {
     enqueue(30, "t", null, LOW, 0);
     enqueue(30, "t", null, NORMAL, 0);
     moveTo(place);
+    cluster.hosts.forEach(host -> host.drive().setReadDelayMillis(readDelayMillis));
     cluster.world.runFor(3_000);
     enqueue(150, "t", null, HIGH, 0);
 
