@@ -2,16 +2,31 @@
 
 Independent, model-run tests and readings listed these against e3d323c4 and later commits. The fates are model-labelled. Whatever is open, whole or in part, is in the [known issues](../README.md#known-issues).
 
-## Found on real processes
+## Found by tests and sweeps
 
 | Find | Fate | Entry |
 |---|---|---|
 | `absolute-url-is-not-found` | Fixed | [A request with a whole URL got 404](bugs/absolute-url-is-not-found.md) |
+| `accept-risk-gives-edited-jobs-others-records` | Fixed | [After `accept-risk` on damaged logs, edited jobs had other jobs' records](bugs/accept-risk-gives-edited-jobs-others-records.md) |
+| `accepted-loss-reruns-cancelled-running-jobs` | Fixed | [After an accepted loss, jobs that were cancelled while they ran came back](bugs/accepted-loss-reruns-cancelled-running-jobs.md) |
+| `backup-drops-owed-ticks` | Fixed in part | [A backup of a cluster at its quota dropped the ticks that it owed](bugs/backup-drops-owed-ticks.md) |
+| `backup-drops-salvaged-ordered-jobs` | Fixed | [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](bugs/backup-drops-salvaged-ordered-jobs.md) |
+| `backup-fails-when-ordered-jobs-finish` | Fixed | [A backup could time out if thousands of ordered jobs completed meanwhile](bugs/backup-fails-when-ordered-jobs-finish.md) |
+| `backup-follows-reused-id` | Fixed | [A backup took a later job with the same ID for an ordered job's successor](bugs/backup-follows-reused-id.md) |
 | `backup-leaves-gap-in-order-key` | Fixed in part | [A backup under load left a hole in an order key's line](bugs/backup-leaves-gap-in-order-key.md) |
+| `backup-takes-successor-behind-a-gap` | Fixed | [A backup left a hole in a group whose messages repeat a body](bugs/backup-takes-successor-behind-a-gap.md) |
+| `backup-with-results-cannot-be-restored` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
+| `bad-batch-idles-sound-worker` | Fixed in part | [One batch of bad jobs left a sound worker idle](bugs/bad-batch-idles-sound-worker.md) |
 | `bad-control-sector-keeps-node-down` | Fixed | [An unreadable sector in a control file kept a node down](bugs/bad-control-sector-keeps-node-down.md) |
 | `bullmq-export-drops-jobs` | Fixed | [The BullMQ export dropped a past tick that awaited its retry](bugs/bullmq-export-drops-jobs.md) |
+| `bullmq-export-merges-queues-ids` | Fixed | [The BullMQ export dropped jobs when two queues became one](bugs/bullmq-export-merges-queues-ids.md) |
+| `burst-stalls-client-behind-nginx` | Fixed | [Behind nginx, a burst of small jobs stalled the client for a minute](bugs/burst-stalls-client-behind-nginx.md) |
+| `busy-deleted-queue-still-holds-ids` | Fixed | [A FIFO queue that is deleted while in use still holds IDs](bugs/busy-deleted-queue-still-holds-ids.md) |
+| `cancel-behind-nginx-denies-its-removal` | Fixed | [Behind nginx, `cancel` denied a removal that it had made](bugs/cancel-behind-nginx-denies-its-removal.md) |
 | `cancel-searches-inspected-queues` | Fixed | [A right to inspect one queue broke cancels in another](bugs/cancel-searches-inspected-queues.md) |
 | `cancelled-id-is-held-again` | Fixed | [An old dead letter held an ID that a cancel had freed](bugs/cancelled-id-is-held-again.md) |
+| `caught-up-node-forgets-sqs-duplicates` | Fixed | [A node that caught up by pages lacked the calls of SQS duplicates](bugs/caught-up-node-forgets-sqs-duplicates.md) |
+| `clone-stops-live-node` | Fixed in part | [A clone that advertised a live node's address stopped that node](bugs/clone-stops-live-node.md) |
 | `closed-client-hangs-bulk-operation` | Fixed | [A Java bulk operation with a rate never ended if its client was closed](bugs/closed-client-hangs-bulk-operation.md) |
 | `closed-python-client-runs-jobs` | Fixed | [A closed Python client ran jobs and dropped their outcomes](bugs/closed-python-client-runs-jobs.md) |
 | `ctrl-c-cuts-running-commands-short` | Fixed | [Ctrl-C gave the commands of `work` no grace, and completed jobs half done](bugs/ctrl-c-cuts-running-commands-short.md) |
@@ -20,146 +35,155 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `damaged-job-holds-its-key` | Fixed | [A damaged job stopped its order key](bugs/damaged-job-holds-its-key.md) |
 | `damaged-results-stop-cluster` | Fixed | [Damaged results stopped the whole cluster](bugs/damaged-results-stop-cluster.md) |
 | `delayed-fifo-messages-count-as-visible` | Fixed | [A FIFO queue's delay was miscounted, and outlasted its change](bugs/lowered-fifo-delay-holds-group.md) |
-| `dry-restore-passes-then-fails` | Fixed | [A restore passed its check, and was then refused halfway](bugs/dry-restore-passes-then-fails.md) |
-| `empty-voter-says-ready` | Fixed | [An empty node said that it was ready while its replicas were being repaired](bugs/empty-voter-says-ready.md) |
-| `expiring-authority-goes-unreported` | Fixed | [The expiry metric went by the wrong authority](bugs/expiring-authority-goes-unreported.md) |
-| `fifo-message-id-repeats` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
-| `first-dead-letters-raise-no-alert` | Fixed | [A quiet queue's dead letters raised no alert](bugs/first-dead-letters-raise-no-alert.md) |
-| `flush-returns-before-last-result` | Fixed | [Java's `flush()` returned before the last enqueue had its result](bugs/flush-returns-before-last-result.md) |
-| `java-order-key-merges-different-ids` | Fixed | [An order key merged different IDs](bugs/java-order-key-merges-different-ids.md) |
-| `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
-| `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
-| `leader-that-cannot-commit-keeps-leading` | Fixed | [A leader whose entries reached nobody kept its shard](bugs/leader-that-cannot-commit-keeps-leading.md) |
-| `long-tracestate-stops-every-worker` | Fixed | [One job with a long `tracestate` ended every `work` that got it](bugs/long-tracestate-stops-every-worker.md) |
-| `look-up-gives-earlier-jobs-result` | Fixed | [A look-up gave an older job's end](bugs/look-up-gives-older-jobs-end.md) |
-| `look-up-gives-older-jobs-end` | Fixed | [A look-up gave an older job's end](bugs/look-up-gives-older-jobs-end.md) |
-| `lost-index-reruns-remembered-jobs` | Fixed | [A lost index ran completed, remembered jobs again](bugs/lost-index-reruns-remembered-jobs.md) |
-| `lowered-fifo-delay-holds-group` | Fixed | [A FIFO queue's delay was miscounted, and outlasted its change](bugs/lowered-fifo-delay-holds-group.md) |
-| `lowered-key-concurrency-is-passed` | Fixed | [A lowered `key_concurrency` was passed](bugs/lowered-key-concurrency-is-passed.md) |
-| `lowered-key-concurrency-stalls-queue` | Fixed | [Lowering `key_concurrency` all but stopped a backlog](bugs/lowered-key-concurrency-stalls-queue.md) |
-| `merge-deletes-dead-letters` | Fixed | [A merge overwrote live policies, and so deleted dead letters](bugs/merge-deletes-dead-letters.md) |
-| `merge-doubles-finished-records` | Fixed | [A merge doubled finished records, and pushed out newer results](bugs/merge-doubles-finished-records.md) |
-| `merge-keeps-earlier-stage` | Fixed | [A merge kept a job's earlier stage](bugs/merge-keeps-earlier-stage.md) |
-| `misspelt-schedule-reported-deleted` | Fixed | [Deleting a schedule or limit that did not exist said "Deleted."](bugs/misspelt-schedule-reported-deleted.md) |
-| `no-workers-metric-misses-queues` | Fixed | [The metrics gave `no_workers` for only 64 queues a node](bugs/no-workers-metric-misses-queues.md) |
-| `node-cancel-misses-job-with-null-key` | Fixed | [With `orderKey: null`, a cancel missed the job that the same options had enqueued](bugs/node-cancel-misses-job-with-null-key.md) |
-| `node-snooze-of-nan-spins` | Fixed | [A snooze of NaN ran its job again at once, without end](bugs/node-snooze-of-nan-spins.md) |
-| `null-in-admin-call-stops-workers` | Fixed | [A null in one Java admin call kept that client's workers from all jobs](bugs/null-in-admin-call-stops-workers.md) |
-| `ok-to-stop-with-cut-link` | Fixed | [`ok-to-stop` said "ok" though the nodes that were left could not reach each other](bugs/ok-to-stop-with-cut-link.md) |
-| `old-backup-drops-tenants` | Fixed | [Release 0.2.0's backup dropped tenants and priorities in silence](bugs/old-backup-drops-tenants.md) |
-| `ordered-backlog-shows-no-age` | Fixed | [A backlog behind an order key had an age of zero](bugs/ordered-backlog-shows-no-age.md) |
-| `ordered-jobs-pass-queue-quota` | Fixed | [Ordered jobs passed a queue's quota](bugs/ordered-jobs-pass-queue-quota.md) |
-| `overrun-leaves-children` | Fixed | [A command's background process outlived its job](bugs/overrun-leaves-children.md) |
-| `own-certificates-stop-working` | Fixed | [Ed25519 and P-521 certificates stopped working, and a half-closed TLS caller got no reply](bugs/own-certificates-stop-working.md) |
-| `paused-machine-runs-jobs-early` | Fixed in part | [A paused machine made delayed jobs run early](bugs/paused-machine-runs-jobs-early.md) |
-| `pipelined-enqueues-change-order` | Fixed | [Pipelined enqueues changed order](bugs/pipelined-enqueues-change-order.md) |
-| `purged-fifo-group-stays-blocked` | Fixed | [A purged FIFO message still blocked its group](bugs/purged-fifo-group-stays-blocked.md) |
-| `python-native-call-loses-lease` | Open | [Open in Python: handlers that keep the interpreter busy lose their leases](bugs/busy-interpreter-loses-leases.md) |
-| `python-stalls-after-a-restart` | Fixed | [After a rolling restart, a Python enqueue took most of a minute](bugs/python-stalls-after-a-restart.md) |
-| `python-worker-stops-renewing` | Fixed | [A Python worker stopped renewing leases for good](bugs/python-worker-stops-renewing.md) |
-| `recreated-fifo-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
-| `redrive-restores-older-edit` | Fixed | [A redrive made the recipe for ordered edits write the older text](bugs/redrive-restores-older-edit.md) |
-| `redrive-starts-replaced-payload` | Fixed in part | [A redrive ran an ID's older payload, and left the newest dead](bugs/redrive-starts-replaced-payload.md) |
-| `removed-token-stays-in-force` | Fixed | [A token that `token remove` had removed stayed in force](bugs/removed-token-stays-in-force.md) |
-| `repeated-dead-ids-kill-nodes` | Fixed | [One redrive killed two of three nodes, if IDs had died often](bugs/repeated-dead-ids-kill-nodes.md) |
-| `replaced-node-splits-the-cluster` | Fixed | [A replaced node that was only frozen split the cluster](bugs/replaced-node-splits-the-cluster.md) |
-| `replaced-payloads-fill-queue-quota` | Fixed | [Replaced payloads filled a queue's quota](bugs/replaced-payloads-fill-queue-quota.md) |
-| `resumed-restore-skips-missing-jobs` | Fixed | [A resumed restore reported jobs that it had left out](bugs/resumed-restore-skips-missing-jobs.md) |
-| `salvage-buries-jobs-without-payload` | Fixed in part | [A salvage made dead letters of jobs with no payload](bugs/salvage-buries-jobs-without-payload.md) |
-| `salvage-scrambles-order` | Fixed | [A salvage scrambled an order key, and dropped results](bugs/salvage-scrambles-order.md) |
-| `shared-limit-doubles-across-queues` | Fixed | [A shared limit was multiplied by the queues that named it](bugs/shared-limit-doubles-across-queues.md) |
-| `slow-clock-at-restart-runs-jobs-early` | Fixed | [One slow clock at a restart made jobs run and expire early](bugs/slow-clock-at-restart-runs-jobs-early.md) |
-| `split-after-many-batches-kills-nodes` | Fixed | [Adding a node killed the others, after many producers had sent large batches](bugs/split-after-many-batches-kills-nodes.md) |
-| `sqs-differs-in-unlisted-ways` | Fixed, but for one listed difference | [Five differences from SQS were not listed](bugs/sqs-differs-in-unlisted-ways.md) |
-| `sqs-url-behind-proxy` | Fixed | [Behind a proxy that ends TLS, a queue's URL started with http](bugs/sqs-url-behind-proxy.md) |
-| `survivors-edited-jobs-never-run` | Fixed | [After `accept-risk`, a survivor's edited jobs never ran](bugs/survivors-edited-jobs-never-run.md) |
-| `thin-link-catch-up-resends-pages` | Fixed | [A catch-up over a thin link sent everything five times](bugs/thin-link-catch-up-resends-pages.md) |
-| `unread-replies-kill-node` | Fixed | [Slow readers of large replies killed a small node](bugs/unread-replies-kill-node.md) |
-| `work-saves-part-of-a-result` | Fixed | [`work --result` saved part of a result](bugs/work-saves-part-of-a-result.md) |
-| `accepted-loss-reruns-cancelled-running-jobs` | Fixed | [After an accepted loss, jobs that were cancelled while they ran came back](bugs/accepted-loss-reruns-cancelled-running-jobs.md) |
-| `backup-drops-owed-ticks` | Fixed in part | [A backup of a cluster at its quota dropped the ticks that it owed](bugs/backup-drops-owed-ticks.md) |
-| `backup-drops-salvaged-ordered-jobs` | Fixed | [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](bugs/backup-drops-salvaged-ordered-jobs.md) |
-| `backup-fails-when-ordered-jobs-finish` | Fixed | [A backup could time out if thousands of ordered jobs completed meanwhile](bugs/backup-fails-when-ordered-jobs-finish.md) |
-| `backup-follows-reused-id` | Fixed | [A backup took a later job with the same ID for an ordered job's successor](bugs/backup-follows-reused-id.md) |
-| `backup-with-results-cannot-be-restored` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
-| `bad-batch-idles-sound-worker` | Fixed in part | [One batch of bad jobs left a sound worker idle](bugs/bad-batch-idles-sound-worker.md) |
-| `bullmq-export-merges-queues-ids` | Fixed | [The BullMQ export dropped jobs when two queues became one](bugs/bullmq-export-merges-queues-ids.md) |
-| `burst-stalls-client-behind-nginx` | Fixed | [Behind nginx, a burst of small jobs stalled the client for a minute](bugs/burst-stalls-client-behind-nginx.md) |
-| `busy-deleted-queue-still-holds-ids` | Fixed | [A FIFO queue that is deleted while in use still holds IDs](bugs/busy-deleted-queue-still-holds-ids.md) |
-| `cancel-behind-nginx-denies-its-removal` | Fixed | [Behind nginx, `cancel` denied a removal that it had made](bugs/cancel-behind-nginx-denies-its-removal.md) |
-| `caught-up-node-forgets-sqs-duplicates` | Fixed | [A node that caught up by pages lacked the calls of SQS duplicates](bugs/caught-up-node-forgets-sqs-duplicates.md) |
 | `delete-confirmed-but-message-stays` | Fixed | [SQS confirmed a deletion that had been refused](bugs/delete-confirmed-but-message-stays.md) |
 | `deleted-letters-cannot-be-brought-back` | Fixed | [The manual's way to undo a purge ran snoozed jobs early](bugs/undone-purge-runs-snoozed-jobs-early.md) |
 | `deleted-queue-comes-back-and-drops-messages` | Fixed | [A FIFO queue that was deleted while producers sent came back](bugs/deleted-queue-comes-back-and-drops-messages.md) |
 | `downstream-blip-idles-sound-pollers` | Fixed | [One blip of a downstream left sound pollers idle](bugs/downstream-blip-idles-sound-pollers.md) |
+| `dry-restore-passes-then-fails` | Fixed | [A restore passed its check, and was then refused halfway](bugs/dry-restore-passes-then-fails.md) |
 | `early-start-gives-up-on-results` | Fixed | [A node that started before its peers gave up on damaged results](bugs/early-start-gives-up-on-results.md) |
 | `emptied-node-takes-itself-for-replaced` | Fixed | [A node on an empty disk stopped as "replaced" by its own dead run](bugs/emptied-node-takes-itself-for-replaced.md) |
+| `empty-voter-says-ready` | Fixed | [An empty node said that it was ready while its replicas were being repaired](bugs/empty-voter-says-ready.md) |
+| `expiring-authority-goes-unreported` | Fixed | [The expiry metric went by the wrong authority](bugs/expiring-authority-goes-unreported.md) |
+| `fifo-message-id-repeats` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
 | `finished-restore-drops-type-policies` | Fixed | [Finishing an interrupted restore dropped the types' own policies](bugs/finished-restore-drops-type-policies.md) |
+| `first-dead-letters-raise-no-alert` | Fixed | [A quiet queue's dead letters raised no alert](bugs/first-dead-letters-raise-no-alert.md) |
+| `flush-returns-before-last-result` | Fixed | [Java's `flush()` returned before the last enqueue had its result](bugs/flush-returns-before-last-result.md) |
 | `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
+| `gone-workers-give-run-time` | Fixed | [A type's run time and cause were those of workers that had gone](bugs/gone-workers-give-run-time.md) |
+| `handover-abandons-lost-finishes` | Open | [After an accepted loss, a handover let finished jobs run again](bugs/handover-abandons-lost-finishes.md) |
 | `hook-order-key-merges-different-ids` | Fixed | [An order key that a hook set still merged different IDs](bugs/hook-order-key-merges-different-ids.md) |
 | `http-backup-with-results-exhausts-node` | Fixed | [A backup with large results could not be restored, or killed its node](bugs/backup-with-results-cannot-be-restored.md) |
 | `hung-node-behind-proxy-loses-leases` | Fixed | [Behind a proxy, one renewal at a hung node cost a running job its lease](bugs/hung-node-behind-proxy-loses-leases.md) |
 | `idle-workers-walk-into-hung-nodes` | Fixed | [While a shard was down, idle HTTP workers left good nodes for silent ones](bugs/idle-workers-walk-into-hung-nodes.md) |
+| `java-order-key-merges-different-ids` | Fixed | [An order key merged different IDs](bugs/java-order-key-merges-different-ids.md) |
+| `java-results-hold-up-renewals` | Fixed in part | [A Java worker's renewals waited behind its large results](bugs/java-results-hold-up-renewals.md) |
 | `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
+| `job-stranded-at-left-dispatcher` | Open | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
+| `last-attempt-charged-at-eighth-loss` | Fixed | [A job on its last attempt was charged at its eighth loss](bugs/last-attempt-charged-at-eighth-loss.md) |
 | `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
+| `late-completed-letter-holds-freed-id` | Not a bug | [A dead letter's late completion holds an ID that a cancel had freed](bugs/late-completed-letter-holds-freed-id.md) |
 | `late-delete-queue-deletes-new-queue` | Fixed | [A late copy of DeleteQueue deleted the queue that was created since](bugs/late-delete-queue-deletes-new-queue.md) |
+| `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
+| `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
+| `leader-that-cannot-commit-keeps-leading` | Fixed | [A leader whose entries reached nobody kept its shard](bugs/leader-that-cannot-commit-keeps-leading.md) |
 | `lone-process-stops-as-replaced` | Fixed | [With one copy, a node stopped as "replaced" long after it got a new disk](bugs/lone-process-stops-as-replaced.md) |
+| `long-tracestate-stops-every-worker` | Fixed | [One job with a long `tracestate` ended every `work` that got it](bugs/long-tracestate-stops-every-worker.md) |
 | `look-up-falls-back-to-other-types-letter` | Fixed | [A completed ID can read `dead` again](bugs/look-up-falls-back-to-other-types-letter.md) |
+| `look-up-gives-earlier-jobs-result` | Fixed | [A look-up gave an older job's end](bugs/look-up-gives-older-jobs-end.md) |
+| `look-up-gives-older-jobs-end` | Fixed | [A look-up gave an older job's end](bugs/look-up-gives-older-jobs-end.md) |
+| `lost-index-reruns-remembered-jobs` | Fixed | [A lost index ran completed, remembered jobs again](bugs/lost-index-reruns-remembered-jobs.md) |
+| `lost-index-skips-ticks` | Fixed in part | [After a lost index, the ticks of the outage were skipped](bugs/lost-index-skips-ticks.md) |
+| `lowered-fifo-delay-holds-group` | Fixed | [A FIFO queue's delay was miscounted, and outlasted its change](bugs/lowered-fifo-delay-holds-group.md) |
+| `lowered-key-concurrency-is-passed` | Fixed | [A lowered `key_concurrency` was passed](bugs/lowered-key-concurrency-is-passed.md) |
+| `lowered-key-concurrency-stalls-queue` | Fixed | [Lowering `key_concurrency` all but stopped a backlog](bugs/lowered-key-concurrency-stalls-queue.md) |
 | `mend-of-results-drops-intact-ones` | Fixed | [Mending one sector dropped most of a table's results](bugs/mend-of-results-drops-intact-ones.md) |
+| `merge-brings-back-completed-letter` | Fixed | [A merge brought back a dead letter whose record showed that it had completed](bugs/merge-brings-back-completed-letter.md) |
 | `merge-by-the-manual-deletes-letters` | Fixed | [Following a refused merge's advice deleted the backup's dead letters](bugs/merge-by-the-manual-deletes-letters.md) |
 | `merge-conflicts-with-itself` | Fixed | [A merge failed with a conflict that it had caused itself](bugs/merge-conflicts-with-itself.md) |
-| `merge-drops-job-booked-for-tick` | Fixed | [A merge deleted a producer's job that had a tick's ID and due time](bugs/merge-drops-job-booked-for-tick.md) |
+| `merge-deletes-dead-letters` | Fixed | [A merge overwrote live policies, and so deleted dead letters](bugs/merge-deletes-dead-letters.md) |
+| `merge-doubles-finished-records` | Fixed | [A merge doubled finished records, and pushed out newer results](bugs/merge-doubles-finished-records.md) |
+| `merge-drops-job-booked-for-tick` | Fixed in part | [A merge deleted a producer's job that had a tick's ID and due time](bugs/merge-drops-job-booked-for-tick.md) |
 | `merge-drops-repeated-tick` | Fixed in part | [A merge deleted a saved job that had the ID of a completed tick](bugs/merge-drops-repeated-tick.md) |
 | `merge-drops-sqs-attributes` | Fixed | [One SQS call before a merge cost the queue its attributes](bugs/merge-drops-sqs-attributes.md) |
 | `merge-expires-edited-jobs` | Fixed | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
 | `merge-expires-live-jobs` | Fixed | [A merge expired the cluster's jobs by the backup's policy](bugs/merge-expires-live-jobs.md) |
 | `merge-forgets-replaced-letter` | Fixed | [A merge dropped the mark of a replaced dead letter](bugs/merge-forgets-replaced-letter.md) |
+| `merge-holds-deleted-queues-letter-ids` | Fixed | [After a merge, a deleted SQS queue's dead letters held their IDs again](bugs/merge-holds-deleted-queues-letter-ids.md) |
 | `merge-imports-queue-deletion` | Fixed | [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](bugs/merge-imports-queue-deletion.md) |
+| `merge-keeps-earlier-stage` | Fixed | [A merge kept a job's earlier stage](bugs/merge-keeps-earlier-stage.md) |
 | `merge-leaves-gap-in-order-key` | Fixed in part | [A merge ran a key's older job again, and left out the newer](bugs/merge-leaves-gap-in-order-key.md) |
 | `merge-lifts-backups-pause` | Fixed | [A merge into a paused queue dropped the backup's paused types](bugs/merge-lifts-backups-pause.md) |
 | `merge-reruns-recorded-ticks` | Fixed | [A merge ran jobs twice where only a record showed their completion](bugs/merge-reruns-recorded-ticks.md) |
 | `merge-reruns-remembered-ticks` | Fixed | [A merge ran a schedule's ticks a second time](bugs/merge-reruns-remembered-ticks.md) |
+| `misspelt-schedule-reported-deleted` | Fixed | [Deleting a schedule or limit that did not exist said "Deleted."](bugs/misspelt-schedule-reported-deleted.md) |
 | `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
+| `no-workers-metric-misses-queues` | Fixed | [The metrics gave `no_workers` for only 64 queues a node](bugs/no-workers-metric-misses-queues.md) |
+| `node-cancel-misses-job-with-null-key` | Fixed | [With `orderKey: null`, a cancel missed the job that the same options had enqueued](bugs/node-cancel-misses-job-with-null-key.md) |
 | `node-fails-job-that-ended-in-time` | Fixed | [A Node.js worker failed a quick job if the next handler blocked](bugs/node-fails-job-that-ended-in-time.md) |
+| `node-snooze-of-nan-spins` | Fixed | [A snooze of NaN ran its job again at once, without end](bugs/node-snooze-of-nan-spins.md) |
 | `node-worker-outruns-its-results` | Fixed | [A Node.js worker took jobs faster than it reported their results](bugs/node-worker-outruns-its-results.md) |
+| `null-in-admin-call-stops-workers` | Fixed | [A null in one Java admin call kept that client's workers from all jobs](bugs/null-in-admin-call-stops-workers.md) |
+| `ok-to-stop-with-cut-link` | Fixed | [`ok-to-stop` said "ok" though the nodes that were left could not reach each other](bugs/ok-to-stop-with-cut-link.md) |
+| `old-backup-drops-tenants` | Fixed | [Release 0.2.0's backup dropped tenants and priorities in silence](bugs/old-backup-drops-tenants.md) |
 | `old-leader-refuses-salvaged-shards-cursor` | Fixed | [A leader at 0.3.0 refused the cursors of a shard that was ever salvaged](bugs/old-leader-refuses-salvaged-shards-cursor.md) |
+| `ordered-backlog-shows-no-age` | Fixed | [A backlog behind an order key had an age of zero](bugs/ordered-backlog-shows-no-age.md) |
+| `ordered-jobs-pass-queue-quota` | Fixed | [Ordered jobs passed a queue's quota](bugs/ordered-jobs-pass-queue-quota.md) |
+| `overrun-leaves-children` | Fixed | [A command's background process outlived its job](bugs/overrun-leaves-children.md) |
+| `own-certificates-stop-working` | Fixed | [Ed25519 and P-521 certificates stopped working, and a half-closed TLS caller got no reply](bugs/own-certificates-stop-working.md) |
 | `path-proxy-cancels-another-job` | Fixed | [Behind nginx with a path, a cancel removed another job](bugs/path-proxy-cancels-another-job.md) |
+| `paused-machine-runs-jobs-early` | Fixed in part | [A paused machine made delayed jobs run early](bugs/paused-machine-runs-jobs-early.md) |
 | `paused-node-sends-by-old-settings` | Fixed | [A node that had been paused sent SQS messages by old settings](bugs/paused-node-sends-by-old-settings.md) |
+| `pipelined-enqueues-change-order` | Fixed | [Pipelined enqueues changed order](bugs/pipelined-enqueues-change-order.md) |
 | `pipelined-fifo-sends-change-order` | Fixed | [Pipelined sends to a new FIFO queue changed order](bugs/pipelined-fifo-sends-change-order.md) |
 | `purge-ends-early-at-salvage` | Fixed | [A purge, redrive or listing that spanned a salvage ended early](bugs/purge-ends-early-at-salvage.md) |
+| `purged-fifo-group-stays-blocked` | Fixed | [A purged FIFO message still blocked its group](bugs/purged-fifo-group-stays-blocked.md) |
 | `purged-record-has-first-payloads-times` | Fixed | [A purged job's record had the times of its first payload](bugs/purged-record-has-first-payloads-times.md) |
+| `python-native-call-loses-lease` | Open | [Open in Python: handlers that keep the interpreter busy lose their leases](bugs/busy-interpreter-loses-leases.md) |
+| `python-stalls-after-a-restart` | Fixed | [After a rolling restart, a Python enqueue took most of a minute](bugs/python-stalls-after-a-restart.md) |
+| `python-worker-stops-renewing` | Fixed | [A Python worker stopped renewing leases for good](bugs/python-worker-stops-renewing.md) |
+| `rate-late-after-hand-back` | Fixed in part | [An unused rate held a job for two seconds when its shard went back to a restarted node](bugs/rate-late-after-hand-back.md) |
+| `rate-late-after-split` | Open | [After a split, an idle rate of one a second holds a job for two seconds](bugs/rate-late-after-split.md) |
+| `rated-type-starves-at-lone-poller` | Open | [At a lone poller, a type with a rate falls behind a slow one](bugs/rated-type-starves-at-lone-poller.md) |
+| `record-lacks-worker` | Fixed | [A job that completed just as `keep_finished_ms` was set had no worker in its record](bugs/record-lacks-worker.md) |
+| `recreated-fifo-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `recreated-standard-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
+| `redrive-restores-older-edit` | Fixed | [A redrive made the recipe for ordered edits write the older text](bugs/redrive-restores-older-edit.md) |
+| `redrive-starts-replaced-payload` | Fixed in part | [A redrive ran an ID's older payload, and left the newest dead](bugs/redrive-starts-replaced-payload.md) |
 | `removal-ignores-damaged-record` | Fixed | [A removal did not wait for a damaged record](bugs/removal-ignores-damaged-record.md) |
+| `removed-token-stays-in-force` | Fixed | [A token that `token remove` had removed stayed in force](bugs/removed-token-stays-in-force.md) |
+| `repeated-dead-ids-kill-nodes` | Fixed | [One redrive killed two of three nodes, if IDs had died often](bugs/repeated-dead-ids-kill-nodes.md) |
+| `replaced-node-splits-the-cluster` | Fixed | [A replaced node that was only frozen split the cluster](bugs/replaced-node-splits-the-cluster.md) |
+| `replaced-payloads-fill-queue-quota` | Fixed | [Replaced payloads filled a queue's quota](bugs/replaced-payloads-fill-queue-quota.md) |
 | `replaced-process-stops-its-successor` | Fixed | [A frozen node that woke stopped its successor, and then stopped too](bugs/replaced-process-stops-its-successor.md) |
 | `restart-stops-type-at-lone-poller` | Fixed | [After a restart, a lone poller got no job of a type until its long jobs ended](bugs/restart-stops-type-at-lone-poller.md) |
 | `resting-poller-starves-types-and-tenants` | Fixed in part | [A poller that rested for over 5 s got the same types and tenant each time](bugs/resting-poller-starves-types-and-tenants.md) |
 | `restore-breaks-held-format` | Fixed | [A restore stored a field of format 6 in a cluster held at 5](bugs/restore-breaks-held-format.md) |
+| `resumed-restore-skips-jobs-after-deleted-queue` | Fixed | [A restore that a merge finished skipped jobs, if the source had deleted an SQS queue](bugs/resumed-restore-skips-jobs-after-deleted-queue.md) |
+| `resumed-restore-skips-missing-jobs` | Fixed | [A resumed restore reported jobs that it had left out](bugs/resumed-restore-skips-missing-jobs.md) |
 | `retry-now-ends-carried-lease` | Fixed | [After a salvage or a restore, `retry-now` started jobs that still ran](bugs/retry-now-ends-carried-lease.md) |
+| `retry-now-ends-delay-after-disasters` | Open | [After salvages and a merge, retry-now ended the delay of a new payload](bugs/retry-now-ends-delay-after-disasters.md) |
+| `returning-node-shows-older-jobs-result` | Open | [A node that was away shows an older job's result](bugs/returning-node-shows-older-jobs-result.md) |
+| `salvage-buries-jobs-without-payload` | Fixed in part | [A salvage made dead letters of jobs with no payload](bugs/salvage-buries-jobs-without-payload.md) |
 | `salvage-drops-edit-that-goes-back` | Fixed in part | [A salvage dropped the newest edit of a batch, if it equalled an earlier one](bugs/salvage-drops-edit-that-goes-back.md) |
+| `salvage-forgets-edit-in-force` | Fixed | [A salvaged shard served for a second by a map from before a confirmed edit](bugs/salvage-forgets-edit-in-force.md) |
 | `salvage-gives-edit-to-other-job` | Fixed | [A salvage gave an edit to an older job with its ID](bugs/salvage-gives-edit-to-other-job.md) |
 | `salvage-keeps-older-edit` | Fixed | [A salvage kept the older of two edits](bugs/salvage-keeps-older-edit.md) |
 | `salvage-pins-raised-fifo-delay` | Fixed | [After a salvage, a FIFO delay that had been raised could not be lowered](bugs/salvage-pins-raised-fifo-delay.md) |
-| `salvage-runs-replaced-edit` | Open | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |
+| `salvage-runs-replaced-edit` | Fixed in part | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |
+| `salvage-scrambles-order` | Fixed | [A salvage scrambled an order key, and dropped results](bugs/salvage-scrambles-order.md) |
 | `salvage-shows-older-jobs-result` | Fixed | [After a salvage, a look-up gave an older job's result](bugs/salvage-shows-older-jobs-result.md) |
+| `salvage-shows-result-behind-damage` | Fixed | [After a salvage, an older job's result stood in for a damaged one](bugs/salvage-shows-result-behind-damage.md) |
+| `second-merge-reruns-failed-payload` | Fixed | [A second merge ran a replaced payload, if that had failed once](bugs/second-merge-reruns-failed-payload.md) |
 | `second-merge-reruns-replaced-payload` | Fixed in part | [A second merge ran a replaced payload after its replacement](bugs/second-merge-reruns-replaced-payload.md) |
 | `second-salvage-revives-replaced-payload` | Fixed | [A second salvage made a dead letter of a replaced payload](bugs/second-salvage-revives-replaced-payload.md) |
+| `shared-limit-doubles-across-queues` | Fixed | [A shared limit was multiplied by the queues that named it](bugs/shared-limit-doubles-across-queues.md) |
 | `short-lease-passes-slow-rate` | Fixed | [A lease that ran out while it was being recorded passed a slow rate](bugs/short-lease-passes-slow-rate.md) |
 | `slewing-clock-drags-its-peer` | Fixed in part | [With a peer down, one slewing clock took the sound node along](bugs/slewing-clock-drags-its-peer.md) |
+| `slow-clock-at-restart-runs-jobs-early` | Fixed | [One slow clock at a restart made jobs run and expire early](bugs/slow-clock-at-restart-runs-jobs-early.md) |
 | `spared-pollers-pass-for-reserve` | Open | [Broken pollers' idle slots pass for the reserve](bugs/spared-pollers-pass-for-reserve.md) |
+| `split-after-many-batches-kills-nodes` | Fixed | [Adding a node killed the others, after many producers had sent large batches](bugs/split-after-many-batches-kills-nodes.md) |
 | `split-after-sqs-duplicates-kills-node` | Fixed | [After many duplicate SQS sends, a split killed the new shard's leader](bugs/split-after-sqs-duplicates-kills-node.md) |
 | `split-kills-node-with-smaller-quota` | Fixed | [A split killed a node with a smaller quota than its peers](bugs/split-kills-node-with-smaller-quota.md) |
 | `split-leaves-results-unmendable` | Fixed | [A table of results that was damaged after a split could not be mended](bugs/split-leaves-results-unmendable.md) |
+| `sqs-differs-in-unlisted-ways` | Fixed, but for one listed difference | [Five differences from SQS were not listed](bugs/sqs-differs-in-unlisted-ways.md) |
 | `sqs-retry-gets-another-messages-id` | Fixed | [An SDK's retry can get another message's `MessageId`](bugs/sqs-retry-gets-another-messages-id.md) |
+| `sqs-url-behind-proxy` | Fixed | [Behind a proxy that ends TLS, a queue's URL started with http](bugs/sqs-url-behind-proxy.md) |
+| `starred-queue-has-no-worker` | Fixed | [A queue named like a pattern took jobs, but no worker](bugs/starred-queue-has-no-worker.md) |
 | `stepped-redrive-hides-silent-shard` | Fixed | [Beside a silent shard, a redrive in steps never ended](bugs/stepped-redrive-hides-silent-shard.md) |
+| `stray-removal-passes-for-finish` | Fixed | [After an accepted loss, jobs that a split had taken were removed as finished](bugs/stray-removal-passes-for-finish.md) |
+| `survivors-edited-jobs-never-run` | Fixed | [After `accept-risk`, a survivor's edited jobs never ran](bugs/survivors-edited-jobs-never-run.md) |
+| `thin-link-catch-up-resends-pages` | Fixed | [A catch-up over a thin link sent everything five times](bugs/thin-link-catch-up-resends-pages.md) |
 | `thin-uplink-worker-outruns-results` | Fixed | [On a slow uplink, a worker with large results completed hardly any job](bugs/thin-uplink-worker-outruns-results.md) |
 | `token-edit-locks-node-out` | Fixed | [An edit of the tokens locked the node out of their file](bugs/token-edit-locks-node-out.md) |
 | `two-resting-pollers-starve-types` | Fixed | [Two resting pollers with different lists got the same type each time](bugs/two-resting-pollers-starve-types.md) |
 | `underscore-host-loses-https` | Fixed | [HTTPS callers could not name a host with an underscore](bugs/underscore-host-loses-https.md) |
 | `undone-purge-runs-snoozed-jobs-early` | Fixed | [The manual's way to undo a purge ran snoozed jobs early](bugs/undone-purge-runs-snoozed-jobs-early.md) |
+| `unread-replies-kill-node` | Fixed | [Slow readers of large replies killed a small node](bugs/unread-replies-kill-node.md) |
 | `wide-damage-kills-node` | Fixed | [Wide damage to spill files ran a node out of memory](bugs/wide-damage-kills-node.md) |
 | `work-completes-failed-setsid-command` | Fixed | [`work` completed the job of a failing command that used `setsid`](bugs/work-completes-failed-setsid-command.md) |
 | `work-drops-exported-shell-options` | Fixed | [`work` dropped exported shell options, so a failing script's job was completed](bugs/work-drops-exported-shell-options.md) |
+| `work-saves-part-of-a-result` | Fixed | [`work --result` saved part of a result](bugs/work-saves-part-of-a-result.md) |
 | `worker-keeps-old-authority` | Fixed | [After the authority was replaced, a running worker stopped for good in silence](bugs/worker-keeps-old-authority.md) |
 | `worker-stop-behind-nginx-buries-jobs` | Fixed | [Behind nginx, a worker's clean stop cost a job that it never started an attempt](bugs/worker-stop-behind-nginx-buries-jobs.md) |
 | `worker-with-removed-token-idles` | Fixed | [A Java worker whose token was removed idled in silence](bugs/worker-with-removed-token-idles.md) |

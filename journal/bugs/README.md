@@ -6,8 +6,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
 - [A request with a whole URL got 404](absolute-url-is-not-found.md)
 - [`accept-risk` said "no longer waits" of a shard that still did](accept-risk-claims-too-much.md)
+- [After `accept-risk` on damaged logs, edited jobs had other jobs' records](accept-risk-gives-edited-jobs-others-records.md)
 - [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
 - [After an accepted loss, jobs that were cancelled while they ran came back](accepted-loss-reruns-cancelled-running-jobs.md)
+- [Any certificate from the authority passes as a node's](any-certificate-passes-as-a-nodes.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
 - [A backup of a cluster at its quota dropped the ticks that it owed](backup-drops-owed-ticks.md)
 - [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](backup-drops-salvaged-ordered-jobs.md)
@@ -20,6 +22,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backup of grown payloads killed two nodes](backup-of-replaced-payloads.md)
 - [A backup left out damaged results, and said nothing](backup-omits-damaged-results.md)
 - [A backup took its policies from a cut-off node](backup-takes-stale-policies.md)
+- [A backup left a hole in a group whose messages repeat a body](backup-takes-successor-behind-a-gap.md)
 - [A backup with large results could not be restored, or killed its node](backup-with-results-cannot-be-restored.md)
 - [One batch of bad jobs left a sound worker idle](bad-batch-idles-sound-worker.md)
 - [A block that could be read again still cost its jobs (K113)](bad-block-is-never-read-again.md)
@@ -59,7 +62,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A thread of a worker could die and leave the rest running](client-thread-dies-alone.md)
 - [The Node.js and Python clients hid why an enqueue timed out](client-timeout-hides-cause.md)
 - [The HTTP clients dropped the path of an address](clients-drop-path-prefix.md)
-- [A clone that advertises a live node's address stops that node (open)](clone-stops-live-node.md)
+- [A clone that advertised a live node's address stopped that node](clone-stops-live-node.md)
 - [A Java bulk operation with a rate never ended if its client was closed](closed-client-hangs-bulk-operation.md)
 - [A closed Python client ran jobs and dropped their outcomes](closed-python-client-runs-jobs.md)
 - [Two collapsing downstreams share one limit](collapses-share-a-limit.md)
@@ -154,6 +157,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A full node could not start once its index was damaged](full-node-cannot-start-anew.md)
 - [A handler that was a generator completed its job without running](generator-handler-completes-job.md)
 - [A handler that gave up on a lost lease completed its job](giving-up-completes-job.md)
+- [A type's run time and cause were those of workers that had gone](gone-workers-give-run-time.md)
 - [A graceful stop charged jobs that no poller had got](graceful-stop-charges-polled-jobs.md)
 - [A drain of grown payloads killed every node](grown-payloads-drain.md)
 - [Grown payloads ran a listing or a backup out of memory](grown-payloads.md)
@@ -177,9 +181,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A Java handler that answered an interrupt by returning completed its job](java-cut-short-completes.md)
 - [An interrupted Java enqueue did not name its job](java-interrupted-enqueue-has-no-id.md)
 - [An order key merged different IDs](java-order-key-merges-different-ids.md)
+- [A Java worker's renewals waited behind its large results](java-results-hold-up-renewals.md)
 - [A Java job was saved with another job's bytes](java-unknown-keeps-buffer.md)
 - [A Java worker with large results seemed to outrun its reports](java-worker-outruns-its-results.md)
 - [A job that waited in its worker started after its expiry](job-awaiting-thread-starts-after-expiry.md)
+- [A job stayed for a minute at a dispatcher that its queue's workers had left](job-stranded-at-left-dispatcher.md)
 - [A Java worker failed jobs that only waited for a thread](job-waiting-for-thread-is-charged.md)
 - [Jobs started over a second after their shard had lost its majority (K31)](jobs-start-after-majority-is-lost.md)
 - [A purge of very many running limited jobs stalls or stops a node](kept-slots-outgrow-entry.md)
@@ -191,10 +197,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The only survivor's jobs become dead letters if its disk lagged](lagging-survivor-is-salvaged.md)
 - [Open: large workers take every node's connections, and keep later ones out](large-workers-take-every-seat.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
+- [A job on its last attempt was charged at its eighth loss](last-attempt-charged-at-eighth-loss.md)
 - [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](last-releases-backup-drops-sequels.md)
 - [A new leader kept queues from a dispatcher that had only answered late](late-answer-moves-queues-twice.md)
 - [A late cancel removed a newer job](late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](late-complete-doubles-id.md)
+- [A dead letter's late completion holds an ID that a cancel had freed](late-completed-letter-holds-freed-id.md)
 - [A concurrency that was set later counted running jobs twice](late-concurrency-counts-jobs-twice.md)
 - [A late copy of DeleteQueue deleted the queue that was created since](late-delete-queue-deletes-new-queue.md)
 - [An expiry that was set after an outage did not count from the missed ticks](late-expiry-spares-stale-ticks.md)
@@ -231,6 +239,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lost copy was not replaced where no node had room for a whole shard](lost-copy-fits-nowhere.md)
 - [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
 - [A lost index ran completed, remembered jobs again](lost-index-reruns-remembered-jobs.md)
+- [After a lost index, the ticks of the outage were skipped](lost-index-skips-ticks.md)
 - [A Java worker began jobs that it knew it had lost](lost-job-starts-when-thread-frees.md)
 - [A purge from Node.js or Python counted too few jobs if a reply was lost](lost-reply-shortens-count.md)
 - [A FIFO queue's delay was miscounted, and outlasted its change](lowered-fifo-delay-holds-group.md)
@@ -243,6 +252,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Mending one sector dropped most of a table's results](mend-of-results-drops-intact-ones.md)
 - [A mend of results ended at a peer that had dropped them](mend-trusts-restarted-peer.md)
 - [A merge beside workers left a hole in an order key's line](merge-beside-workers-leaves-gap.md)
+- [A merge brought back a dead letter whose record showed that it had completed](merge-brings-back-completed-letter.md)
 - [Following a refused merge's advice deleted the backup's dead letters](merge-by-the-manual-deletes-letters.md)
 - [A merge failed with a conflict that it had caused itself](merge-conflicts-with-itself.md)
 - [A merge overwrote live policies, and so deleted dead letters](merge-deletes-dead-letters.md)
@@ -255,6 +265,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A merge expired jobs by the backup's policy, if they were edited there](merge-expires-edited-jobs.md)
 - [A merge expired the cluster's jobs by the backup's policy](merge-expires-live-jobs.md)
 - [A merge dropped the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
+- [After a merge, a deleted SQS queue's dead letters held their IDs again](merge-holds-deleted-queues-letter-ids.md)
 - [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](merge-imports-queue-deletion.md)
 - [A merge kept a job's earlier stage](merge-keeps-earlier-stage.md)
 - [A merge ran a key's older job again, and left out the newer](merge-leaves-gap-in-order-key.md)
@@ -357,11 +368,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A quota that is set beside a silent shard stops the queue's enqueues (K52, open)](quota-set-beside-silent-shard.md)
 - [Under a rate and a concurrency, a short stall let too many jobs start in a second](rate-bunches-behind-concurrency.md)
 - [More jobs started in a second than their rate](rate-is-passed.md)
+- [An unused rate held a job for two seconds when its shard went back to a restarted node](rate-late-after-hand-back.md)
+- [After a split, an idle rate of one a second holds a job for two seconds](rate-late-after-split.md)
 - [Types with low rates filled the dispatcher, and other queues stopped](rate-limit-pins-types.md)
 - [A rate lost a round now and then](rate-loses-a-round.md)
 - [A rate that was lowered during a failover stopped its type](rate-lowered-in-failover-stops-type.md)
+- [At a lone poller, a type with a rate falls behind a slow one](rated-type-starves-at-lone-poller.md)
 - [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
 - [Two recipes could give different jobs one ID](recipe-ids-collide.md)
+- [A job that completed just as `keep_finished_ms` was set had no worker in its record](record-lacks-worker.md)
 - [A downstream's recovery passed for overload](recovery-passes-for-overload.md)
 - [A queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
 - [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
@@ -420,11 +435,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a restore, a begun job's newer payload did not expire](restored-begun-job-never-expires.md)
 - [A purge that started from a dry run's cursor left no audit line](resumed-purge-not-audited.md)
 - [A resumed restore ran the jobs of its last parts again](resumed-restore-reruns-jobs.md)
+- [A restore that a merge finished skipped jobs, if the source had deleted an SQS queue](resumed-restore-skips-jobs-after-deleted-queue.md)
 - [A resumed restore reported jobs that it had left out](resumed-restore-skips-missing-jobs.md)
 - [Retries stopped all calls on a file system that only the node's own jobs had filled](retries-fill-small-file-system.md)
 - [Timeouts passed for usual runs, and hid a collapse](retries-hide-a-collapse.md)
 - [A dry run of `retry-now` counted too many](retry-now-dry-run-counts-too-many.md)
 - [After a salvage or a restore, `retry-now` started jobs that still ran](retry-now-ends-carried-lease.md)
+- [After salvages and a merge, retry-now ended the delay of a new payload](retry-now-ends-delay-after-disasters.md)
 - [`retry-now` ended the snooze of a job that had once failed](retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)
 - [A due retry waited behind a delayed job that the breaker held](retry-waits-behind-held-job.md)
@@ -434,6 +451,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](returning-disk-rolls-back-map.md)
 - [A returning node gave an empty or old history](returning-node-gives-old-history.md)
+- [A node that was away shows an older job's result](returning-node-shows-older-jobs-result.md)
 - [A dispatcher ended a round while its relay was still opening it](round-ends-while-opening.md)
 - [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
 - [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
@@ -442,6 +460,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A salvage dropped the newest edit of a batch, if it equalled an earlier one](salvage-drops-edit-that-goes-back.md)
 - [Salvage dropped a later payload whose status it could not read](salvage-drops-later-payload.md)
 - [A salvage dropped the last whole copy of a job whose damage the leader had forgotten](salvage-drops-whole-copy.md)
+- [A salvaged shard served for a second by a map from before a confirmed edit](salvage-forgets-edit-in-force.md)
 - [After a salvage, a rate began afresh](salvage-forgets-starts.md)
 - [A salvage gave an edit to an older job with its ID](salvage-gives-edit-to-other-job.md)
 - [A moment of failed reads made a salvage give up an intact index](salvage-gives-up-on-index.md)
@@ -456,10 +475,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A salvage ran a replaced edit of a job that had ended](salvage-runs-replaced-edit.md)
 - [A salvage scrambled an order key, and dropped results](salvage-scrambles-order.md)
 - [After a salvage, a look-up gave an older job's result](salvage-shows-older-jobs-result.md)
+- [After a salvage, an older job's result stood in for a damaged one](salvage-shows-result-behind-damage.md)
 - [One failed read in a salvage destroyed intact jobs](salvage-skips-failed-read.md)
 - [A slow downstream that did not answer in line starved healthy types](scattered-calls-pass-for-healthy.md)
 - [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
 - [The second lost disk salvaged the same jobs again, though they had finished since](second-disk-reruns-salvaged-jobs.md)
+- [A second merge ran a replaced payload, if that had failed once](second-merge-reruns-failed-payload.md)
 - [A second merge ran a replaced payload after its replacement](second-merge-reruns-replaced-payload.md)
 - [An ID got two unfinished jobs when the first was spilled during a search](second-read-misses-spilled-job.md)
 - [A second salvage made a dead letter of a replaced payload](second-salvage-revives-replaced-payload.md)
@@ -529,6 +550,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After an outage, a schedule's stale ticks ran though they had an expiry](stale-ticks-run.md)
 - [After a stall, healthy types shared the slow types' limit for minutes](stall-limits-healthy-types.md)
 - [Small signed requests kept a stalled line of SQS bodies alive](stalled-line-kept-alive.md)
+- [A queue named like a pattern took jobs, but no worker](starred-queue-has-no-worker.md)
 - [Expiry: late starts of limited jobs, and a begun job that expired](started-job-expires.md)
 - [On a node that was short of CPU, healthy jobs that fell behind stayed behind](starved-loop-starves-pulls.md)
 - [A node that woke from a pause counted its shards' jobs twice](stats-count-a-shard-twice.md)
