@@ -85,7 +85,8 @@ public sealed interface JobState {
 
     /** If so, only its payload's record tells how much of its wait is that payload's delay. */
     public boolean mayHaveDelayedPayload() {
-      return payload.version() != null || hold != null;
+      // A restored edit has no version, but may have an earlier payload's error.
+      return payload.version() != null || hold != null || past.attempts() == 0;
     }
 
     /** Whether it waits after a failure, and not for a snooze or just its payload's delay. */
