@@ -91,6 +91,7 @@ final class FakeShard {
   private boolean scanning;
 
   private boolean feedDue;
+  private long term;
   private long number;
   private long creditBytes;
   private long creditBytesPeak;
@@ -185,9 +186,19 @@ final class FakeShard {
 
   /** As a new leader would. */
   void openRound() {
+    term++;
+    reopen();
+  }
+
+  long round() {
+    return RelayMessage.firstRoundOf(term) + rounds;
+  }
+
+  /** As the same leader would. */
+  void reopen() {
     rounds++;
     open = false;
-    send(new Open(id, epoch, rounds));
+    send(new Open(id, epoch, round()));
   }
 
   void receive(RelayMessage.ToRelay message) {
@@ -195,10 +206,10 @@ final class FakeShard {
       return;
     }
     switch (message) {
-      case Opened opened when opened.round() == rounds -> reconcile(opened);
-      case Reopen reopen when reopen.round() == rounds -> openRound();
+      case Opened opened when opened.round() == round() -> reconcile(opened);
+      case Reopen reopen when reopen.round() == round() -> reopen();
 
-      case Demand demand when demand.round() == rounds && open -> serve(demand);
+      case Demand demand when demand.round() == round() && open -> serve(demand);
       case RelayMessage.DispatcherHeartbeat heartbeat ->
           heartbeat.beats().forEach(beat -> receive(Demand.of(beat)));
       default -> {}
@@ -222,12 +233,12 @@ final class FakeShard {
 
   private void heartbeat() {
     if (heir != null && unfinished.values().stream().noneMatch(job -> job.dispatched)) {
-      send(new RelayMessage.Close(id, rounds));
+      send(new RelayMessage.Close(id, round()));
       cut = true;
     } else if (open) {
       feedSoon();
     } else {
-      openRound();
+      reopen();
     }
   }
 
@@ -261,7 +272,7 @@ final class FakeShard {
   }
 
   private void serve(Demand demand) {
-    long round = rounds;
+    long round = round();
     creditBytes += demand.creditBytes();
     creditBytesPeak = Math.max(creditBytesPeak, creditBytes);
     spendCredit();
@@ -312,14 +323,14 @@ final class FakeShard {
         }
       }
     }
-    if (round == rounds) {
+    if (round == round()) {
       verdicts.add(new Verdict(report.id(), stale ? Outcome.Status.STALE : Outcome.Status.OK));
       feedSoon();
     }
   }
 
   private void answer(Pull pull, long round) {
-    if (round != rounds) {
+    if (round != round()) {
       return;
     }
     Line line = lineOf(pull.name().type());
@@ -434,7 +445,7 @@ final class FakeShard {
       send(
           new Feed(
               id,
-              rounds,
+              round(),
               ++number,
               verdicts,
               gone,

@@ -52,6 +52,22 @@ class LeaseTest {
   }
 
   @Test
+  void theRoundThatFollowsALostRecallReturnsBufferedJobsButNoLease() {
+    FakeJob buffered = shard.enqueue("mail", 100, 0);
+    rig.runMillis(10);
+    shard.stallReads(Nanos.SECOND);
+
+    shard.openRound();
+    rig.runMillis(10);
+    assertThat(buffered.dispatched).as("kept for a new leader").isTrue();
+
+    shard.reopen();
+    rig.runMillis(10);
+    assertThat(buffered.dispatched).isFalse();
+    assertThat(job.dispatched).isTrue();
+  }
+
+  @Test
   void anExtendedLeaseExpiresAtItsNewDeadline() {
     long request = worker.report(new Outcome(lease, Action.EXTEND, "", 20_000));
     rig.runMillis(19_900);

@@ -14,7 +14,7 @@ class SlowOpeningTest {
   void aRoundLastsWhileItsRelayRepeatsTheOpening() {
     rig.runMillis(10);
     shard.cut = true;
-    var open = new RelayMessage.Open(1, shard.epoch, shard.rounds + 1);
+    var open = new RelayMessage.Open(1, shard.epoch, shard.round() + 1);
     for (int i = 0; i < 10; i++) {
       node.handle(dispatcher -> dispatcher.receive(Rig.SHARD_NODES + 1, open));
       rig.runMillis(RelayMessage.HEARTBEAT_MILLIS);

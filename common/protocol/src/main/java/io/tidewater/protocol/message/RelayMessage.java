@@ -35,6 +35,10 @@ public sealed interface RelayMessage extends Message {
     return term << Integer.SIZE;
   }
 
+  static long termOf(long round) {
+    return round >>> Integer.SIZE;
+  }
+
   @Override
   default Traffic traffic() {
     return Traffic.RELAY;

@@ -225,6 +225,9 @@ public final class Sessions {
     leaveRound(session);
     if (session.epoch() != open.epoch()) {
       intake.forgetAll(session, now);
+    } else if (RelayMessage.termOf(open.round()) == RelayMessage.termOf(session.round())) {
+      // The last round's final feed may be lost, and a leader recalls a job only once.
+      intake.forgetBuffered(session, now);
     }
     intake.forgetLongEnded(session, now);
     session.startRound(from, open.epoch(), open.round(), now);
