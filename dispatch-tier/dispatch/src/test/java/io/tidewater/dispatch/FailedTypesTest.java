@@ -35,6 +35,31 @@ class FailedTypesTest {
     assertFewAttemptsAreUsedUp(true);
   }
 
+  @Test
+  void norManyMoreIfItsPeersJobsTakeSeconds() {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    new FakeWorker(rig, List.of(), 16, false, this::runUnlessBad);
+    FakeWorker.Handler broken =
+        (job, done) -> {
+          boolean fails = job.type.equals("a");
+          failures += fails ? 1 : 0;
+          rig.after(Nanos.MILLI, () -> done.accept(fails ? Action.FAIL : Action.COMPLETE));
+        };
+    new FakeWorker(rig, List.of(), 16, false, broken);
+    for (int i = 0; i < 900; i++) {
+      if (i == 300) {
+        failures = 0;
+        IntStream.range(0, 300).forEach(_ -> shard.enqueue("a", 8_000, 0));
+      } else if (i < 300) {
+        IntStream.range(0, 2).forEach(_ -> shard.enqueue("a", 20, 0));
+      }
+      shard.enqueue("b", 5, 0);
+      rig.runMillis(50);
+    }
+
+    assertThat(failures).as("two a second, and a few trials").isLessThan(70);
+  }
+
   private void assertFewAttemptsAreUsedUp(boolean polls) {
     startWorkers(polls);
     IntStream.range(0, 40_000).forEach(i -> shard.enqueue(i % 2 == 0 ? "a" : "b", 10, 0));

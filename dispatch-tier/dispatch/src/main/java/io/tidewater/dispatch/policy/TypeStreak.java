@@ -41,7 +41,7 @@ public final class TypeStreak {
     health.judge(type, startedAt, false, now);
     if (!isFaulty()) {
       rest = 0;
-    } else if (health.hasCountedSince(now)) {
+    } else {
       if (startedAt > grewAt) {
         rest = Math.clamp(2 * rest, NOISE, MEMORY);
         grewAt = now;
