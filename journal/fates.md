@@ -89,6 +89,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `merge-expires-edited-jobs` | Fixed | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
 | `merge-expires-live-jobs` | Fixed | [A merge expired the cluster's jobs by the backup's policy](bugs/merge-expires-live-jobs.md) |
 | `merge-forgets-replaced-letter` | Fixed | [A merge dropped the mark of a replaced dead letter](bugs/merge-forgets-replaced-letter.md) |
+| `merge-frees-letters-ids-by-others-deletion` | Fixed | [A merge freed a dead letter's ID, as the other cluster had deleted its queue](bugs/merge-frees-letters-ids-by-others-deletion.md) |
 | `merge-holds-deleted-queues-letter-ids` | Fixed | [After a merge, a deleted SQS queue's dead letters held their IDs again](bugs/merge-holds-deleted-queues-letter-ids.md) |
 | `merge-imports-queue-deletion` | Fixed | [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](bugs/merge-imports-queue-deletion.md) |
 | `merge-keeps-earlier-stage` | Fixed | [A merge kept a job's earlier stage](bugs/merge-keeps-earlier-stage.md) |
@@ -150,6 +151,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `salvage-gives-edit-to-other-job` | Fixed | [A salvage gave an edit to an older job with its ID](bugs/salvage-gives-edit-to-other-job.md) |
 | `salvage-keeps-older-edit` | Fixed | [A salvage kept the older of two edits](bugs/salvage-keeps-older-edit.md) |
 | `salvage-pins-raised-fifo-delay` | Fixed | [After a salvage, a FIFO delay that had been raised could not be lowered](bugs/salvage-pins-raised-fifo-delay.md) |
+| `salvage-runs-letters-first-payload` | Open | [A salvage runs the first payload of a dead letter that was edited before format 6](bugs/salvage-runs-letters-first-payload.md) |
 | `salvage-runs-replaced-edit` | Fixed in part | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |
 | `salvage-scrambles-order` | Fixed | [A salvage scrambled an order key, and dropped results](bugs/salvage-scrambles-order.md) |
 | `salvage-shows-older-jobs-result` | Fixed | [After a salvage, a look-up gave an older job's result](bugs/salvage-shows-older-jobs-result.md) |

@@ -265,6 +265,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A merge expired jobs by the backup's policy, if they were edited there](merge-expires-edited-jobs.md)
 - [A merge expired the cluster's jobs by the backup's policy](merge-expires-live-jobs.md)
 - [A merge dropped the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
+- [A merge freed a dead letter's ID, as the other cluster had deleted its queue](merge-frees-letters-ids-by-others-deletion.md)
 - [After a merge, a deleted SQS queue's dead letters held their IDs again](merge-holds-deleted-queues-letter-ids.md)
 - [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](merge-imports-queue-deletion.md)
 - [A merge kept a job's earlier stage](merge-keeps-earlier-stage.md)
@@ -441,7 +442,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Timeouts passed for usual runs, and hid a collapse](retries-hide-a-collapse.md)
 - [A dry run of `retry-now` counted too many](retry-now-dry-run-counts-too-many.md)
 - [After a salvage or a restore, `retry-now` started jobs that still ran](retry-now-ends-carried-lease.md)
-- [After salvages and a merge, retry-now ended the delay of a new payload](retry-now-ends-delay-after-disasters.md)
+- [After a restore, retry-now ended the delay of a new payload](retry-now-ends-delay-after-disasters.md)
 - [`retry-now` ended the snooze of a job that had once failed](retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)
 - [A due retry waited behind a delayed job that the breaker held](retry-waits-behind-held-job.md)
@@ -472,6 +473,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a loss in a split's child, its old disk brought back finished jobs](salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](salvage-reruns-below-format-4.md)
 - [Salvage ran jobs again whose completion had been confirmed](salvage-reruns-completed-jobs.md)
+- [A salvage runs the first payload of a dead letter that was edited before format 6](salvage-runs-letters-first-payload.md)
 - [A salvage ran a replaced edit of a job that had ended](salvage-runs-replaced-edit.md)
 - [A salvage scrambled an order key, and dropped results](salvage-scrambles-order.md)
 - [After a salvage, a look-up gave an older job's result](salvage-shows-older-jobs-result.md)

@@ -8,6 +8,6 @@
 
 **Fix.** It reads back for dead letters too. An ID may have any number of them, so the jobs of one ID in a request share one walk through its records.
 
-**Cost.** For each request and ID, a merge reads the records since the oldest letter. That was not measured.
+**Cost.** For each request and ID, a merge reads the records since the oldest letter. In one run each on busy cores, 300 letters of an ID with 20,000 records took 13 s, where they had taken 4.
 
 **Test.** `OlderBackupTest.soItDoesForEachDeadLetterThatHasCompletedSince` failed before.

@@ -8,4 +8,4 @@
 
 **Cost.** A cluster below format 6 stores no marks, and so [still holds such IDs](recreated-fifo-queue-drops-messages.md).
 
-**Test.** `BackupTest.norDoTheDeletedQueuesDeadLettersHoldTheirIdsAgain`.
+**Test.** `BackupTest.aDeletedQueuesDeadLetterHoldsItsIdOnlyIfItDidSoHere`.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvagedPayloadTest {
   private static final long QUOTA_BYTES = 16_000_000;
@@ -130,6 +131,23 @@ class SalvagedPayloadTest {
   @ParameterizedTest(name = "format {0}")
   @ValueSource(ints = {5, 6})
   void theEndOfALaterJobTakesNoEditFromADeadLetter(int format) {
+    assertThat(salvageALetterAndALaterJob(format)).anyMatch(job -> job.startsWith("failed"));
+  }
+
+  @Test
+  void norDoesItLetThatLettersFirstPayloadRun() {
+    assertThat(salvageALetterAndALaterJob(6)).doesNotContain("v1 WAITING");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "salvage-runs-letters-first-payload",
+      withExceptions = AssertionError.class)
+  void notEvenFromFormatFive() {
+    assertThat(salvageALetterAndALaterJob(5)).doesNotContain("v1 WAITING");
+  }
+
+  private static List<String> salvageALetterAndALaterJob(int format) {
     ShardUser user = userAt(format);
     user.enqueue("doc", "v1");
     user.edit("doc", "failed", 0);
@@ -139,7 +157,7 @@ class SalvagedPayloadTest {
     user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
     user.run("doc", Outcome.Action.COMPLETE);
 
-    assertThat(afterLosingIndex(user, false)).anyMatch(job -> job.startsWith("failed"));
+    return afterLosingIndex(user, false);
   }
 
   private static void endAfterTwoEdits(int format, Outcome.Action end, String left) {

@@ -1151,8 +1151,9 @@ class BackupTest {
     }
   }
 
-  @Test
-  void norDoTheDeletedQueuesDeadLettersHoldTheirIdsAgain() throws Exception {
+  @ParameterizedTest(name = "the cluster has the letter already: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDeletedQueuesDeadLetterHoldsItsIdOnlyIfItDidSoHere(boolean isHere) throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
       Policy remembering = Policy.EMPTY.withRemember(3_600_000L);
@@ -1162,13 +1163,17 @@ class BackupTest {
       var leases = old.client().leases();
       var run = leases.lease("default", List.of(), 1, 60_000, 20_000).jobs().join().getFirst();
       leases.report(List.of(Outcome.of(run.lease(), Outcome.Action.FAIL_PERMANENTLY))).join();
+      if (isHere) {
+        restore(fresh, backUp(old), false);
+      }
       String after = Long.toString(run.job().enqueuedAtMillis() + 1);
       set(old, "default", "*", remembering.withLabels(Map.of(SqsLabels.LAST_DELETED, after)));
 
       restore(fresh, backUp(old), true);
 
       assertThat(fresh.client().admin().stats(false).dead()).isEqualTo(1);
-      assertThat(fresh.client().enqueue(job).status()).isEqualTo(Receipt.Status.SAVED);
+      assertThat(fresh.client().enqueue(job).status())
+          .isEqualTo(isHere ? Receipt.Status.DUPLICATE : Receipt.Status.SAVED);
     }
   }
 

@@ -143,8 +143,9 @@ final class Merger {
     if (isTwin) {
       advance(here.job(), view);
     }
+    // The other cluster's deletion of a queue frees no ID here.
+    Sequel sequel = view.sequel() == Sequel.QUEUE_DELETED ? null : view.sequel();
     // A payload stays replaced, however often it was redriven here.
-    Sequel sequel = view.sequel();
     boolean hasPayload = here.newest() != null && kin.holdsPayloadOf(here.newest(), view.job());
     if (sequel != null && (sequel == Sequel.REPLACEMENT ? hasPayload : isTwin)) {
       follow(here.job(), sequel);
