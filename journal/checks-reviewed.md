@@ -179,3 +179,17 @@ A model that wrote neither compared `ExportTest.atFormatSixAnEarlierReleaseIsRef
 
 **Verdict: stricter about a plain job, but narrower.** It had dropped the job with a tenant, which was the old test's subject. That case is back, and the fourth fault is now caught.
 The old demand that a plain job's export succeed is gone on purpose, and is [the fix's recorded cost](bugs/last-releases-backup-drops-sequels.md).
+
+## The model's merges, as abb399dc changed them
+
+A model that did not write it read the change, and ran the rig with the old and the new `Backup.isSame`. That method picks the jobs of an earlier backup that the rig merges in. No rule of the model changed.
+
+| Run | Result |
+|---|---|
+| `merge-after-keys-change.txt`, old method | Fails |
+| The same, new method | Passes. It leaves out one more job, which is no longer in the cluster, and which a merge would rightly bring back |
+| Drawn scripts with disasters, from seed 88030000000 | Of 958 jobs in earlier backups, both methods pick the same 685 |
+
+**Verdict: as strict.** A job's queue and ID never change, so the new terms can only part two different jobs.
+
+One gap is older than the change. Of those 958 jobs, 102 were still in the cluster under another key, and neither method merges them in. So the model does not check that a merge knows a job whose key has changed.
