@@ -50,7 +50,6 @@ public final class Subscription implements Part {
   private final Feeds feeds;
   private final Scheduler.Alarm upkeep;
   private final HeldOutcomes held;
-  private final LargeResults results;
   private final Chain<Lease> running = new Chain<>();
   private final ArrayDeque<Lease> excess = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
@@ -73,7 +72,6 @@ public final class Subscription implements Part {
     slots = demand.count();
     upkeep = scheduler.alarm(this::upkeep);
     held = new HeldOutcomes(scheduler, this::settle);
-    results = new LargeResults(scheduler, this::settle);
     feeds = new Feeds(cluster, demand, new Intake());
   }
 
@@ -137,12 +135,7 @@ public final class Subscription implements Part {
   private void finish(Lease lease, Outcome outcome) {
     if (running.remove(lease)) {
       suspects.ended(lease);
-      if (LargeResults.isLarge(outcome) && !stopping && !lease.isStuck()) {
-        held.release();
-        results.add(lease, outcome);
-      } else {
-        held.add(lease, outcome, running);
-      }
+      held.add(lease, outcome, running);
       startExcess();
       feeds.slotFreed(lease);
     }
@@ -165,7 +158,6 @@ public final class Subscription implements Part {
     if (!stopping) {
       stopping = true;
       held.release();
-      results.sendAll();
       feeds.stop();
       while (!excess.isEmpty()) {
         release(excess.remove());
@@ -268,16 +260,11 @@ public final class Subscription implements Part {
   }
 
   private void settle(Lease lease, Outcome outcome) {
-    settle(lease, outcome, () -> {});
-  }
-
-  private void settle(Lease lease, Outcome outcome, Runnable then) {
     unconfirmed++;
     settlements
         .report(outcome)
         .whenComplete((status, failure) -> {
           unconfirmed--;
-          then.run();
           if (failure == null) {
             listener.confirmed(lease, outcome, status);
           }
@@ -297,7 +284,6 @@ public final class Subscription implements Part {
     }
     startExcess();
     running.forEach(lease -> keepAlive(lease, now));
-    results.waiting().forEach(lease -> renewIfDue(lease, now));
   }
 
   private void keepAlive(Lease lease, long now) {
@@ -317,10 +303,6 @@ public final class Subscription implements Part {
     if (now < lease.endsAtMillis()) {
       upkeep.ringBy(lease.endsAtMillis());
     }
-    renewIfDue(lease, now);
-  }
-
-  private void renewIfDue(Lease lease, long now) {
     if (lease.isRenewing() || lease.isStale()) {
       return;
     }
@@ -334,9 +316,7 @@ public final class Subscription implements Part {
 
   private void renew(Lease lease, long now) {
     long neededMillis =
-        lease.awaitsThread() || !running.contains(lease)
-            ? Long.MAX_VALUE
-            : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
+        lease.awaitsThread() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
     long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
     Boolean precedesStart = lease.owesStart() ? true : null;
@@ -347,7 +327,7 @@ public final class Subscription implements Part {
           lease.answered();
           if (status == Outcome.Status.STALE) {
             lease.lose();
-          } else if (running.contains(lease) || results.isWaiting(lease)) {
+          } else if (running.contains(lease)) {
             if (status == Outcome.Status.OK) {
               lease.extendTo(now + millis);
               lease.checkEnd(scheduler.now());
@@ -389,7 +369,7 @@ public final class Subscription implements Part {
 
     @Override
     public List<LeaseToken> busyAt(int dispatcher) {
-      return Stream.concat(Stream.concat(running.stream(), excess.stream()), results.waiting())
+      return Stream.concat(running.stream(), excess.stream())
           .filter(lease -> lease.dispatcher() == dispatcher)
           .map(lease -> lease.delivery().lease())
           .toList();
