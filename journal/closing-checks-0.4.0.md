@@ -47,9 +47,41 @@ After the repair each node held all 72 million. In [the run that passed its boun
 About 2,600 fresh simulator seeds and 79,500 model scripts ran, on commits from 28df08b5 to 0a0600ca. The aim was 30,000 and 100,000.
 They found [an idle worker](bugs/refused-listing-delays-idle-worker.md), [a release after `stale`](bugs/refused-start-is-not-final.md), [a wait for room](bugs/outsize-job-waits-for-room.md) and [a refused poll](bugs/poll-kept-for-unknown-type.md).
 
-Script 77870014729 still fails. A job completes just as `keep_finished_ms` is set, and its record lacks the worker. The manual has allowed that since b4c34ffc, and 0.3.0's did not. The model was left strict.
+They also found [a record with no worker](bugs/record-lacks-worker.md) and [a late rate](bugs/rate-late-after-hand-back.md).
 
 ## The record against the promises
 
 An independent, model-run test recorded 145,610 jobs under 72 faults at 28df08b5, on three to six nodes. None was lost, doubled, early or out of order, though two runs ended with 484 and 71 still waiting. 104 of the 307 promises had cases.
 On three nodes one offer of 7,087 was late, at 1,022 ms. On five the cores were full, and 99 of 11,810 were late, by up to 5 s.
+
+## Again at c47a851a
+
+The only later change to the product, a90d019c, undoes 5444184f in the Java client. Each check had cores of its own on a busy machine.
+
+| Check | Result |
+|---|---|
+| `brownout.json`, on an idle machine | [Nothing lost, and the limits on enqueues missed again](../docs/performance.md#a-brownout). By the medians a job costs 6% more CPU than in 0.3.0. Not traced |
+| Upgrades, rollbacks and restores | All nine passed |
+| Earlier reproductions | 193 of 199 passed. Five fail as above: three are outdated, one is an open bug and one a listed difference. `python-stalls-after-a-restart` fails its set-up, which wants the client to change nodes. A copy without that demand passes, and waits 53 s on 0.3.0. Nobody else has checked the copy |
+| The independent record, on three nodes with 17 faults | Every rule held, for 45,407 jobs |
+| On five, with 15 faults | Nothing lost or doubled, of 42,039. **One low job was passed by 27 others,** just after a zone was cut off. Not traced |
+| `chaos` at 151363fe, with no rule waived | Passed, with a case for every rule. On eight shared cores it missed most of the times that it only measures |
+| Simulator seeds | 9,012 ran, of the 30,000 wanted. These fail, and were not traced: 88030000813, 88030001168, 88033000237 |
+| Model scripts | 101,874 ran, and 2,637 with disasters. These fail, and were not traced: 88028004921, 88031001602, 88032021207 |
+
+The deep backlog was not run again. The record had no case for most promises about backups, security, the clients and the operator's tools.
+
+Between 299f3045 and 4252d719, 13,722 seeds, 134,564 scripts and 47,784 with disasters had run.
+
+| Failed | Cause |
+|---|---|
+| Scripts 88006004378, 88009002444, 88009004212, 88012003167 | [A salvage forgot an edit](bugs/salvage-forgets-edit-in-force.md). Fixed |
+| Script 88009002126 | [A merge brought back a letter](bugs/merge-brings-back-completed-letter.md). Fixed |
+| Script 88020005268 | [An early job](bugs/retry-now-ends-delay-after-disasters.md). Fixed |
+| Seed 4088018000657 | [A lost recall](bugs/job-stranded-at-left-dispatcher.md). Fixed |
+| Scripts 88004001413, 88009004800, 88012003469 | The rig took two jobs of an order key for one. Fixed |
+| Script 88017000701 and, by their steps alone, 88020005181 and 88020006152 | The rig merged in a dead letter that had just aged out, and still can |
+| Script 88015000179, seed 388007000382 | [A new issuer's wait](bugs/rate-late-after-split.md). Open |
+| Seeds 88007000168, 88010000021, 88010000393, 88014000518 | [An outsize job](bugs/outsize-job-waits-for-room.md). Open |
+| Seed 388007000131 | [Workers' turns](bugs/workers-beyond-memory-take-turns.md). A stated limit |
+| Seed 5088010000164 | [A gone job counted as running](bugs/gone-job-counts-as-running.md). Open |

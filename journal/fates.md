@@ -49,6 +49,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `first-dead-letters-raise-no-alert` | Fixed | [A quiet queue's dead letters raised no alert](bugs/first-dead-letters-raise-no-alert.md) |
 | `flush-returns-before-last-result` | Fixed | [Java's `flush()` returned before the last enqueue had its result](bugs/flush-returns-before-last-result.md) |
 | `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
+| `gone-job-counts-as-running` | Open | [A dispatcher that was cut off counts a job as running after it has gone](bugs/gone-job-counts-as-running.md) |
 | `gone-workers-give-run-time` | Fixed | [A type's run time and cause were those of workers that had gone](bugs/gone-workers-give-run-time.md) |
 | `handover-abandons-lost-finishes` | Open | [After an accepted loss, a handover let finished jobs run again](bugs/handover-abandons-lost-finishes.md) |
 | `hook-order-key-merges-different-ids` | Fixed | [An order key that a hook set still merged different IDs](bugs/hook-order-key-merges-different-ids.md) |
@@ -56,9 +57,9 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `hung-node-behind-proxy-loses-leases` | Fixed | [Behind a proxy, one renewal at a hung node cost a running job its lease](bugs/hung-node-behind-proxy-loses-leases.md) |
 | `idle-workers-walk-into-hung-nodes` | Fixed | [While a shard was down, idle HTTP workers left good nodes for silent ones](bugs/idle-workers-walk-into-hung-nodes.md) |
 | `java-order-key-merges-different-ids` | Fixed | [An order key merged different IDs](bugs/java-order-key-merges-different-ids.md) |
-| `java-results-hold-up-renewals` | Fixed in part | [A Java worker's renewals waited behind its large results](bugs/java-results-hold-up-renewals.md) |
+| `java-results-hold-up-renewals` | Open | [A Java worker's renewals waited behind its large results](bugs/java-results-hold-up-renewals.md) |
 | `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
-| `job-stranded-at-left-dispatcher` | Open | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
+| `job-stranded-at-left-dispatcher` | Fixed | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
 | `last-attempt-charged-at-eighth-loss` | Fixed | [A job on its last attempt was charged at its eighth loss](bugs/last-attempt-charged-at-eighth-loss.md) |
 | `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
@@ -143,7 +144,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `resumed-restore-skips-jobs-after-deleted-queue` | Fixed | [A restore that a merge finished skipped jobs, if the source had deleted an SQS queue](bugs/resumed-restore-skips-jobs-after-deleted-queue.md) |
 | `resumed-restore-skips-missing-jobs` | Fixed | [A resumed restore reported jobs that it had left out](bugs/resumed-restore-skips-missing-jobs.md) |
 | `retry-now-ends-carried-lease` | Fixed | [After a salvage or a restore, `retry-now` started jobs that still ran](bugs/retry-now-ends-carried-lease.md) |
-| `retry-now-ends-delay-after-disasters` | Open | [After salvages and a merge, retry-now ended the delay of a new payload](bugs/retry-now-ends-delay-after-disasters.md) |
+| `retry-now-ends-delay-after-disasters` | Fixed | [After salvages and a merge, retry-now ended the delay of a new payload](bugs/retry-now-ends-delay-after-disasters.md) |
 | `returning-node-shows-older-jobs-result` | Open | [A node that was away shows an older job's result](bugs/returning-node-shows-older-jobs-result.md) |
 | `salvage-buries-jobs-without-payload` | Fixed in part | [A salvage made dead letters of jobs with no payload](bugs/salvage-buries-jobs-without-payload.md) |
 | `salvage-drops-edit-that-goes-back` | Fixed in part | [A salvage dropped the newest edit of a batch, if it equalled an earlier one](bugs/salvage-drops-edit-that-goes-back.md) |
@@ -174,6 +175,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `sqs-url-behind-proxy` | Fixed | [Behind a proxy that ends TLS, a queue's URL started with http](bugs/sqs-url-behind-proxy.md) |
 | `starred-queue-has-no-worker` | Fixed | [A queue named like a pattern took jobs, but no worker](bugs/starred-queue-has-no-worker.md) |
 | `stepped-redrive-hides-silent-shard` | Fixed | [Beside a silent shard, a redrive in steps never ended](bugs/stepped-redrive-hides-silent-shard.md) |
+| `stopped-shard-holds-up-java-results` | Fixed | [A stopped shard held up a Java worker's large results for sound shards](bugs/stopped-shard-holds-up-java-results.md) |
 | `stray-removal-passes-for-finish` | Fixed | [After an accepted loss, jobs that a split had taken were removed as finished](bugs/stray-removal-passes-for-finish.md) |
 | `survivors-edited-jobs-never-run` | Fixed | [After `accept-risk`, a survivor's edited jobs never ran](bugs/survivors-edited-jobs-never-run.md) |
 | `thin-link-catch-up-resends-pages` | Fixed | [A catch-up over a thin link sent everything five times](bugs/thin-link-catch-up-resends-pages.md) |

@@ -157,6 +157,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A full node could not start once its index was damaged](full-node-cannot-start-anew.md)
 - [A handler that was a generator completed its job without running](generator-handler-completes-job.md)
 - [A handler that gave up on a lost lease completed its job](giving-up-completes-job.md)
+- [A dispatcher that was cut off counts a job as running after it has gone](gone-job-counts-as-running.md)
 - [A type's run time and cause were those of workers that had gone](gone-workers-give-run-time.md)
 - [A graceful stop charged jobs that no poller had got](graceful-stop-charges-polled-jobs.md)
 - [A drain of grown payloads killed every node](grown-payloads-drain.md)
@@ -566,6 +567,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backup that was read steadily at 80 KB/s was cut off](steady-reader-is-cut-off.md)
 - [Jobs started early on a machine whose clock was probably stepped](stepped-clock-looks-early.md)
 - [Beside a silent shard, a redrive in steps never ended](stepped-redrive-hides-silent-shard.md)
+- [A stopped shard held up a Java worker's large results for sound shards](stopped-shard-holds-up-java-results.md)
 - [A caller with no token got signed SQS requests refused](strangers-stall-signed-requests.md)
 - [After an accepted loss, jobs that a split had taken were removed as finished](stray-removal-passes-for-finish.md)
 - [Enqueues that were not awaited swapped order](submit-swaps-order.md)
