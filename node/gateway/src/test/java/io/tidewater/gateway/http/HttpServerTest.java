@@ -421,7 +421,7 @@ class HttpServerTest {
     start();
     String large = post("/echo", "x".repeat(4 << 20));
     connect().send(large.substring(0, large.length() - 1));
-    while (server.traffic.bufferedBytes() < 7 << 19) {
+    while (server.traffic.hugeWork.usedBytes() == 0) {
       Thread.sleep(10);
     }
 
