@@ -5,6 +5,9 @@
 **How it shows.** A job with 9,000 bytes of headers needed a pull of 18,633 bytes, which was sent only after 2.4 s. A worker got nothing meanwhile.
 Seeds 88007000168, 88010000021 and 88010000393 show it at 299f3045.
 
+So does 88030000813 at c47a851a. Its pull needed 18,438 bytes, and clearing the buffer would have given 17,402 at most, in samples taken every 50 ms of the failing wait.
+A lane has one size for its next pull, so a small job of that type waited too, though it was in another shard. The queue's workers got nothing for over 9 s.
+
 **Cause,** by reading. Records and credit may take two thirds of the memory, and a sixteenth is kept back. That leaves 27% for one job, and clearing the buffer takes no credit back.
 It is enough for the largest payload at the least memory of 4 MiB. But headers weigh twice their length, so a job with very large ones needs more.
 

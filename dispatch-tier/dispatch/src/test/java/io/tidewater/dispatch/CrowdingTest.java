@@ -202,6 +202,40 @@ class CrowdingTest {
     assertThat(late.finished).isTrue();
   }
 
+  @Test
+  void runningTypesStartJobsWithinASecondWhileAllRecordsFit() {
+    assertThat(lateTypesAmongRunning(40)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "leaving-type-starts-nothing", withExceptions = AssertionError.class)
+  void soTheyDoWhenTheRecordsAreOverTheirBudget() {
+    assertThat(lateTypesAmongRunning(47)).isEmpty();
+  }
+
+  /** Each type has a job that runs on, and is then given a quick one. */
+  private static List<String> lateTypesAmongRunning(int types) {
+    var rig = new Rig(1, MEMORY, 1, 1);
+    FakeShard shard = rig.shards.getFirst();
+    List<FakeJob> running = new ArrayList<>();
+    new FakeWorker(
+        rig,
+        List.of(),
+        1_000,
+        false,
+        (job, done) -> FakeWorker.sleeping(rig, running.contains(job) ? 20_000 : 1).run(job, done));
+    for (int i = 0; i < types; i++) {
+      running.add(shard.enqueue("type" + i, 10, 0));
+      rig.runMillis(50);
+    }
+    assertThat(running).allMatch(job -> job.starts == 1);
+
+    List<FakeJob> quick = running.stream().map(job -> shard.enqueue(job.type, 10, 0)).toList();
+    rig.runMillis(1_000);
+
+    return quick.stream().filter(job -> !job.finished).map(job -> job.type).toList();
+  }
+
   @ParameterizedTest(name = "{0} slots")
   @ValueSource(ints = {4, 100})
   void everyTypeIsServedThoughAllHaveBacklogs(int slots) {
