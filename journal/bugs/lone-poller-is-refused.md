@@ -27,3 +27,6 @@ A type whose job is overdue still leaves a pool's last slot to the pool's other 
 **Tried (K65).** A type on trial took that slot for a single job that had waited half a second. Of 60 seeds, `hung-tiny` then passed 56 and not 60, with healthy waits of 68 s, and `any-fleet-few-types` on four slots 12 and not 57.
 
 `BlindSpotsTest.aTypeWithOneLongJobStartsItsNextOnThePoolsLastSlot` is expected to fail.
+
+**The model overlooked moved jobs.** Script 88032021207 failed on this wait. The pool's other type had come by a move from another queue, and the model looked only at enqueues. The nodes answer alike when that job is enqueued, and keep no slot when it has the same type.
+The model now counts both ways of arriving. `ExcusesTest.thePoolsOtherTypeMayHaveBeenMovedToItsQueue` failed before, and the two tests after it bound the rule.
