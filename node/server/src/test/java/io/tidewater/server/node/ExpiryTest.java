@@ -220,6 +220,19 @@ class ExpiryTest {
   }
 
   @Test
+  @ExpectedToFail(value = "recorded-lease-passes-for-start", withExceptions = AssertionError.class)
+  void norALimitedOneThatWentBackUnseenOnceItsLeaseWasRecorded() {
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withConcurrency(1));
+    cluster.enqueue("job-0");
+    LeaseToken lease = leaseOne();
+    cluster.tellDispatcher(new Outcome(lease, Action.EXTEND, "", Outcome.BY_POLICY, true));
+    cluster.tellDispatcher(Outcome.givingBack(lease));
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withExpiry(1L));
+
+    assertAllExpired(1);
+  }
+
+  @Test
   void aSnoozeStartsTheClockAgain() {
     enqueue(1);
     LeaseToken lease = leaseOne();

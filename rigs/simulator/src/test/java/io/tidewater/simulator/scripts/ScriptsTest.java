@@ -66,6 +66,29 @@ class ScriptsTest {
     assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(value = "rate-late-after-split", withExceptions = AssertionError.class)
+  void norDoesAQueuesFirstRateIfItHadAConcurrencyBeforeTheSplit() {
+    String script =
+        """
+        seed 1
+        set-limit to=1
+        enqueue
+        poll
+        complete
+        set-limit
+        split
+        set-rate to=1
+        wait for=2500
+        enqueue
+        wait
+        poll wait=1100
+        """;
+    Trial trial = WorldDoor.play(Script.parse(script), null);
+
+    assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
+  }
+
   /** The simulator's seeds that once failed play these. The sum is that of 0a8de011. */
   @Test
   void withoutTheNewestFeaturesASeedKeepsItsScript() {
