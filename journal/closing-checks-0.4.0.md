@@ -66,7 +66,7 @@ The only later change to the product, a90d019c, undoes 5444184f in the Java clie
 | The independent record, on three nodes with 17 faults | Every rule held, for 45,407 jobs |
 | On five, with 15 faults | Nothing lost or doubled, of 42,039. **One low job was passed by 27 others,** just after a zone was cut off. Not traced |
 | `chaos` at 151363fe, with no rule waived | Passed, with a case for every rule. On eight shared cores it missed most of the times that it only measures |
-| Simulator seeds | 9,012 ran, of the 30,000 wanted. These fail, and were not traced: 88030000813, 88030001168, 88033000237 |
+| Simulator seeds | 9,012 ran, of the 30,000 wanted. Three fail, all from open bugs: 88030000813 is [an outsize job](bugs/outsize-job-waits-for-room.md), 88030001168 [an older job's result](bugs/returning-node-shows-older-jobs-result.md), and 88033000237 [a leaving type](bugs/leaving-type-starts-nothing.md) |
 | Model scripts | 101,874 ran, and 2,637 with disasters. These fail, and were not traced: 88028004921, 88031001602, 88032021207 |
 
 The deep backlog was not run again. The record had no case for most promises about backups, security, the clients and the operator's tools.

@@ -68,6 +68,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
 | `leader-that-cannot-commit-keeps-leading` | Fixed | [A leader whose entries reached nobody kept its shard](bugs/leader-that-cannot-commit-keeps-leading.md) |
+| `leaving-type-starts-nothing` | Open | [A type that is to give up its record starts nothing for five seconds](bugs/leaving-type-starts-nothing.md) |
 | `lone-process-stops-as-replaced` | Fixed | [With one copy, a node stopped as "replaced" long after it got a new disk](bugs/lone-process-stops-as-replaced.md) |
 | `long-tracestate-stops-every-worker` | Fixed | [One job with a long `tracestate` ended every `work` that got it](bugs/long-tracestate-stops-every-worker.md) |
 | `look-up-falls-back-to-other-types-letter` | Fixed | [A completed ID can read `dead` again](bugs/look-up-falls-back-to-other-types-letter.md) |
@@ -121,6 +122,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `purge-ends-early-at-salvage` | Fixed | [A purge, redrive or listing that spanned a salvage ended early](bugs/purge-ends-early-at-salvage.md) |
 | `purged-fifo-group-stays-blocked` | Fixed | [A purged FIFO message still blocked its group](bugs/purged-fifo-group-stays-blocked.md) |
 | `purged-record-has-first-payloads-times` | Fixed | [A purged job's record had the times of its first payload](bugs/purged-record-has-first-payloads-times.md) |
+| `python-failure-from-child-breaks-pool` | Fixed | [A Python `JobFailure` from a child process broke the handler's pool](bugs/python-failure-from-child-breaks-pool.md) |
 | `python-native-call-loses-lease` | Open | [Open in Python: handlers that keep the interpreter busy lose their leases](bugs/busy-interpreter-loses-leases.md) |
 | `python-stalls-after-a-restart` | Fixed | [After a rolling restart, a Python enqueue took most of a minute](bugs/python-stalls-after-a-restart.md) |
 | `python-worker-stops-renewing` | Fixed | [A Python worker stopped renewing leases for good](bugs/python-worker-stops-renewing.md) |

@@ -220,6 +220,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The launcher changed variables of the commands that `work` ran](launcher-changes-variables.md)
 - [A leader whose entries reached nobody kept its shard](leader-that-cannot-commit-keeps-leading.md)
 - [One shard with no leader stopped every bulk change (K53, fixed in part)](leaderless-shard-stops-bulk-changes.md)
+- [A type that is to give up its record starts nothing for five seconds](leaving-type-starts-nothing.md)
 - [A concurrency that is set while a shard is silent did not count that shard's leases](limit-set-while-a-shard-is-silent.md)
 - [Thousands of leases under a concurrency stopped other queues](limited-leases-fill-dispatcher.md)
 - [Limited jobs stop while half of the hashes have no majority](limits-need-most-shards.md)
@@ -361,6 +362,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A Python handler's forked children survived SIGTERM, and the worker hung](python-children-ignore-sigterm.md)
 - [A proxy's JSON error ended the Python client's threads](python-dies-of-proxy-error.md)
 - [A Python enqueue after `fork()` hung](python-enqueue-after-fork.md)
+- [A Python `JobFailure` from a child process broke the handler's pool](python-failure-from-child-breaks-pool.md)
 - [One oversized job stopped a Python client's enqueues for a minute](python-oversized-job-stops-client.md)
 - [After a rolling restart, a Python enqueue took most of a minute](python-stalls-after-a-restart.md)
 - [A busy Python worker sometimes ignored SIGTERM](python-worker-misses-sigterm.md)

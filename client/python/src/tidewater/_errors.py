@@ -48,6 +48,10 @@ class JobFailure(Exception):
         super().__init__(outcome.get("error", ""))
         self.outcome = outcome
 
+    def __reduce__(self) -> tuple[type[JobFailure], tuple[Json], Json]:
+        # A process pool pickles it, and by default would rebuild it from its text.
+        return type(self), (self.outcome,), vars(self)
+
     @classmethod
     def retry_in(cls, seconds: float, error: str) -> JobFailure:
         """The job is retried after this wait, if it has an attempt left."""
