@@ -28,5 +28,4 @@ A type whose job is overdue still leaves a pool's last slot to the pool's other 
 
 `BlindSpotsTest.aTypeWithOneLongJobStartsItsNextOnThePoolsLastSlot` is expected to fail.
 
-**The model overlooked moved jobs.** Script 88032021207 failed on this wait. The pool's other type had come by a move from another queue, and the model looked only at enqueues. The nodes answer alike when that job is enqueued, and keep no slot when it has the same type.
-The model now counts both ways of arriving. `ExcusesTest.thePoolsOtherTypeMayHaveBeenMovedToItsQueue` failed before, and the two tests after it bound the rule.
+Model script 88032021207 fails on this wait, where the pool's other type came by a move from another queue. The model's rule for the last slot looks only at enqueues. 20860268 widened it, and was undone, as that only hid more of an open bug.

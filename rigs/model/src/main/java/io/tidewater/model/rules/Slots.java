@@ -34,10 +34,10 @@ final class Slots {
     }
   }
 
-  private record Arrival(Name name, String type, Exchange by) {}
+  private record Arrival(Name name, String type) {}
 
   private final List<Exchange> history;
-  private final List<Arrival> arrivals = new ArrayList<>();
+  private final Set<Arrival> arrivals = new HashSet<>();
   private final Set<String> forwarded = new HashSet<>();
   private final Timeline timeline;
   private final Policies policies;
@@ -49,9 +49,9 @@ final class Slots {
     for (Exchange each : exchanges) {
       if (each.call() instanceof Call.Forward forward) {
         forwarded.add(forward.offer().token());
-        arrivals.add(new Arrival(forward.copy(), forward.offer().type(), each));
+        arrivals.add(new Arrival(forward.copy(), forward.offer().type()));
       } else if (each.call() instanceof Call.Enqueue job) {
-        arrivals.add(new Arrival(job.name(), job.type(), each));
+        arrivals.add(new Arrival(job.name(), job.type()));
       }
     }
     history = exchanges.stream().map(Slots::asWorkerSawIt).toList();
@@ -130,20 +130,19 @@ final class Slots {
                 && isWorker(each)
                 && !each.precedes(during)
                 && !during.precedes(each)
-                && awaitsRecord(each, name, type));
+                && awaitsRecord(each, new Arrival(name, type)));
   }
 
   private boolean mayAwaitRecord(Exchange poll, Predicate<Name> ids) {
-    return arrivals.stream()
-        .anyMatch(job -> ids.test(job.name) && awaitsRecord(poll, job.name, job.type));
+    return arrivals.stream().anyMatch(job -> ids.test(job.name) && awaitsRecord(poll, job));
   }
 
-  private boolean awaitsRecord(Exchange poll, Name name, String type) {
+  private boolean awaitsRecord(Exchange poll, Arrival job) {
     String queue = ((Call.Poll) poll.call()).queue();
-    return name.queue().equals(queue)
-        && (name.orderKey() != null
+    return job.name.queue().equals(queue)
+        && (job.name.orderKey() != null
             || Stream.of(Field.CONCURRENCY, Field.LIMIT)
-                .flatMap(field -> policies.numbers(queue, type, field, timeline.of(poll)))
+                .flatMap(field -> policies.numbers(queue, job.type, field, timeline.of(poll)))
                 .anyMatch(number -> number > 0));
   }
 
@@ -242,9 +241,9 @@ final class Slots {
    */
   private boolean mayKeepLastSlot(Exchange asker, String type, List<Slot> open, Span when) {
     Call.Poll call = (Call.Poll) asker.call();
+    List<Exchange> past = history.stream().filter(each -> timeline.of(each).mayBeBy(when)).toList();
     List<Exchange> pool =
-        history.stream()
-            .filter(each -> timeline.of(each).mayBeBy(when))
+        past.stream()
             .filter(each -> each.call() instanceof Call.Poll poll && areOfOnePool(call, poll))
             .toList();
     boolean runsInPool =
@@ -257,9 +256,11 @@ final class Slots {
         && runsInPool
         && isKnownAsPool
         && pool.stream().noneMatch(other -> !other.equals(asker) && idlesThrough(other, when))
-        && arrivals.stream()
-            .filter(job -> timeline.of(job.by).mayBeBy(when))
-            .anyMatch(job -> job.name.queue().equals(call.queue()) && !job.type.equals(type));
+        && past.stream()
+            .anyMatch(each ->
+                each.call() instanceof Call.Enqueue job
+                    && job.name().queue().equals(call.queue())
+                    && !job.type().equals(type));
   }
 
   private boolean idlesThrough(Exchange poll, Span second) {

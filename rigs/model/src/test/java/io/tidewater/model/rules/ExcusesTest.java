@@ -97,40 +97,6 @@ final class ExcusesTest {
     assertLastAnswerIsWrong();
   }
 
-  @Test
-  void thePoolsOtherTypeMayHaveBeenMovedToItsQueue() {
-    idleBesideMovedJob("u", "q");
-    judge();
-  }
-
-  @Test
-  void butAMovedJobOfTheSameTypeKeepsNoSlot() {
-    idleBesideMovedJob("t", "q");
-    assertLastAnswerIsWrong();
-  }
-
-  @Test
-  void norDoesOneThatWentToAnotherQueue() {
-    idleBesideMovedJob("u", "s");
-    assertLastAnswerIsWrong();
-  }
-
-  private void idleBesideMovedJob(String type, String target) {
-    var source = new Name("r", "c");
-    var copy = new Name(target, "moved");
-    var leased = new Answer.Offer(source, type, "c", 1, null, 30_000, "c", Standing.NONE, null);
-    prepare(new Call.Enqueue(source, type, "c", 0, null, false, Standing.NONE), new Answer.Saved());
-    prepare(
-        new Call.Poll("r", null, 1, 0, null, null, Taker.POLLER),
-        new Answer.Offers(List.of(leased)));
-    prepare(new Call.Forward(leased, copy), new Answer.Ok());
-    prepare(new Call.Cancel(copy, null), new Answer.Count(1));
-    enqueue("a", "t", null, 0);
-    enqueue("b", "t", null, 0);
-    add(3_000, 10, poll(Taker.WORKER, null, 30), offer("a"));
-    add(4_000, 1_100, poll(Taker.WORKER, null, 1_100), NOTHING);
-  }
-
   private void listBesideIdleWorkerOf(String type) {
     add(3_000, 30, poll(Taker.WORKER, type, 30), NOTHING);
     var filter = new Call.Filter("q", "t", null, null, 0, Long.MAX_VALUE);
