@@ -67,7 +67,7 @@ The only later change to the product, a90d019c, undoes 5444184f in the Java clie
 | On five, with 15 faults | Nothing lost or doubled, of 42,039. **One low job was passed by 27 others,** just after a zone was cut off. Not traced |
 | `chaos` at 151363fe, with no rule waived | Passed, with a case for every rule. On eight shared cores it missed most of the times that it only measures |
 | Simulator seeds | 9,012 ran, of the 30,000 wanted. Three fail, all from open bugs: 88030000813 is [an outsize job](bugs/outsize-job-waits-for-room.md), 88030001168 [an older job's result](bugs/returning-node-shows-older-jobs-result.md), and 88033000237 [a leaving type](bugs/leaving-type-starts-nothing.md) |
-| Model scripts | 101,874 ran, and 2,637 with disasters. These fail, and were not traced: 88028004921, 88031001602, 88032021207 |
+| Model scripts | 101,874 ran, and 2,637 with disasters. Three fail, all from open bugs, and their shrunk forms fail at 299f3045 too: 88028004921 is [a late rate](bugs/rate-late-after-split.md), 88031001602 [a missed expiry](bugs/recorded-lease-passes-for-start.md), and 88032021207 [a pool's last slot](bugs/lone-poller-is-refused.md#left-the-last-slot-of-a-small-pool) |
 
 The deep backlog was not run again. The record had no case for most promises about backups, security, the clients and the operator's tools.
 

@@ -130,6 +130,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `rate-late-after-split` | Open | [After a split, an idle rate of one a second holds a job for two seconds](bugs/rate-late-after-split.md) |
 | `rated-type-starves-at-lone-poller` | Open | [At a lone poller, a type with a rate falls behind a slow one](bugs/rated-type-starves-at-lone-poller.md) |
 | `record-lacks-worker` | Fixed | [A job that completed just as `keep_finished_ms` was set had no worker in its record](bugs/record-lacks-worker.md) |
+| `recorded-lease-passes-for-start` | Open | [A limited job that went back unseen is spared by a later expiry](bugs/recorded-lease-passes-for-start.md) |
 | `recreated-fifo-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `recreated-standard-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `redrive-restores-older-edit` | Fixed | [A redrive made the recipe for ordered edits write the older text](bugs/redrive-restores-older-edit.md) |

@@ -381,6 +381,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A node said that it was ready before it had begun to catch up](ready-before-catch-up.md)
 - [Two recipes could give different jobs one ID](recipe-ids-collide.md)
 - [A job that completed just as `keep_finished_ms` was set had no worker in its record](record-lacks-worker.md)
+- [A limited job that went back unseen is spared by a later expiry](recorded-lease-passes-for-start.md)
 - [A downstream's recovery passed for overload](recovery-passes-for-overload.md)
 - [A queue that was created again dropped messages](recreated-fifo-queue-drops-messages.md)
 - [An SQS redrive policy dropped a newer payload](redrive-policy-drops-newer-payload.md)
