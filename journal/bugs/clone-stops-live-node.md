@@ -20,4 +20,5 @@
 
 **The limit.** A clone that gets no welcome in that time, or whose machine has the live node's very IP address, still replaces that node. It looks the same as a replacement for one that is frozen or cut off, which must start.
 
-**Test.** `ClonedNodeTest`, which failed without the fix.
+**Tests.** `ClonedNodeTest`, which failed without the fix. `AddressTest.norDoesOneThatAdvertisesTheOriginalsAddress` shows the limit, and is expected to fail. With an address of its own, the same clone stops nobody (`aCloneThatCannotReachItsOriginalDoesNotStopIt`).
+Simulated nodes do not run `OwnAddress`, which would get no welcome across that test's cut. So only a check by the peers can make it pass.

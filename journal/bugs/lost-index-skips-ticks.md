@@ -11,5 +11,7 @@
 **Not taken.** The time of the last outcome would skip the ticks that a shard at its quota still owes. That of the newest spilled job could make letters of months of ticks that had run.
 
 **What stays.** A log with none of the shard's entries, as other shards have filled it, or one of 0.3.0 with none of its jobs.
+The first is shown in the simulated world, on eight seeds of eight: other shards took 3.6 MB of jobs, and the tick left neither a job nor a letter. The second was only read in the code.
 
-**Test.** `DamagedIndexTest.aTickOfTheOutageIsMadeThoughTheLogHasNeitherATickNorAJob`, which failed before.
+**Tests.** `DamagedIndexTest.aTickOfTheOutageIsMadeThoughTheLogHasNeitherATickNorAJob`, which failed before.
+`evenIfOtherShardsHaveFilledThatLog` is expected to fail. `soIsOneOfAShardThatSharesItsLog` is the same with jobs for every shard, and passes.

@@ -14,3 +14,4 @@ One from before cluster format 6 names no job, and may be the payload of an earl
 **What stays.** The log has only the number of the newest edit. If that record is damaged, or its space has been freed, even by a salvage that was then interrupted, the earlier edit still runs.
 
 **Tests.** `SalvagedPayloadTest.aReplacedEditOfAJobThatHasEndedDoesNotRun`, `norDoesOneOfADeadLetter` and `norOneFromFormatFive`, which failed before. `theEndOfALaterJobTakesNoEditFromADeadLetter` guards against leaving out too much.
+`norOneWhoseSuccessorsRecordIsDamaged` is expected to fail, and passes without the damage. Freed space has no test: ten simulated salvages, up to 20 s after the end of a job whose last edit had 20 KB, brought nothing back.

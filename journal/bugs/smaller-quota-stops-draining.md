@@ -17,4 +17,5 @@ In two runs that had grown by 4 and 53 KB, the node then held less than at its s
 
 **Tests.** `DiskSpaceTest.aBacklogDrainsAfterTheQuotaIsLowered`, `QuotaTest.aNodeThatStartsJustUnderALoweredQuotaCanStillFreeItsLog` and `OutOfRoomTest.aNodeGrowsNoFurtherPastALoweredQuota`.
 
-What is left has no test, as it needs a log of 2 GB. In 17 simulated drains from quotas of 4 to 96 MB, lowered to between 50% and 97% of what the node held, it never grew.
+`OutOfRoomTest.norIfThatLogKeepsItsSize` shows what is left, and is expected to fail. In place of the cap of 2 GB, it holds the log at 500 KB. Lowered from 16 MB to 4, a node that held 5.2 MB grew by 335 KB.
+With a log that follows the quota it does not grow (`norWithALogFullOfJobs`). Nor did it in 17 earlier drains from quotas of 4 to 96 MB, lowered to between 50% and 97% of what the node held.

@@ -47,5 +47,8 @@ That mark had lowered the job's count of losses. So a job that killed its dispat
 **Tests.** `CrashSuspectsTest.norIfThatWorkerDiesBeforeItsNextRenewal` and `aJobThatKillsItsDispatcherTooIsChargedInTheEnd`, which both failed before.
 Three cases of `WorkerCrashTest` had demanded the charge, in the very history for which the first of those forbids it. They now demand the exact count of free runs.
 
+`CrashSuspectsTest.evenIfItKillsItsDispatcherToo` shows that cost, and is expected to fail: it counts nine crashes, and three if the dispatcher lives (`aJobThatKillsAnIdleWorkerIsChargedAtItsThirdCrash`).
+The shard sees the same there as in `norIfThatWorkerDiesBeforeItsNextRenewal`. For both to pass, it must learn that worker and dispatcher died together.
+
 **A lead that was no bug.** A silent session is kept for 30 s, and seemed to spare every crash for that long after a leader's death. But the successor takes the session over (`aSuspectThatIsLostAloneIsChargedSoonAfterALeaderHasDied`).
 A shard that does stay silent may be feeding another dispatcher, so then the doubt is real.

@@ -63,6 +63,9 @@ final class LogCluster {
 
   long memoryBytes = LogNode.MEMORY_BYTES;
 
+  /** Stands for the cap on the write-ahead log, which no simulated quota reaches. */
+  long walBytesMax = Long.MAX_VALUE;
+
   LogCluster(long seed, long quotaBytes) {
     this(seed, quotaBytes, List.of(1, 2, 3));
   }
@@ -74,7 +77,8 @@ final class LogCluster {
     for (int id : nodes) {
       hosts.add(
           world.addHost(
-              id, platform -> start(new LogNode(platform, this.quotaBytes, memoryBytes))));
+              id,
+              platform -> start(new LogNode(platform, this.quotaBytes, memoryBytes, walBytesMax))));
       hosts.getLast().start();
     }
     publish(List.of(shard(1, 0, Long.MAX_VALUE)), List.of());

@@ -36,14 +36,14 @@ final class LogNode implements Program {
   @Nullable ShardLeader leader;
 
   LogNode(Platform bare, long quotaBytes) throws IOException {
-    this(bare, quotaBytes, MEMORY_BYTES);
+    this(bare, quotaBytes, MEMORY_BYTES, Long.MAX_VALUE);
   }
 
-  LogNode(Platform bare, long quotaBytes, long memoryBytes) throws IOException {
+  LogNode(Platform bare, long quotaBytes, long memoryBytes, long walBytesMax) throws IOException {
     bare.disk().syncAll();
     ballast = new Ballast(bare, quotaBytes);
     platform = ballast.platform();
-    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(quotaBytes));
+    consensus = Salvage.recoverLog(ballast, Math.min(walBytesMax, LogTier.walBytesFor(quotaBytes)));
     log = new LogTier(platform, consensus, ballast, quotaBytes, memoryBytes, this::attach);
   }
 

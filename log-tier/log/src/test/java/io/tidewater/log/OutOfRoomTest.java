@@ -158,6 +158,40 @@ class OutOfRoomTest {
   }
 
   @Test
+  void norWithALogFullOfJobs() {
+    assertThat(growthPastALoweredQuota(Long.MAX_VALUE)).isZero();
+  }
+
+  /** As above 16 GB, where both quotas give the largest log. */
+  @Test
+  @ExpectedToFail(value = "smaller-quota-stops-draining", withExceptions = AssertionError.class)
+  void norIfThatLogKeepsItsSize() {
+    assertThat(growthPastALoweredQuota(LogTier.walBytesFor(QUOTA_BYTES))).isZero();
+  }
+
+  private static long growthPastALoweredQuota(long walBytesMax) {
+    LogCluster lone = new LogCluster(1, QUOTA_BYTES, List.of(1));
+    lone.host(1).crash();
+    lone.walBytesMax = walBytesMax;
+    lone.memoryBytes = 16_000_000;
+    lone.quotaBytes = 4 * QUOTA_BYTES;
+    lone.host(1).start();
+    lone.enqueueAtOnce("a", 6_000);
+    lone.host(1).crash();
+    Drive drive = lone.host(1).drive();
+    long heldBytes = drive.usedBytes();
+    assertThat(heldBytes).isGreaterThan(QUOTA_BYTES);
+    lone.quotaBytes = QUOTA_BYTES;
+    lone.host(1).start();
+    long growthBytes = 0;
+    for (int i = 0; i < 800; i++) {
+      lone.cancel("a" + 3 * i);
+      growthBytes = Math.max(growthBytes, drive.usedBytes() - heldBytes);
+    }
+    return growthBytes;
+  }
+
+  @Test
   @ExpectedToFail(value = "full-disk-fills-memory", withExceptions = AssertionError.class)
   void aLeaderWhoseMemoryFailuresHaveFilledStillTakesCancels() {
     LogCluster lone = new LogCluster(1, 96_000_000, List.of(1));

@@ -128,6 +128,15 @@ class SalvagedPayloadTest {
     endAfterTwoEdits(5, Outcome.Action.COMPLETE, "v2 DEAD");
   }
 
+  @Test
+  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
+  void norOneWhoseSuccessorsRecordIsDamaged() throws IOException {
+    ShardUser user = endedAfterTwoEdits(6, Outcome.Action.COMPLETE, "the last edit");
+    Disasters.garbleIn("spill", user.cluster.host(1), "the last edit");
+
+    assertThat(afterLosingIndex(user, false)).doesNotContain("v2 WAITING");
+  }
+
   @ParameterizedTest(name = "format {0}")
   @ValueSource(ints = {5, 6})
   void theEndOfALaterJobTakesNoEditFromADeadLetter(int format) {
@@ -161,14 +170,19 @@ class SalvagedPayloadTest {
   }
 
   private static void endAfterTwoEdits(int format, Outcome.Action end, String left) {
+    ShardUser user = endedAfterTwoEdits(format, end, "v3");
+
+    assertThat(String.join(", ", afterLosingIndex(user, false))).isEqualTo(left);
+  }
+
+  private static ShardUser endedAfterTwoEdits(int format, Outcome.Action end, String last) {
     ShardUser user = userAt(format);
     user.enqueue("doc", "v1");
     user.edit("doc", "v2", 0);
-    user.edit("doc", "v3", 0);
+    user.edit("doc", last, 0);
     user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
     user.run("doc", end);
-
-    assertThat(String.join(", ", afterLosingIndex(user, false))).isEqualTo(left);
+    return user;
   }
 
   private static JobView first() {

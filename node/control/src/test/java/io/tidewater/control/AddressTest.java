@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AddressTest {
   /** As in a restore drill. The copies know the live nodes' addresses, and one another's. */
@@ -60,6 +61,27 @@ class AddressTest {
       assertThat(cluster.node(asker).addressOf(cutOff)).isEqualTo("machine:" + cutOff);
     }
     assertThat(cluster.node(cutOff + 10).stoppedBecause).contains("is in use by the node at");
+  }
+
+  @Test
+  void aCloneThatCannotReachItsOriginalDoesNotStopIt() {
+    assertThat(originalBesideACloneAt(13).stoppedBecause).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "clone-stops-live-node", withExceptions = AssertionError.class)
+  void norDoesOneThatAdvertisesTheOriginalsAddress() {
+    assertThat(originalBesideACloneAt(3).stoppedBecause).isNull();
+  }
+
+  /** Across the cut, a server's own call to its address would get no answer either. */
+  private static TestNode originalBesideACloneAt(int advertised) {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    cluster.world.network().partition(List.of(13), List.of(3));
+    cluster.advertising.put(13, advertised);
+    startCopy(cluster, 3, 1, 2, 3);
+    cluster.world.runFor(10_000);
+    return cluster.node(3);
   }
 
   @Test

@@ -44,6 +44,9 @@ final class TestCluster {
   /** What each machine is next started with. */
   final Map<Integer, Integer> configuredIds = new HashMap<>();
 
+  /** The machines that advertise another's address, with that machine. */
+  final Map<Integer, Integer> advertising = new HashMap<>();
+
   final Set<Integer> holdingFormat = new HashSet<>();
 
   /** The machines that pass for an earlier release, with the newest format that it reads. */
@@ -96,6 +99,10 @@ final class TestCluster {
 
   static String addressOf(int machine) {
     return "machine:" + machine;
+  }
+
+  String advertisedBy(int machine) {
+    return addressOf(advertising.getOrDefault(machine, machine));
   }
 
   Host<TestNode> start(int machine, int... seeds) {

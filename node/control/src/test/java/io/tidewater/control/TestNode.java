@@ -63,7 +63,7 @@ final class TestNode implements Program, Tiers {
   TestNode(TestCluster cluster, Platform machine, int id, List<String> seeds) throws IOException {
     this.cluster = cluster;
     disk = machine.disk();
-    String address = TestCluster.addressOf(machine.self());
+    String address = cluster.advertisedBy(machine.self());
     machine.disk().syncAll();
     book = AddressBook.open(machine.disk(), id, address, seeds, machine.random());
     this.id = book.self();
@@ -127,7 +127,7 @@ final class TestNode implements Program, Tiers {
   public void receive(int machine, Message sent) {
     int from = cluster.idOn(machine);
     Message message =
-        book.screen(from, TestCluster.addressOf(machine), cluster.asSentBy(machine, sent));
+        book.screen(from, cluster.advertisedBy(machine), cluster.asSentBy(machine, sent));
     run(() -> {
       if (message instanceof ControlMessage each) {
         control.receive(from, each);

@@ -230,19 +230,40 @@ class CrashSuspectsTest {
   /** As on an embedded node, whose worker is busy. */
   @Test
   void aJobThatKillsItsDispatcherTooIsChargedInTheEnd() {
+    assertThat(crashesUntilCharged(/* hasOtherSources= */ true, /* killsDispatcher= */ true))
+        .isEqualTo(9);
+  }
+
+  @Test
+  void aJobThatKillsAnIdleWorkerIsChargedAtItsThirdCrash() {
+    assertThat(crashesUntilCharged(/* hasOtherSources= */ false, /* killsDispatcher= */ false))
+        .isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "suspects-charged-across-a-drain", withExceptions = AssertionError.class)
+  void evenIfItKillsItsDispatcherToo() {
+    assertThat(crashesUntilCharged(/* hasOtherSources= */ false, /* killsDispatcher= */ true))
+        .isEqualTo(3);
+  }
+
+  private int crashesUntilCharged(boolean hasOtherSources, boolean killsDispatcher) {
     cluster.enqueue("poison");
     int crashes = 0;
     for (; crashes < 12 && stateOf("poison") != JobView.State.DEAD; crashes++) {
-      Subscriber worker = new Subscriber(true, _ -> 60_000);
+      Subscriber worker = new Subscriber(hasOtherSources, _ -> 60_000);
       cluster.world.await("the job is delivered", () -> !worker.arrived.isEmpty(), 20_000);
       var dispatcher = cluster.host(worker.arrived.getFirst().lease().dispatcher());
       cluster.world.runFor(1_500);
-      dispatcher.crash();
-      dispatcher.start();
+      if (killsDispatcher) {
+        dispatcher.crash();
+        dispatcher.start();
+      } else {
+        worker.link.close();
+      }
       cluster.world.runFor(2 * LEASE_MILLIS);
     }
-
-    assertThat(crashes).isEqualTo(9);
+    return crashes;
   }
 
   @ParameterizedTest(name = "the node {0} after its dispatcher")

@@ -4,8 +4,11 @@ import static io.tidewater.server.node.OnlyCopy.ids;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
@@ -22,11 +25,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With one copy, a damaged index costs no job, and makes none. */
 class DamagedIndexTest {
@@ -117,6 +122,53 @@ class DamagedIndexTest {
     node.awaitRecovery();
 
     assertThat(node.drain()).containsOnlyOnce(Schedule.jobIdOf("bill", tickMillis));
+  }
+
+  @Test
+  void soIsOneOfAShardThatSharesItsLog() {
+    assertThat(jobsOfAMissedTick(/* ownShardWrites= */ true)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lost-index-skips-ticks", withExceptions = AssertionError.class)
+  void evenIfOtherShardsHaveFilledThatLog() {
+    assertThat(jobsOfAMissedTick(/* ownShardWrites= */ false)).hasSize(1);
+  }
+
+  /** A dead letter counts too. */
+  private List<JobView> jobsOfAMissedTick(boolean ownShardWrites) {
+    node.growUntilSplit();
+    for (int other : List.of(2, 3)) {
+      node.cluster.ask(1, new ControlRequest.SetDuty(1, other, ClusterMap.Duty.DRAINING));
+    }
+    node.world.await(
+        "node 1 has every shard",
+        () ->
+            node.cluster.node(1).topology().map().shards().stream()
+                .allMatch(shard -> shard.replicas().equals(List.of(1))),
+        120_000);
+    long everyMillis = 60_000;
+    node.world.runFor(everyMillis - node.host.wallMillis() % everyMillis + 1_000);
+    long tickMillis = (node.host.wallMillis() / everyMillis + 1) * everyMillis;
+    String tick = Schedule.jobIdOf("bill", tickMillis);
+    var job = new NewJob("", SmallCluster.QUEUE, "tick", 0, 0, Map.of(), new byte[1]);
+    var schedule = new Schedule("", Schedule.DEFAULT_ZONE, everyMillis, job);
+    node.cluster.ask(1, new ControlRequest.PutSchedule(1, "bill", schedule));
+    ids.stream()
+        .filter(id -> ownShardWrites || shardOf(id) != shardOf(tick))
+        .limit(60)
+        .forEach(id -> node.cluster.enqueue(id, "a", 60_000));
+    assertThat(node.host.wallMillis()).isLessThan(tickMillis);
+    node.host.crash();
+    node.world.runFor(everyMillis);
+    node.loseIndex(false);
+    node.awaitRecovery();
+    node.world.runFor(5_000);
+    return node.cluster.lookUp(tick);
+  }
+
+  private int shardOf(String id) {
+    return Objects.requireNonNull(node.cluster.node(1).topology().shardOf(JobKey.hashOf(id))).id();
   }
 
   private List<String> workFor(long millis) {
