@@ -25,6 +25,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.world.Drive;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -197,6 +198,73 @@ class SalvagedStateTest {
         .map(JobView::lastError)
         .doesNotContain("old")
         .hasSizeBetween(80, 99);
+  }
+
+  @ParameterizedTest(name = "the log has a later record: {0}")
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatAnOlderIndexHasMissed(boolean isLaterInLog) {
+    endAndSpill("invoice", HOUR);
+    Drive.Snapshot older = cluster.host(1).drive().snapshot();
+    endAndSpill("invoice", HOUR);
+    if (isLaterInLog) {
+      end("later", HOUR);
+    }
+
+    rollBackIndexTo(older);
+
+    assertThat(endsOf("invoice")).isEmpty();
+    assertThat(endsOf("later")).hasSize(isLaterInLog ? 1 : 0);
+  }
+
+  @ParameterizedTest(name = "the log has a later record: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOlderIndexThatHasMissedNoRecordKeepsItsOwn(boolean isLaterInLog) {
+    endAndSpill("invoice", HOUR);
+    endAndSpill("brief", 1);
+    Drive.Snapshot older = cluster.host(1).drive().snapshot();
+    spill("another-job-of-two-kb-");
+    if (isLaterInLog) {
+      end("later", HOUR);
+    }
+
+    rollBackIndexTo(older);
+
+    assertThat(endsOf("invoice")).hasSize(1);
+  }
+
+  @Test
+  void aGapThatExpiryHasLeftCostsNoRecord() {
+    endAndSpill("invoice", HOUR);
+    endAndSpill("brief", 1);
+    end("later", HOUR);
+
+    loseIndex();
+
+    assertThat(List.of("invoice", "later")).flatMap(this::endsOf).hasSize(2);
+  }
+
+  private void end(String id, long keptMillis) {
+    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(keptMillis));
+    user.enqueue(id, "");
+    user.run(id, Action.COMPLETE);
+  }
+
+  private void endAndSpill(String id, long keptMillis) {
+    user.sweep(Operation.PURGE, ALL);
+    end(id, keptMillis);
+    spill("a-later-job-of-two-kb-");
+  }
+
+  private void spill(String prefix) {
+    cluster.enqueueBacklog(prefix, 1_500);
+    cluster.world.runFor(5_000);
+  }
+
+  private void rollBackIndexTo(Drive.Snapshot older) {
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackIndexTo(older);
+    cluster.host(1).start();
+    cluster.world.runFor(20_000);
   }
 
   private List<JobView> endsOf(String id) {

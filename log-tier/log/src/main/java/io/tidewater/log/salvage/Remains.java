@@ -109,7 +109,7 @@ public final class Remains {
     disk = aside.disk();
     this.aside = aside;
     states = new OldStates(index, shard, topology);
-    ends = new OldEnds(aside, index, shard);
+    ends = new OldEnds(aside, index, shard, log.base(shard));
 
     this.segments = segments;
     this.shard = shard;

@@ -4,6 +4,8 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.index.Keys;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,7 @@ public final class OldEnds {
   }
 
   private final int shard;
+  private final KeptCount kept;
   private final List<Read<List<Finished>>> unread = new ArrayList<>();
   private final ArrayDeque<Read<List<Finished>>> whole = new ArrayDeque<>();
   private final ArrayDeque<Finished> ready = new ArrayDeque<>();
@@ -41,9 +45,14 @@ public final class OldEnds {
   private long unmet;
   private long visitedBelow;
 
-  public OldEnds(SetAside aside, @Nullable Index index, int shard) throws IOException {
+  /** The first number that an index which is behind the log lacks, until that has been judged. */
+  private @Nullable Long missedFrom;
+
+  /** The log starts after {@code logBase}. */
+  public OldEnds(SetAside aside, @Nullable Index index, int shard, long logBase)
+      throws IOException {
     this.shard = shard;
-    KeptCount kept = KeptCount.in(aside, shard);
+    kept = KeptCount.in(aside, shard);
     unmetBelow = kept.below();
     unmet = kept.records();
     if (index == null) {
@@ -58,26 +67,62 @@ public final class OldEnds {
           return FinishedTable.sureAmong(records, tables);
         });
       }
+      missedFrom = tables.isEmpty() ? null : firstMissed(index, tables, logBase);
     } catch (DamagedIndexException e) {
-      stopAt(e);
+      stopAt(e.getMessage());
     }
+  }
+
+  /**
+   * Expiry and splits leave gaps in the numbers too, so one counts only where entries are lost
+   * between the index and the log.
+   */
+  private @Nullable Long firstMissed(Index index, List<FinishedTable> tables, long logBase)
+      throws IOException {
+    Rows.Shard row;
+    try {
+      row = new ShardIndex(index, shard).readShard();
+    } catch (DamagedIndexException _) {
+      return null;
+    }
+    if ((row == null ? 0 : row.checkpoint().index()) >= logBase) {
+      return null;
+    }
+    long from = KeptCount.of(tables).below();
+    for (Note.Ended ended : endsAmong(row == null ? null : row.notes())) {
+      from = Math.max(from, ended.below());
+    }
+    return from;
   }
 
   /** Takes the log's entries in order. */
   public void add(byte[] entry, Read<byte[]> again) {
-    if (!recordsIn(entry).isEmpty()) {
+    List<Finished> records = recordsIn(entry);
+    if (!records.isEmpty()) {
+      dropIndexIfItMissesAnyBelow(records.getFirst().number());
       unread.add(() -> recordsIn(again.get()));
     }
   }
 
   private static List<Finished> recordsIn(byte[] entry) {
-    List<Finished> records = new ArrayList<>();
-    for (Note note : EntryBuilder.changesOf(entry).notesOrNone()) {
-      if (note instanceof Note.Ended ended) {
-        records.addAll(ended.records());
-      }
+    return endsAmong(EntryBuilder.changesOf(entry).notes()).stream()
+        .flatMap(ended -> ended.records().stream())
+        .toList();
+  }
+
+  private static List<Note.Ended> endsAmong(@Nullable List<Note> notes) {
+    return Objects.requireNonNullElse(notes, List.<Note>of()).stream()
+        .filter(Note.Ended.class::isInstance)
+        .map(Note.Ended.class::cast)
+        .toList();
+  }
+
+  /** The log's first record decides this, or else the count. */
+  private void dropIndexIfItMissesAnyBelow(long number) {
+    if (missedFrom != null && missedFrom < number) {
+      stopAt("its index lacks some that followed them");
     }
-    return records;
+    missedFrom = null;
   }
 
   public boolean hasNext() {
@@ -86,6 +131,10 @@ public final class OldEnds {
 
   /** Visits one record at most, and returns about the bytes that it has dealt with. */
   public int next(Consumer<JobView> visitor) throws IOException {
+    if (missedFrom != null) {
+      dropIndexIfItMissesAnyBelow(kept.below());
+      return 0;
+    }
     if (!unread.isEmpty()) {
       return checkNewestUnread();
     }
@@ -114,7 +163,7 @@ public final class OldEnds {
       }
       whole.addFirst(part);
     } catch (DamagedIndexException e) {
-      stopAt(e);
+      stopAt(e.getMessage());
     }
     return bytes;
   }
@@ -124,8 +173,8 @@ public final class OldEnds {
     return Math.max(0, unmet);
   }
 
-  private void stopAt(DamagedIndexException damage) {
-    LOG.warn("Shard {} loses any older records of finished jobs: {}", shard, damage.getMessage());
+  private void stopAt(@Nullable String damage) {
+    LOG.warn("Shard {} loses any older records of finished jobs: {}", shard, damage);
     unread.clear();
   }
 }
