@@ -18,6 +18,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Lineage;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Tenants;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,12 @@ final class Merger {
       CurrentJob here = CurrentJob.among(proposals, record, sameId);
       boolean isStandIn = view.state() == JobView.State.REMEMBERED;
       boolean isNextEdit = salvaged && kin.isNextEditOf(here, view.job());
-      switch (isStandIn || isNextEdit ? Kin.Relation.ANOTHER_JOB : kin.relationOf(here, view)) {
+      Kin.Relation relation =
+          isStandIn || isNextEdit ? Kin.Relation.ANOTHER_JOB : kin.relationOf(here, view);
+      if (relation != Kin.Relation.ANOTHER_JOB) {
+        view = asStageOf(record, view);
+      }
+      switch (relation) {
         case ANOTHER_JOB -> others.add(here);
         case EARLIER_STAGE -> {
           if (!salvaged && mustStay(record, view)) {
@@ -100,6 +106,13 @@ final class Merger {
     fitIn(livesHere ? unexpired(view) : view, others, kin);
     earlierStages.forEach(this::supersede);
     idHolders.forgetStandIns(completions);
+  }
+
+  /** The other cluster's deletion of a queue frees no ID of a job that is here. */
+  JobView asStageOf(JobRef job, JobView view) {
+    return !salvaged && view.sequel() == Sequel.QUEUE_DELETED && job.sequel() != view.sequel()
+        ? Records.with(JobView.class, view, "sequel", null)
+        : view;
   }
 
   /** Taking a job's place would end its run, or lose the turn that an expiry elsewhere must not. */
@@ -143,9 +156,8 @@ final class Merger {
     if (isTwin) {
       advance(here.job(), view);
     }
-    // The other cluster's deletion of a queue frees no ID here.
-    Sequel sequel = view.sequel() == Sequel.QUEUE_DELETED ? null : view.sequel();
     // A payload stays replaced, however often it was redriven here.
+    Sequel sequel = view.sequel();
     boolean hasPayload = here.newest() != null && kin.holdsPayloadOf(here.newest(), view.job());
     if (sequel != null && (sequel == Sequel.REPLACEMENT ? hasPayload : isTwin)) {
       follow(here.job(), sequel);

@@ -418,7 +418,9 @@ final class Restores {
       sameId.removeIf(record -> record.sequence() == ruin.sequence());
       boolean carriesOn = view.cause() == JobView.Cause.SALVAGED && ruin.state() instanceof Whole;
       merger.take(
-          carriesOn ? JobViews.exported(view.key(), view.job(), ruin.statusOrInitial()) : view,
+          carriesOn
+              ? JobViews.exported(view.key(), view.job(), ruin.statusOrInitial())
+              : merger.asStageOf(ruin, view),
           sameId,
           kin,
           runsAgain);
