@@ -91,6 +91,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `merge-expires-edited-jobs` | Fixed | [A merge expired jobs by the backup's policy, if they were edited there](bugs/merge-expires-edited-jobs.md) |
 | `merge-expires-live-jobs` | Fixed | [A merge expired the cluster's jobs by the backup's policy](bugs/merge-expires-live-jobs.md) |
 | `merge-forgets-replaced-letter` | Fixed | [A merge dropped the mark of a replaced dead letter](bugs/merge-forgets-replaced-letter.md) |
+| `merge-frees-ids-of-jobs-that-died-there` | Fixed | [A merge freed the ID of a job that had died in a queue which the other cluster deleted](bugs/merge-frees-ids-of-jobs-that-died-there.md) |
 | `merge-frees-letters-ids-by-others-deletion` | Fixed | [A merge freed a dead letter's ID, as the other cluster had deleted its queue](bugs/merge-frees-letters-ids-by-others-deletion.md) |
 | `merge-holds-deleted-queues-letter-ids` | Fixed | [After a merge, a deleted SQS queue's dead letters held their IDs again](bugs/merge-holds-deleted-queues-letter-ids.md) |
 | `merge-imports-queue-deletion` | Fixed | [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](bugs/merge-imports-queue-deletion.md) |
@@ -154,6 +155,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `salvage-forgets-edit-in-force` | Fixed | [A salvaged shard served for a second by a map from before a confirmed edit](bugs/salvage-forgets-edit-in-force.md) |
 | `salvage-gives-edit-to-other-job` | Fixed | [A salvage gave an edit to an older job with its ID](bugs/salvage-gives-edit-to-other-job.md) |
 | `salvage-keeps-older-edit` | Fixed | [A salvage kept the older of two edits](bugs/salvage-keeps-older-edit.md) |
+| `salvage-of-cut-index-shows-older-results` | Fixed | [After a salvage of an index that was out of date, look-ups gave older jobs' results](bugs/salvage-of-cut-index-shows-older-results.md) |
 | `salvage-pins-raised-fifo-delay` | Fixed | [After a salvage, a FIFO delay that had been raised could not be lowered](bugs/salvage-pins-raised-fifo-delay.md) |
 | `salvage-runs-letters-first-payload` | Open | [A salvage runs the first payload of a dead letter that was edited before format 6](bugs/salvage-runs-letters-first-payload.md) |
 | `salvage-runs-replaced-edit` | Fixed in part | [A salvage ran a replaced edit of a job that had ended](bugs/salvage-runs-replaced-edit.md) |

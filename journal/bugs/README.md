@@ -267,6 +267,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A merge expired jobs by the backup's policy, if they were edited there](merge-expires-edited-jobs.md)
 - [A merge expired the cluster's jobs by the backup's policy](merge-expires-live-jobs.md)
 - [A merge dropped the mark of a replaced dead letter](merge-forgets-replaced-letter.md)
+- [A merge freed the ID of a job that had died in a queue which the other cluster deleted](merge-frees-ids-of-jobs-that-died-there.md)
 - [A merge freed a dead letter's ID, as the other cluster had deleted its queue](merge-frees-letters-ids-by-others-deletion.md)
 - [After a merge, a deleted SQS queue's dead letters held their IDs again](merge-holds-deleted-queues-letter-ids.md)
 - [A merge brought the other cluster's DeleteQueue, and completed jobs ran again](merge-imports-queue-deletion.md)
@@ -473,6 +474,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A salvage kept the older of two edits](salvage-keeps-older-edit.md)
 - [After a salvage, a replaced payload's delay still held its job](salvage-keeps-replaced-delay.md)
 - [A salvage runs a finished job again if every record of its finish is lost](salvage-lacks-every-finish.md)
+- [After a salvage of an index that was out of date, look-ups gave older jobs' results](salvage-of-cut-index-shows-older-results.md)
 - [After a salvage, a FIFO delay that had been raised could not be lowered](salvage-pins-raised-fifo-delay.md)
 - [After a loss in a split's child, its old disk brought back finished jobs](salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](salvage-reruns-below-format-4.md)
