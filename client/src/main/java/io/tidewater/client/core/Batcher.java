@@ -91,6 +91,11 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   /** Finishes those that the reply decides. The others are sent again. */
   abstract void unpack(Reply reply, List<T> items);
 
+  /** Whether the reply has left an item open only for its next step, which is no setback. */
+  boolean hasAdvanced(T item) {
+    return false;
+  }
+
   /** Called on an item that is about to be tried again; it may finish it instead. */
   void beforeResend(T item) {}
 
@@ -372,7 +377,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         unpack(reply, items);
         if (areAllDone()) {
           lane.route.served();
-        } else {
+        } else if (!items.stream().allMatch(item -> item.isDone() || hasAdvanced(item))) {
           leaders.turnedAway(lane.shardId, peer.id, peer.id);
         }
       }

@@ -1,6 +1,7 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Message;
@@ -12,7 +13,9 @@ import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Reports outcomes: to the lease's dispatcher, and to the job's shard if the dispatcher is gone,
  * silent, or no longer holds the lease. One other node takes those to all the shards, or thousands
  * of workers would each dial every leader when their dispatcher fails.
+ *
+ * <p>A try that was given up on may arrive after a later, longer extension. So an extension is sent
+ * only to lengthen its lease. If that is refused, one try may shorten it, by the way that has just
+ * answered.
  */
 final class Settlements extends Batcher<Settlements.Pending> {
   /** Thousands of workers may be searching at once, and no job waits for them. */
@@ -31,33 +38,86 @@ final class Settlements extends Batcher<Settlements.Pending> {
     private final Caller caller;
     private final CompletableFuture<Outcome.Status> result = new CompletableFuture<>();
 
+    /** The next extension of the same lease, if it came while this one was open. */
+    private @Nullable Pending later;
+
+    private boolean wasSentToLengthen;
+    private boolean nextMayShorten;
+    private boolean wasRefused;
+
     private Pending(Outcome outcome, Caller caller) {
       this.outcome = outcome;
       this.caller = caller;
     }
 
     private Outcome toSend() {
-      return caller.waits() || !cluster.topology().map().hasFormat(5)
-          ? outcome
-          : outcome.onlyLengthening();
+      wasSentToLengthen =
+          isGuarded(outcome)
+              && cluster.topology().map().hasFormat(5)
+              && !(nextMayShorten && later == null && caller.waits());
+      nextMayShorten = false;
+      return wasSentToLengthen ? outcome.onlyLengthening() : outcome;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure is passed on.
+    private void answered(Outcome.Status status) {
+      if (status == Outcome.Status.OK || status == Outcome.Status.STALE) {
+        if (inFlight.finish(this)) {
+          forget();
+          cluster.scheduler.complete(result, status);
+        }
+      } else if (status == Outcome.Status.UNKNOWN && wasSentToLengthen) {
+        wasRefused = true;
+        if (later == null) {
+          nextMayShorten = caller.waits();
+        } else if (inFlight.finish(this)) {
+          // Another try would undo the later one, which stands in for it.
+          later.result.whenComplete((decided, failure) -> {
+            if (failure == null) {
+              cluster.scheduler.complete(result, decided);
+            } else {
+              result.completeExceptionally(failure);
+            }
+          });
+        }
+      }
+    }
+
+    /** A refusal reads the same as the answer to a try that may have taken effect. */
+    private void leftDispatcher(boolean mayHaveLanded) {
+      setMayHaveLanded(mayHaveLanded || wasRefused);
+    }
+
+    private void forget() {
+      if (isGuarded(outcome)) {
+        lastExtensions.remove(outcome.lease(), this);
+      }
     }
 
     @Override
     void failed(Failure failure) {
+      forget();
       cluster.scheduler.fail(result, failure);
     }
   }
 
   private final List<Pending> fresh = new ArrayList<>();
   private final ArrayDeque<Report> reports = new ArrayDeque<>(4);
+  private final Map<LeaseToken, Pending> lastExtensions = new HashMap<>();
+  private final boolean lengthsMayGrow;
 
-  Settlements(Cluster cluster, long timeoutMillis) {
+  /**
+   * @param lengthsMayGrow false if no extension asks for more than the one before it, as with a
+   *     {@link Subscription}. A late copy then shortens nothing
+   */
+  Settlements(Cluster cluster, long timeoutMillis, boolean lengthsMayGrow) {
     super(
         cluster,
         new Leaders(cluster, cluster.helpers),
         new InFlight<>(cluster, timeoutMillis),
         Call.Kind.PROMPT,
         SEARCH_ROUND_MILLIS);
+    this.lengthsMayGrow = lengthsMayGrow;
   }
 
   /** The result is {@code OK} or {@code STALE}. */
@@ -82,8 +142,16 @@ final class Settlements extends Batcher<Settlements.Pending> {
       inFlight.fail(pending, Failure.INVALID, problem);
     } else {
       fresh.add(pending);
+      Pending earlier = isGuarded(outcome) ? lastExtensions.put(outcome.lease(), pending) : null;
+      if (earlier != null) {
+        earlier.later = pending;
+      }
     }
     return pending.result;
+  }
+
+  private boolean isGuarded(Outcome outcome) {
+    return lengthsMayGrow && outcome.action() == Outcome.Action.EXTEND;
   }
 
   /**
@@ -168,20 +236,20 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
   @Override
   void unpack(Reply reply, List<Pending> items) {
-    finishDecided(reply, items);
+    takeResults(reply, items);
     // The shard has the last word on whether an extension lengthens its lease.
     items.forEach(pending -> pending.sendFor(pending.caller));
   }
 
-  private void finishDecided(Reply reply, List<Pending> items) {
+  @Override
+  boolean hasAdvanced(Pending pending) {
+    return pending.nextMayShorten;
+  }
+
+  private void takeResults(Reply reply, List<Pending> items) {
     if (reply instanceof WorkerReply.Settled settled && settled.results().size() == items.size()) {
       for (int i = 0; i < items.size(); i++) {
-        Pending pending = items.get(i);
-        Outcome.Status status = settled.results().get(i);
-        if ((status == Outcome.Status.OK || status == Outcome.Status.STALE)
-            && inFlight.finish(pending)) {
-          cluster.scheduler.complete(pending.result, status);
-        }
+        items.get(i).answered(settled.results().get(i));
       }
     }
   }
@@ -229,7 +297,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
     return outcomes;
   }
 
-  /** An outcome's first try. */
+  /** A try at the lease's dispatcher. */
   private final class Report extends Call {
     private final Peer dispatcher;
     private final List<Pending> items = new ArrayList<>(2);
@@ -263,14 +331,14 @@ final class Settlements extends Batcher<Settlements.Pending> {
     void answered(Reply reply) {
       if (reply instanceof Refusal.Rejected rejected) {
         for (Pending pending : items) {
-          pending.setMayHaveLanded(false);
+          pending.leftDispatcher(false);
           inFlight.fail(pending, rejected.code(), rejected.message());
         }
       } else if (reply instanceof WorkerReply.Settled settled
           && settled.results().size() == items.size()) {
-        finishDecided(reply, items);
+        takeResults(reply, items);
         for (int i = 0; i < items.size(); i++) {
-          items.get(i).setMayHaveLanded(settled.results().get(i) != Outcome.Status.ELSEWHERE);
+          items.get(i).leftDispatcher(settled.results().get(i) != Outcome.Status.ELSEWHERE);
         }
       }
       end();
@@ -278,14 +346,16 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      items.forEach(pending -> pending.setMayHaveLanded(mayHaveArrived));
+      items.forEach(pending -> pending.leftDispatcher(mayHaveArrived));
       end();
     }
 
     private void end() {
       reports.remove(this);
       for (Pending pending : items) {
-        if (!pending.isDone()) {
+        if (pending.nextMayShorten) {
+          fresh.add(pending);
+        } else if (!pending.isDone()) {
           carry(pending);
         }
       }

@@ -70,7 +70,7 @@ final class CallerTest {
     Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
     var done = cluster.core.report(extension, caller);
     var first = cluster.expect(WorkerRequest.Report.class, 10);
-    assertThat(first.message().outcomes()).containsExactly(extension);
+    assertThat(first.message().outcomes()).containsExactly(extension.onlyLengthening());
     first.link().breakOff();
     waits = false;
     var second = cluster.expect(ShardRequest.Settle.class, 2_000);

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     For {@code COMPLETE}, how long the worker has held this outcome back
  * @param precedesStart set on the extension that records a limited lease or checks a late one, as
  *     it would pass for a renewal, and on the release of a job that no handler has seen
- * @param onlyLengthens set on an extension whose worker may have given up on it, and made a later
- *     one. If it would shorten the lease it gets {@code UNKNOWN}. From cluster format 5
+ * @param onlyLengthens set on an extension that may arrive after a later one. If it would shorten
+ *     the lease it gets {@code UNKNOWN}. From cluster format 5
  * @param result what a completion leaves for look-ups. It is kept only under {@code
  *     keep_finished_ms}
  */

@@ -1,0 +1,196 @@
+package io.tidewater.client.core;
+
+import static io.tidewater.protocol.Outcome.Status.ELSEWHERE;
+import static io.tidewater.protocol.Outcome.Status.OK;
+import static io.tidewater.protocol.Outcome.Status.STALE;
+import static io.tidewater.protocol.Outcome.Status.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A try that the client gave up on does not cut short what a later extension was granted. */
+final class LateExtensionTest {
+  private static final long HOUR = 3_600_000;
+  private static final LeaseToken LEASE = FakeCluster.delivery(1, 1).lease();
+
+  private final FakeCluster cluster = new FakeCluster();
+
+  /** The lease as its judge has it. The judge's clock stands still. */
+  private long leftMillis = 5_000;
+
+  @Test
+  void aLostTryAtTheDispatcherShortensNothing() {
+    var done = extend(10_000);
+    staysAnHourDespite(lose(atDispatcher()).outcomes(), done);
+  }
+
+  @Test
+  void norDoesOneThatWasMeantToShortenTheLease() {
+    leftMillis = 60_000;
+    var done = extend(10_000);
+    staysAnHourDespite(lose(atDispatcher()).outcomes(), done);
+  }
+
+  @Test
+  void norALostTryAtTheShard() {
+    var done = extend(10_000);
+    lose(atDispatcher());
+    staysAnHourDespite(lose(cluster.expect(ShardRequest.Settle.class, 2_000)).outcomes(), done);
+  }
+
+  @Test
+  @ExpectedToFail(value = "late-extend-copy-shortens-lease", withExceptions = AssertionError.class)
+  void norTheTryThatFollowsARefusal() {
+    leftMillis = 60_000;
+    var done = extend(10_000);
+    serve(atDispatcher());
+    staysAnHourDespite(lose(atDispatcher()).outcomes(), done);
+  }
+
+  @Test
+  void norTheCheckOfAPolledJob() {
+    Poll poll = cluster.core.poll(new Demand(FakeCluster.QUEUE, List.of(), 1, 10_000), 5_000);
+    var asked = cluster.expect(WorkerRequest.Poll.class, 100);
+    Delivery job = FakeCluster.delivery(asked.node(), 1);
+    asked.answer(new WorkerReply.Deliveries(asked.message().requestId(), List.of(limited(job))));
+    List<Outcome> late = lose(atDispatcher()).outcomes();
+    serveAll();
+    assertThat(poll.jobs().getNow(List.of())).hasSize(1);
+    leftMillis = HOUR;
+    judge(late);
+    assertThat(leftMillis).isEqualTo(HOUR);
+  }
+
+  @Test
+  void aShorteningTakesOneMoreTryAtTheDispatcher() {
+    var done = extend(1_000);
+    serve(atDispatcher());
+    serve(atDispatcher());
+    cluster.run(5);
+    assertThat(done).isCompletedWithValue(OK);
+    assertThat(leftMillis).isEqualTo(1_000);
+  }
+
+  @Test
+  void onlyOneTryAfterEachRefusalMayShorten() {
+    var done = extend(1_000);
+    serve(atDispatcher());
+    lose(atDispatcher());
+    assertThat(cluster.expect(ShardRequest.Settle.class, 2_000).message().outcomes())
+        .containsExactly(extension(1_000).onlyLengthening());
+    assertThat(done).isNotDone();
+  }
+
+  /** A shard says {@code STALE} only to a try that may shorten. */
+  @Test
+  void aLeaseThatIsOverIsStaleWithNoPause() {
+    var done = extend(10_000);
+    var first = atDispatcher();
+    first.answer(new WorkerReply.Settled(first.message().requestId(), List.of(ELSEWHERE)));
+    var second = cluster.expect(ShardRequest.Settle.class, 10);
+    second.answer(new WorkerReply.Settled(second.message().requestId(), List.of(UNKNOWN)));
+    var third = cluster.expect(ShardRequest.Settle.class, 5);
+    assertThat(third.message().outcomes()).containsExactly(extension(10_000));
+    third.answer(new WorkerReply.Settled(third.message().requestId(), List.of(STALE)));
+    cluster.run(5);
+    assertThat(done).isCompletedWithValue(STALE);
+  }
+
+  @Test
+  void aShorteningDoesNotOvertakeTheExtensionBehindIt() {
+    var first = extend(1_000);
+    var second = extend(HOUR);
+    serveAll();
+    assertThat(first).isCompletedWithValue(OK);
+    assertThat(second).isCompletedWithValue(OK);
+    assertThat(leftMillis).isEqualTo(HOUR);
+  }
+
+  @Test
+  void norALaterShortening() {
+    var first = extend(1_000);
+    var refused = atDispatcher();
+    var second = extend(2_000);
+    serve(refused);
+    serveAll();
+    assertThat(first).isCompletedWithValue(OK);
+    assertThat(second).isCompletedWithValue(OK);
+    assertThat(leftMillis).isEqualTo(2_000);
+  }
+
+  private void staysAnHourDespite(List<Outcome> late, CompletableFuture<Outcome.Status> done) {
+    serveAll();
+    assertThat(done).isCompletedWithValue(OK);
+    assertThat(leftMillis).isEqualTo(10_000);
+    var longer = extend(HOUR);
+    serveAll();
+    assertThat(longer).isCompletedWithValue(OK);
+    judge(late);
+    assertThat(leftMillis).isEqualTo(HOUR);
+  }
+
+  private static Delivery limited(Delivery job) {
+    LeaseToken plain = job.lease();
+    LeaseToken lease =
+        new LeaseToken(
+            plain.key(), 1, plain.dispatcher(), plain.leaseId(), 0, Epoch.NONE, null, null);
+    return job.with(lease, job.job());
+  }
+
+  private static Outcome extension(long millis) {
+    return new Outcome(LEASE, Outcome.Action.EXTEND, "", millis);
+  }
+
+  private CompletableFuture<Outcome.Status> extend(long millis) {
+    return cluster.core.report(extension(millis));
+  }
+
+  private Arrival<WorkerRequest.Report> atDispatcher() {
+    return cluster.expect(WorkerRequest.Report.class, 10);
+  }
+
+  private static <M extends Message> M lose(Arrival<M> arrival) {
+    arrival.link().breakOff();
+    return arrival.message();
+  }
+
+  private void serve(Arrival<WorkerRequest.Report> report) {
+    report.answer(
+        new WorkerReply.Settled(report.message().requestId(), judge(report.message().outcomes())));
+  }
+
+  private void serveAll() {
+    for (int i = 0; i < 2_000; i++) {
+      cluster.run(1);
+      cluster.take(WorkerRequest.Report.class).forEach(this::serve);
+      for (var settle : cluster.take(ShardRequest.Settle.class)) {
+        ShardRequest.Settle request = settle.message();
+        settle.answer(new WorkerReply.Settled(request.requestId(), judge(request.outcomes())));
+      }
+    }
+  }
+
+  private List<Outcome.Status> judge(List<Outcome> extensions) {
+    return extensions.stream().map(this::judge).toList();
+  }
+
+  private Outcome.Status judge(Outcome extension) {
+    if (extension.onlyLengthens() != null && extension.millis() < leftMillis) {
+      return UNKNOWN;
+    }
+    leftMillis = extension.millis();
+    return OK;
+  }
+}
