@@ -4,6 +4,8 @@ import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.Taker;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -18,6 +20,7 @@ final class LostDeliveries {
   private final Catalog catalog;
   private final Leases leases;
   private final Takers takers;
+  private final LostNumbers numbers = new LostNumbers();
   private Long2ObjectHashMap<Loss> byTaker = new Long2ObjectHashMap<>();
 
   LostDeliveries(Catalog catalog, Leases leases, Takers takers) {
@@ -27,10 +30,23 @@ final class LostDeliveries {
   }
 
   void note(WorkerRequest.Lost notice) {
+    numbers.add(notice.number(), notice.queue());
     JobQueue queue = catalog.find(notice.queue());
     if (queue != null) {
       byTaker.put(notice.number(), new Loss(queue, notice.lastLeaseId()));
     }
+  }
+
+  /**
+   * Turns away a request that comes after its own notice, as nobody would get its jobs. A client
+   * that has drawn the same number by chance asks again under a new one.
+   */
+  boolean turnsAway(Link link, long number, String queue) {
+    boolean isLate = numbers.contains(number, queue);
+    if (isLate) {
+      link.send(new Refusal.Redirect(number, 0, 0));
+    }
+    return isLate;
   }
 
   void tick(long now) {

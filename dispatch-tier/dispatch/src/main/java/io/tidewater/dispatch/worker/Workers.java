@@ -118,6 +118,9 @@ public final class Workers {
   private void subscribe(
       Link link, @Nullable Worker worker, WorkerRequest.Subscribe request, long now) {
     long id = request.subscription();
+    if (lost.turnsAway(link, id, request.queue())) {
+      return;
+    }
     Taker taker = worker == null ? null : worker.takers().get(id);
     boolean isPoll = taker != null && taker.pool().key().polled();
     if (RequestChecks.rejects(
@@ -162,6 +165,9 @@ public final class Workers {
 
   private void poll(Link link, @Nullable Worker worker, WorkerRequest.Poll request, long now) {
     long id = request.requestId();
+    if (lost.turnsAway(link, id, request.queue())) {
+      return;
+    }
     boolean taken = worker != null && worker.takers().containsKey(id);
     if (RequestChecks.rejects(
         link, id, taken ? "another request has this number" : RequestChecks.check(request))) {
