@@ -207,11 +207,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A concurrency that was set later counted running jobs twice](late-concurrency-counts-jobs-twice.md)
 - [A late copy of DeleteQueue deleted the queue that was created since](late-delete-queue-deletes-new-queue.md)
 - [An expiry that was set after an outage did not count from the missed ticks](late-expiry-spares-stale-ticks.md)
+- [A gateway's own late copy of an extension cut a confirmed lease short](late-extend-copy-shortens-lease.md)
 - [Jobs that were only late drained one to a poll](late-jobs-drain-singly.md)
 - [On nodes that are short of CPU, some healthy jobs start 10 to 20 s late](late-jobs-on-starved-nodes.md)
 - [A concurrency that was set later missed running jobs](late-limit-misses-leases.md)
 - [A concurrency that was set after a purge missed a job that still ran](late-limit-misses-purged-job.md)
 - [A late edit undid a pause, and brought back a schedule](late-policy-undoes-newer.md)
+- [A poll that came after its notice of loss leased a job to nobody](late-poll-copy-buries-unseen-job.md)
 - [A late purge removed jobs that were saved after it had returned](late-purge-deletes-new-jobs.md)
 - [A late copy of a purge deleted restored jobs](late-purge-deletes-restored-jobs.md)
 - [A late copy of a resume undid a later, confirmed pause](late-resume-undoes-pause.md)
