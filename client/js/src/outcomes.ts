@@ -11,6 +11,9 @@ const BACKLOG_CHARS_MAX = 4 << 20;
 /** Renewals wait behind these. */
 const SMALL_BACKLOG_CHARS_MAX = 256 << 10;
 
+/** A timeout that suits calls may end within one try at a silent node, and the job would then run again. */
+const TIMEOUT_MS_MIN = 60_000;
+
 /** Two thirds of a lease are left when an outcome is sent, so its copy is still in time. */
 export const patienceFor = (leaseMs: number): number => leaseMs / 4;
 
@@ -25,7 +28,8 @@ export class Outcomes {
   readonly #bulky: Batcher;
   readonly #waiters = new Set<() => void>();
 
-  constructor(nodes: Nodes, timeoutMs: number) {
+  constructor(nodes: Nodes, callTimeoutMs: number) {
+    const timeoutMs = Math.max(callTimeoutMs, TIMEOUT_MS_MIN);
     this.#small = new Batcher(nodes, 'outcomes', timeoutMs);
     this.#bulky = new Batcher(nodes, 'outcomes', timeoutMs, new Window());
     for (const line of [this.#small, this.#bulky]) line.onLighter = () => this.#wakeIfRoom();

@@ -3,7 +3,7 @@ import { text } from 'node:stream/consumers';
 import { JobFailure, Tidewater } from '@tidewater/client';
 
 const [name, servers, queue] = process.argv.slice(2);
-const client = new Tidewater(servers, { timeoutMs: name === 'timeout' ? 500 : 60_000 });
+const client = new Tidewater(servers, { timeoutMs: ['timeout', 'impatient'].includes(name) ? 500 : 60_000 });
 
 async function tell(call) {
   try {
@@ -56,6 +56,10 @@ const cases = {
   },
   async results() {
     client.work((job) => job.setResult('x'.repeat(60_000)), { queue });
+    await text(process.stdin);
+  },
+  async impatient() {
+    client.work(() => {}, { queue });
     await text(process.stdin);
   },
   async stuck() {

@@ -10,7 +10,7 @@ from unittest.mock import patch
 from tidewater import Job, JobFailure, Tidewater
 
 case, servers, queue = sys.argv[1:]
-client = Tidewater(servers, timeout=0.5 if case == "timeout" else 60)
+client = Tidewater(servers, timeout=0.5 if case in ("timeout", "impatient") else 60)
 
 
 def tell(call: Callable[[], object]) -> None:
@@ -63,6 +63,9 @@ match case:
             tell(lambda: client.cancel(job_id, queue=queue))
     case "results":
         client.work(lambda job: job.set_result("x" * 60_000), queue=queue)
+        sys.stdin.read()
+    case "impatient":
+        client.work(lambda _: None, queue=queue)
         sys.stdin.read()
     case "stuck":
         client.submit("t", queue=queue, id="stuck")

@@ -19,6 +19,9 @@ SMALL_BACKLOG_CHARS_MAX = 256 << 10
 # Of a lease. Two thirds are left when an outcome is sent, so its copy is still in time.
 PATIENCE_SHARE = 1 / 4
 
+# A timeout that suits calls may end within one try at a silent node, and the job would then run again.
+TIMEOUT_S_MIN = 60
+
 
 def _size_of(outcome: Json) -> int:
     return len(outcome.get("result_base64") or outcome.get("error") or "")
@@ -33,6 +36,7 @@ class Outcomes:
     """Reports a client's outcomes. Bulky ones have a line of their own, so that they hold up no renewal."""
 
     def __init__(self, nodes: Nodes, timeout: float) -> None:
+        timeout = max(timeout, TIMEOUT_S_MIN)
         self._small = Batcher(nodes, "outcomes", timeout)
         self._bulky = Batcher(nodes, "outcomes", timeout, Window())
 

@@ -211,6 +211,32 @@ class HttpMishapsTest {
     }
   }
 
+  /** The lease is so long that no copy goes out beside the first try. */
+  @ParameterizedTest
+  @EnumSource
+  void anOutcomeIsSentAgainThoughItsTryOutlastedTheTimeoutOfCalls(Client client) throws Exception {
+    var completions = new CountDownLatch(2);
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.next(
+          _ -> new FaultyProxy.Reply(200, "{\"jobs\":[" + JOB.replace("3000", "600000") + "]}"));
+      proxy.always(post -> {
+        if (!Api.json(post.body()).has("outcomes")) {
+          return post.deliver();
+        }
+        String status = "ok";
+        if (post.body().contains("complete")) {
+          Thread.sleep(600);
+          completions.countDown();
+          status = "unknown";
+        }
+        return new FaultyProxy.Reply(200, "{\"results\":[{\"status\":\"" + status + "\"}]}");
+      });
+      try (var _ = start(client, "impatient", proxy.address())) {
+        assertThat(completions.await(30, TimeUnit.SECONDS)).isTrue();
+      }
+    }
+  }
+
   /** No result is confirmed until a job that has ended is renewed for the second time. */
   @ParameterizedTest
   @EnumSource
