@@ -246,7 +246,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The first of so many in a row, for a caller that must know a node's address beforehand. */
   public static int findFreePorts(int count) {
-    return LocalLayout.findFreePorts(count);
+    return FreePorts.find(count);
   }
 
   /** In order of ID, from 1, each with its latest process. */

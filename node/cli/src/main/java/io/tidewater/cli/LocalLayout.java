@@ -6,14 +6,11 @@ import io.tidewater.server.security.Tls;
 import io.tidewater.server.security.TokenFile;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,14 +18,9 @@ import java.util.stream.Stream;
 
 /** The ports, directories and command lines of a {@link LocalCluster}'s nodes. */
 final class LocalLayout {
-  private static final String HOST = "127.0.0.1";
+  static final String HOST = "127.0.0.1";
   private static final String RIGS = ".*/tidewater-(bench|chaos|commands)-[^/]*";
   private static final int SEEDS_MAX = 3;
-
-  /** Below the ports that kernels give to outgoing connections, which could take a dead node's. */
-  private static final int FREE_PORTS_FROM = 10_000;
-
-  private static final int FREE_PORTS_TO = 32_000;
 
   private final LocalCluster.Settings settings;
   private final MemoryPlan memory;
@@ -48,29 +40,13 @@ final class LocalLayout {
       throw UserError.misuse("--port must be from 1 to " + (65_536 - ports) + ", or 0 for any");
     }
     memory = MemoryPlan.of(settings.memoryBytes, settings.dispatchBytes, settings.nodes);
-    firstPort = settings.firstPort == 0 ? findFreePorts(ports) : settings.firstPort;
+    firstPort = settings.firstPort == 0 ? FreePorts.find(ports) : settings.firstPort;
     for (int port = firstPort; port < firstPort + ports; port++) {
-      if (!isFree(port)) {
+      if (!FreePorts.isFree(port)) {
         throw new UserError("port " + port + " is already in use; choose other ports with --port");
       }
     }
     access = settings.secure ? makeSecrets() : Access.OPEN;
-  }
-
-  static int findFreePorts(int count) {
-    return new SplittableRandom()
-        .ints(100, FREE_PORTS_FROM, FREE_PORTS_TO - count)
-        .filter(first -> IntStream.range(first, first + count).allMatch(LocalLayout::isFree))
-        .findFirst()
-        .orElseThrow(() -> new UserError("found no " + count + " free ports in a row"));
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   private Access makeSecrets() throws IOException {

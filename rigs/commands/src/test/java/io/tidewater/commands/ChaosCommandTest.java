@@ -2,6 +2,7 @@ package io.tidewater.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cli.LocalCluster;
 import io.tidewater.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ final class ChaosCommandTest {
             "--hold=3s",
             // These have cases only while calm, and a busy machine never is. Any case is judged.
             "--waive=prompt,crash-isolation,no-rerun,pause-holds",
+            "--port=" + LocalCluster.findFreePorts(9),
             "--dir=" + directory);
     assertThat(run.exitCode()).as(run.out()).isZero();
     assertThat(run.out())
