@@ -65,6 +65,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
 | `late-completed-letter-holds-freed-id` | Not a bug | [A dead letter's late completion holds an ID that a cancel had freed](bugs/late-completed-letter-holds-freed-id.md) |
 | `late-delete-queue-deletes-new-queue` | Fixed | [A late copy of DeleteQueue deleted the queue that was created since](bugs/late-delete-queue-deletes-new-queue.md) |
+| `late-extend-copy-shortens-lease` | Fixed in part | [A gateway's own late copy of an extension cut a confirmed lease short](bugs/late-extend-copy-shortens-lease.md) |
 | `late-poll-copy-buries-unseen-job` | Fixed | [A poll that came after its notice of loss leased a job to nobody](bugs/late-poll-copy-buries-unseen-job.md) |
 | `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
@@ -168,6 +169,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `second-salvage-revives-replaced-payload` | Fixed | [A second salvage made a dead letter of a replaced payload](bugs/second-salvage-revives-replaced-payload.md) |
 | `shared-limit-doubles-across-queues` | Fixed | [A shared limit was multiplied by the queues that named it](bugs/shared-limit-doubles-across-queues.md) |
 | `short-lease-passes-slow-rate` | Fixed | [A lease that ran out while it was being recorded passed a slow rate](bugs/short-lease-passes-slow-rate.md) |
+| `short-timeout-drops-outcomes` | Fixed | [With a short timeout, Node.js and Python workers dropped outcomes](bugs/short-timeout-drops-outcomes.md) |
 | `slewing-clock-drags-its-peer` | Fixed in part | [With a peer down, one slewing clock took the sound node along](bugs/slewing-clock-drags-its-peer.md) |
 | `slow-clock-at-restart-runs-jobs-early` | Fixed | [One slow clock at a restart made jobs run and expire early](bugs/slow-clock-at-restart-runs-jobs-early.md) |
 | `spared-java-worker-burns-backlog` | Fixed | [A Java worker that failed one type was no longer spared it, if its peers' jobs took seconds](bugs/spared-java-worker-burns-backlog.md) |
@@ -194,6 +196,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `wide-damage-kills-node` | Fixed | [Wide damage to spill files ran a node out of memory](bugs/wide-damage-kills-node.md) |
 | `work-completes-failed-setsid-command` | Fixed | [`work` completed the job of a failing command that used `setsid`](bugs/work-completes-failed-setsid-command.md) |
 | `work-drops-exported-shell-options` | Fixed | [`work` dropped exported shell options, so a failing script's job was completed](bugs/work-drops-exported-shell-options.md) |
+| `work-fails-command-that-signals-its-group` | Fixed | [`work` failed a command that signalled its own process group](bugs/work-fails-command-that-signals-its-group.md) |
 | `work-saves-part-of-a-result` | Fixed | [`work --result` saved part of a result](bugs/work-saves-part-of-a-result.md) |
 | `worker-keeps-old-authority` | Fixed | [After the authority was replaced, a running worker stopped for good in silence](bugs/worker-keeps-old-authority.md) |
 | `worker-stop-behind-nginx-buries-jobs` | Fixed | [Behind nginx, a worker's clean stop cost a job that it never started an attempt](bugs/worker-stop-behind-nginx-buries-jobs.md) |

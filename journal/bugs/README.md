@@ -500,6 +500,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The locale changed the IDs and payloads that `enqueue` saved](shell-changes-non-ascii.md)
 - [A lease that ran out while it was being recorded passed a slow rate](short-lease-passes-slow-rate.md)
 - [Short-lived Node.js or Python clients ran the nodes out of heap](short-lived-clients-kill-nodes.md)
+- [With a short timeout, Node.js and Python workers dropped outcomes](short-timeout-drops-outcomes.md)
 - [A log that had shrunk for a full disk waited for ever for a commit](shrunken-log-keeps-its-tail.md)
 - [A good job was charged when its worker died with its connection open](silent-crash-kills-good-job.md)
 - [A lease that began before its concurrency was not counted once its shard was silent](silent-shard-forgets-late-limited-lease.md)
@@ -625,6 +626,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`work` completed the job of a failing command that used `setsid`](work-completes-failed-setsid-command.md)
 - [`work` dropped exported shell options, so a failing script's job was completed](work-drops-exported-shell-options.md)
 - [`work` failed a job whose command had exited 0](work-fails-command-that-exited-0.md)
+- [`work` failed a command that signalled its own process group](work-fails-command-that-signals-its-group.md)
 - [`work` failed every job once its output had no reader](work-fails-jobs-for-closed-output.md)
 - [`work --json` failed good jobs once it could not write its report](work-json-fails-good-jobs.md)
 - [`work` exited on `wrong_cluster` and left its commands running](work-leaves-commands-running.md)

@@ -23,9 +23,9 @@ final class Sessions {
   private static final MethodHandle GETSID = link("getsid", JAVA_INT, JAVA_INT);
   private static final int SIGKILL = 9;
 
-  /** It outlasts a signal to every process, and keeps quiet about one that ends the command. */
+  /** It outlasts every signal that it can, and keeps quiet about one that ends the command. */
   private static final String WAITER =
-      "trap : HUP INT TERM; { (exec -- \"$@\" 2>&3 3>&-); } 3>&2 2>/dev/null; exit";
+      "trap : {1..64} 2>/dev/null; { (exec -- \"$@\" 2>&3 3>&-); } 3>&2 2>/dev/null; exit";
 
   private static final String WAITER_NAME = "tidewater-command";
 

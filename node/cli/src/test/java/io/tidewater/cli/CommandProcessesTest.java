@@ -65,6 +65,13 @@ class CommandProcessesTest {
   }
 
   @Test
+  void soDoesOneThatSignalsItsOwnGroup() throws Exception {
+    enqueue("group", "");
+    work("group", "for s in USR1 USR2 ALRM PIPE; do trap '' $s; kill -s $s 0; done");
+    assertThat(job("group").get("state").asString()).isEqualTo("completed");
+  }
+
+  @Test
   void aResultIsReadToItsEnd() throws Exception {
     enqueue("late", "");
     work("late", "printf first; (sleep 2; printf last) 2>&- &", "--result").ok();
