@@ -173,6 +173,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `slewing-clock-drags-its-peer` | Fixed in part | [With a peer down, one slewing clock took the sound node along](bugs/slewing-clock-drags-its-peer.md) |
 | `slow-clock-at-restart-runs-jobs-early` | Fixed | [One slow clock at a restart made jobs run and expire early](bugs/slow-clock-at-restart-runs-jobs-early.md) |
 | `spared-java-worker-burns-backlog` | Fixed | [A Java worker that failed one type was no longer spared it, if its peers' jobs took seconds](bugs/spared-java-worker-burns-backlog.md) |
+| `spared-lone-worker-holds-good-jobs` | Open | [A spared worker that is left alone holds up good jobs](bugs/spared-lone-worker-holds-good-jobs.md) |
 | `spared-pollers-pass-for-reserve` | Open | [Broken pollers' idle slots pass for the reserve](bugs/spared-pollers-pass-for-reserve.md) |
 | `split-after-many-batches-kills-nodes` | Fixed | [Adding a node killed the others, after many producers had sent large batches](bugs/split-after-many-batches-kills-nodes.md) |
 | `split-after-sqs-duplicates-kills-node` | Fixed | [After many duplicate SQS sends, a split killed the new shard's leader](bugs/split-after-sqs-duplicates-kills-node.md) |

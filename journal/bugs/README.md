@@ -525,6 +525,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A restart with a smaller quota stopped all draining](smaller-quota-stops-draining.md)
 - [A few snoozes backed a healthy type off](snoozes-back-off-type.md)
 - [A Java worker that failed one type was no longer spared it, if its peers' jobs took seconds](spared-java-worker-burns-backlog.md)
+- [A spared worker that is left alone holds up good jobs](spared-lone-worker-holds-good-jobs.md)
 - [Broken pollers' idle slots pass for the reserve](spared-pollers-pass-for-reserve.md)
 - [Spilled leases beyond the relay's budget showed as leased after their end](spilled-leases-past-budget-never-end.md)
 - [Adding a node killed the others, after many producers had sent large batches](split-after-many-batches-kills-nodes.md)

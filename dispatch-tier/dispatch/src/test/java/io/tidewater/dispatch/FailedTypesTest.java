@@ -117,6 +117,35 @@ class FailedTypesTest {
     assertABurstStartsWithinASecond();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "spared-lone-worker-holds-good-jobs",
+      withExceptions = AssertionError.class)
+  void aSparedWorkerWhosePeerHasGoneGetsAGoodJobWithinASecond() {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    var peer = new FakeWorker(rig, List.of(), 1, false, this::runUnlessBad);
+    IntStream.range(0, 300).forEach(_ -> shard.enqueue("a", 10, 0));
+    rig.runMillis(5_000);
+    shard.enqueue("a", 50, 0);
+    rig.runMillis(10);
+    new FakeWorker(rig, List.of(), 100, false, this::runUnlessBad);
+    IntStream.range(0, 8).forEach(_ -> shard.enqueue("a", BAD, 0));
+    rig.runMillis(500);
+    peer.disconnect();
+    for (int i = 0; i < 50; i++) {
+      shard.enqueue("b", 10, 0);
+      rig.runMillis(100);
+    }
+    for (int i = 0; i < 80; i++) {
+      shard.enqueue("a", BAD, 0);
+      rig.runMillis(20);
+    }
+    FakeJob good = shard.enqueue("a", 10, 0);
+    rig.runMillis(1_000);
+
+    assertThat(good.starts).isOne();
+  }
+
   private FakeWorker failABatchAtASubscribedWorker() {
     shard.retryNanos = 3_600 * Nanos.SECOND;
     new FakeWorker(rig, List.of(), 1, false, this::runUnlessBad);
