@@ -477,12 +477,16 @@ class MergeTest {
     JobView second = source.show("doc");
     source.run("doc", Action.COMPLETE);
     JobView end = backUp()[0];
+    var jobs = endFirst ? new JobView[] {end, first, second} : new JobView[] {first, second, end};
 
-    bring(
-        salvaged,
-        endFirst ? new JobView[] {end, first, second} : new JobView[] {first, second, end});
+    if (salvaged) {
+      target.refill(jobs);
+    } else {
+      target.restore(List.of(jobs));
+    }
 
     assertThat(target.contents()).isEmpty();
+    assertThat(target.enqueue("doc", "again")).isEqualTo(EnqueueResult.Status.DUPLICATE);
   }
 
   private static String edit(int number) {

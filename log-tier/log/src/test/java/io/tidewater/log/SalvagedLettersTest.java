@@ -4,11 +4,13 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 3 is behind, the other two disks are lost, and the loss is accepted. Then they turn up. */
@@ -205,6 +208,63 @@ class SalvagedLettersTest {
     putBack(disks);
 
     assertThat(user.contents()).containsExactly("survives WAITING", "new DEAD");
+  }
+
+  @ParameterizedTest(name = "edited before it completed: {0}, dead since: {1}")
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void aRememberedIdRemovesNoJobThatHasAnsweredForARepeat(boolean isEdited, boolean dies) {
+    cluster.rememberRareIdsFor(2_000);
+    user.enqueue("doc", "survives");
+    stopSurvivor();
+    if (isEdited) {
+      user.edit("doc", "edited", 0);
+    }
+    user.run("doc", Outcome.Action.COMPLETE);
+    List<Drive.Snapshot> disks = loseDisks();
+    assertThat(user.enqueue("doc", "new work")).isEqualTo(EnqueueResult.Status.DUPLICATE);
+    if (dies) {
+      JobView job = user.show("doc");
+      user.restore(new JobView(job.key(), job.job(), JobView.State.DEAD, 1, job.atMillis(), ""));
+    }
+
+    putBack(disks);
+
+    assertThat(user.contents()).containsExactly(dies ? "survives DEAD" : "survives WAITING");
+  }
+
+  @ParameterizedTest(name = "edited: {0}")
+  @ValueSource(booleans = {false, true})
+  void norDoesALetterThatHadBeenRedriven(boolean isEdited) {
+    user.enqueue("doc", "survives");
+    stopSurvivor();
+    if (isEdited) {
+      user.edit("doc", "edited", 0);
+    }
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    user.sweep(Operation.REDRIVE, ALL);
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+
+    putBack(loseDisks());
+
+    assertThat(String.join(", ", user.contents()))
+        .isEqualTo(isEdited ? "survives WAITING, edited DEAD" : "survives WAITING");
+  }
+
+  @Test
+  void aRememberedIdIsHeldAndEndsTheSalvagedLetterOfItsJob() {
+    cluster.rememberRareIdsFor(HOUR);
+    stopSurvivor();
+    user.enqueue("doc", "done");
+    JobView letter = JobViews.inDoubt(user.show("doc"), cluster.host(1).wallMillis());
+    user.run("doc", Outcome.Action.COMPLETE);
+    List<Drive.Snapshot> disks = loseDisks();
+    user.restore(letter);
+    checkCount(1);
+
+    putBack(disks);
+
+    checkCount(0);
+    assertThat(user.enqueue("doc", "again")).isEqualTo(EnqueueResult.Status.DUPLICATE);
   }
 
   @ParameterizedTest(name = "spilled: {0}")

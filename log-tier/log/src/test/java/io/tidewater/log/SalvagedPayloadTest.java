@@ -1,10 +1,13 @@
 package io.tidewater.log;
 
+import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
+import io.tidewater.platform.SetAside;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -154,6 +157,87 @@ class SalvagedPayloadTest {
       withExceptions = AssertionError.class)
   void notEvenFromFormatFive() {
     assertThat(salvageALetterAndALaterJob(5)).doesNotContain("v1 WAITING");
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {5, 6})
+  void aRememberedIdTakesNoLetterThatAMergeDisplaced(int format) throws IOException {
+    ShardUser user = userAt(format);
+    user.cluster.rememberRareIdsFor(HOUR);
+    user.enqueue("doc", "v1");
+    Job own = user.show("doc").job();
+    Job elsewhere = job("elsewhere", own.enqueuedAtMillis() + 500).replacing(own, 2);
+    user.cluster.world.runFor(1_000);
+    user.edit("doc", "the last edit", 0);
+    user.restore(waiting(elsewhere));
+    assertThat(user.contents()).containsExactly("the last edit WAITING", "elsewhere DEAD");
+    user.run("doc", Outcome.Action.COMPLETE);
+    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    Disasters.garbleIn("spill", user.cluster.host(1), "the last edit");
+
+    assertThat(afterLosingIndex(user, false)).containsExactly("elsewhere DEAD", " REMEMBERED");
+  }
+
+  @Test
+  void norTheEditOfALetterFromWithinItsJobsLife() {
+    ShardUser user = userAt(6);
+    Job own = job("v1", 1);
+    JobView edit = waiting(job("failed", 3).asVersion(2L).withOwner(2L));
+
+    user.salvage(waiting(own), waiting(job("v2", 4).asVersion(3L).withOwner(1L)), edit);
+
+    assertThat(user.contents()).containsExactly("v2 WAITING", "failed DEAD");
+  }
+
+  @ParameterizedTest(name = "its own record is damaged: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRememberedIdEndsEveryEditOfItsOwnJob(boolean isDamaged) throws IOException {
+    ShardUser user = userAt(6);
+    user.cluster.rememberRareIdsFor(HOUR);
+    user.enqueue("doc", "the first payload");
+    user.edit("doc", "v2", 0);
+    user.edit("doc", "the last edit", 0);
+    user.run("doc", Outcome.Action.COMPLETE);
+    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    if (isDamaged) {
+      Disasters.garbleIn("spill", user.cluster.host(1), "the first payload");
+      Disasters.garbleIn("spill", user.cluster.host(1), "the last edit");
+    }
+
+    assertThat(afterLosingIndex(user, false)).containsExactly(" REMEMBERED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "found-disk-deletes-job-by-expired-id",
+      withExceptions = AssertionError.class)
+  void anOnlyCopyThatTurnsUpRemovesNoJobThatABackupBroughtBack() throws IOException {
+    ShardUser user = userAt(6);
+    Host<LogNode> host = user.cluster.host(1);
+    user.cluster.rememberRareIdsFor(2_000);
+    user.enqueue("doc", "restored");
+    JobView backup = user.show("doc");
+    user.run("doc", Outcome.Action.COMPLETE);
+    host.crash();
+    for (String folder : List.of("wal", "index", "spill")) {
+      host.drive().moveFolder(folder, "lost/" + folder);
+    }
+    host.drive().delete("wal.synced");
+    host.start();
+    user.cluster.world.runFor(3_000);
+    Disasters.acceptRisk(user.cluster);
+    user.cluster.world.runFor(3_000);
+    user.restore(backup);
+    assertThat(user.enqueue("doc", "new work")).isEqualTo(EnqueueResult.Status.DUPLICATE);
+
+    host.crash();
+    for (String folder : List.of("wal", "index", "spill")) {
+      host.drive().moveFolder("lost/" + folder, SetAside.ALL + "/1/" + folder);
+    }
+    host.start();
+    user.cluster.world.runFor(20_000);
+
+    assertThat(user.contents()).containsExactly("restored WAITING");
   }
 
   private static List<String> salvageALetterAndALaterJob(int format) {

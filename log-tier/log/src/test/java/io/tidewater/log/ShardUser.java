@@ -15,6 +15,7 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.Host;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,18 @@ final class ShardUser {
       cluster.host(1).execute(node -> node.log.receive(1, request));
       cluster.world.runFor(200);
     }
+  }
+
+  /** As when an only copy is salvaged. A slow disk keeps the shard held up until all are sent. */
+  void refill(JobView... jobs) {
+    Host<LogNode> host = cluster.host(1);
+    Disasters.loseIndex(host);
+    host.drive().setMaintenanceQueueMillis(3_000);
+    host.start();
+    cluster.world.runFor(1_000);
+    salvage(jobs);
+    host.drive().setMaintenanceQueueMillis(0);
+    cluster.world.await("the salvage ends", () -> !Disasters.hasSetAside(host), 60_000);
   }
 
   private ShardRequest.Restore restoring(JobView job) {

@@ -42,6 +42,9 @@ final class Merger {
   /** Salvaged records are of this cluster's own history, and a replaced job comes as several. */
   private final boolean salvaged;
 
+  /** A salvage into a shard that serves. A job here may since have made a repeat a duplicate. */
+  private final boolean isLate;
+
   Merger(
       Proposals proposals,
       Transitions transitions,
@@ -49,7 +52,8 @@ final class Merger {
       Clock clock,
       IdHolders idHolders,
       Supplier<ShardLeader.Listener> relay,
-      boolean salvaged) {
+      boolean salvaged,
+      boolean isLate) {
     this.proposals = proposals;
     this.transitions = transitions;
     this.turns = turns;
@@ -57,6 +61,7 @@ final class Merger {
     this.idHolders = idHolders;
     this.relay = relay;
     this.salvaged = salvaged;
+    this.isLate = isLate;
   }
 
   /** With {@code runsAgain}, a completion of this very job does not keep it out. */
@@ -87,7 +92,11 @@ final class Merger {
             takeInPlace(here, view, kin);
             return;
           }
-          earlierStages.add(record);
+          if (!isLate || !record.isUnfinished() || view.state() != JobView.State.DEAD) {
+            earlierStages.add(record);
+          } else if (kin.holdsPayloadOf(record, view.job())) {
+            return;
+          }
         }
         case SAME_OR_LATER_STAGE -> {
           if (runsAgain && record.isStandIn()) {
@@ -199,6 +208,7 @@ final class Merger {
   boolean endCompletedBy(JobView view, List<JobRef> sameId, Kin kin) {
     for (JobRef record : sameId) {
       if (record.state() instanceof Whole
+          && (!isLate || isSalvagedLetter(record))
           && kin.isCompletedBy(CurrentJob.among(proposals, record, sameId), view)) {
         if (record.isBlocked() && !turns.settle(record, () -> {})) {
           return false;
@@ -211,6 +221,11 @@ final class Merger {
       }
     }
     return true;
+  }
+
+  /** It holds no ID, so it has answered for no repeat. */
+  private static boolean isSalvagedLetter(JobRef record) {
+    return record.state() instanceof Dead letter && letter.cause() == Cause.SALVAGED;
   }
 
   /** It changes no job here, and is left out only if one has its very payload. */
@@ -241,7 +256,7 @@ final class Merger {
     }
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
     if (!(state instanceof Whole arrived)) {
-      takeStandIn(job, state, unfinished, here);
+      takeStandIn(job, state, unfinished, here, kin);
     } else if (here.stream()
         .noneMatch(other -> accountsFor(other, job, arrived, isSameJob.test(other)))) {
       if (arrived instanceof Dead) {
@@ -275,13 +290,8 @@ final class Merger {
   /** A salvage undoes no removal and no edit. */
   private boolean accountsFor(CurrentJob other, Job job, Whole arrived, boolean isSameJob) {
     long time = job.enqueuedAtMillis();
-    // An ID has one job at a time, but a letter may be from a history that the shard has lost.
-    boolean wasMadeInItsLife =
-        job.version() != null
-            && !(arrived instanceof Dead)
-            && other.job().enqueuedAtMillis() < time;
     // Edits of one millisecond lie side by side, and so arrive in order.
-    boolean wasReplaced = time < other.enqueuedAtMillis() && (isSameJob || wasMadeInItsLife);
+    boolean wasReplaced = time < other.enqueuedAtMillis() && isSameJob;
     return salvaged
         && (wasReplaced
             || (other.job().isStandIn() && other.hasTimeOf(job))
@@ -304,9 +314,14 @@ final class Merger {
   }
 
   private void takeStandIn(
-      Job standIn, JobState state, @Nullable CurrentJob unfinished, List<CurrentJob> here) {
+      Job standIn,
+      JobState state,
+      @Nullable CurrentJob unfinished,
+      List<CurrentJob> here,
+      Kin kin) {
     long time = standIn.dueAtMillis();
-    boolean endsJob = salvaged && unfinished != null && unfinished.enqueuedAtMillis() <= time;
+    boolean endsJob =
+        salvaged && !isLate && unfinished != null && unfinished.enqueuedAtMillis() <= time;
     // A dead letter that is completed late leaves its hold beside a newer job.
     boolean precedesJob = !salvaged && unfinished != null && time <= unfinished.enqueuedAtMillis();
     if ((unfinished != null && !endsJob && !precedesJob)
@@ -315,7 +330,9 @@ final class Merger {
       return;
     }
     if (unfinished != null && endsJob) {
-      if (unfinished.job().enqueuedAtMillis() >= standIn.enqueuedAtMillis()) {
+      // After a merge, another job may date from within this one's life.
+      if (unfinished.job().enqueuedAtMillis() == standIn.enqueuedAtMillis()
+          || kin.isRecordOf(unfinished.job(), standIn)) {
         supersede(unfinished.job());
       } else {
         displace(unfinished.job());

@@ -629,7 +629,9 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   private Restores newRestores(boolean salvaged) {
-    var merger = new Merger(proposals, transitions, turns, clock, idHolders, this::relay, salvaged);
+    boolean isLate = salvaged && !store.storage().refill().holdsUp(store.shard());
+    var merger =
+        new Merger(proposals, transitions, turns, clock, idHolders, this::relay, salvaged, isLate);
     return new Restores(
         group,
         store,

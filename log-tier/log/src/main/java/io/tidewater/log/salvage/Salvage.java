@@ -270,6 +270,7 @@ public final class Salvage implements Refill {
    * Whether the shard's only copy may still lack jobs that are on their way back. Until they are,
    * no answer about an ID could be trusted.
    */
+  @Override
   public boolean holdsUp(int shard) {
     return !pending.isEmpty()
         && pending.stream().anyMatch(each -> each.shard() == shard && isOnlyCopy(shard));

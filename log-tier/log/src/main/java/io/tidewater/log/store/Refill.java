@@ -36,6 +36,9 @@ public interface Refill {
     }
   }
 
+  /** Whether the shard takes no requests, as jobs of its only copy are on their way back. */
+  boolean holdsUp(int shard);
+
   /** Whether jobs should wait. One that finished now could be salvaged a second time. */
   boolean holdsJobsOf(int shard);
 
