@@ -115,9 +115,14 @@ public final class Control implements Component {
     return upgradeQuorum.includes(from) ? message : message.recoveryOnly();
   }
 
-  /** Whether a shard here has a leader or, on a node without shards, the control group has. */
-  public boolean hearsLeader() {
-    return replicas.hasShards() ? !replicas.leaders().isEmpty() : heartbeats.leader() != 0;
+  /**
+   * Whether a shard here has a leader or, on a node without shards, the control group has. A
+   * shard's leader speaks unasked, so one that this node cannot dial does not count.
+   */
+  public boolean hasLeaderInReach() {
+    return replicas.hasShards()
+        ? !replicas.leaders().values().stream().allMatch(platform.network()::isBroken)
+        : hearsControl();
   }
 
   public boolean hearsControl() {

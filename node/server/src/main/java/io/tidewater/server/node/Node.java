@@ -118,7 +118,7 @@ public final class Node implements Side {
             platform, consensus, book, member, settings.pacing(), settings.holdsFormat(), tiers);
     network = platform.network();
     witness = new Witness(platform, control::topology);
-    reach = new Reach(platform, control::topology, control::hearsLeader, this::setCutOff);
+    reach = new Reach(platform, control::topology, control::hasLeaderInReach, this::setCutOff);
     isolation =
         new Isolation(
             platform, control::topology, control::hearsControl, this::tellDispatcherOfReach);
@@ -219,7 +219,7 @@ public final class Node implements Side {
 
   /** Caught up and serving. */
   public boolean ready() {
-    return !stop.hasBegun() && control.ready() && !log.awaitsSalvage();
+    return !stop.hasBegun() && control.ready() && !log.awaitsSalvage() && !isCutOff();
   }
 
   /** Whether it has for a while reached a majority of no shard, and so can serve no job. */

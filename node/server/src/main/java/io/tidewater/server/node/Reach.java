@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Finds out whether this node is cut off, which is to reach a majority of no shard. Jobs flow
  * without the control group and beside a stopped shard, so neither of those counts.
  *
- * <p>While it hears a leader this costs nothing. Otherwise it pings the replicas of a few shards at
- * a time, and stays with the first whose majority answers.
+ * <p>While a leader is in reach this costs nothing. Otherwise it pings the replicas of a few shards
+ * at a time, and stays with the first whose majority answers.
  */
 final class Reach {
   private static final Logger LOG = LoggerFactory.getLogger(Reach.class);
@@ -31,7 +31,7 @@ final class Reach {
   private final Network network;
   private final RunningTime time;
   private final Supplier<Topology> topology;
-  private final BooleanSupplier hearsLeader;
+  private final BooleanSupplier hasLeaderInReach;
   private final Consumer<Boolean> listener;
 
   /** The nodes that have answered since a shard was last found within reach. */
@@ -46,10 +46,10 @@ final class Reach {
   Reach(
       Platform platform,
       Supplier<Topology> topology,
-      BooleanSupplier hearsLeader,
+      BooleanSupplier hasLeaderInReach,
       Consumer<Boolean> listener) {
     this.topology = topology;
-    this.hearsLeader = hearsLeader;
+    this.hasLeaderInReach = hasLeaderInReach;
     this.listener = listener;
     self = platform.self();
     network = platform.network();
@@ -77,7 +77,7 @@ final class Reach {
     roundAtMillis = now + ROUND_MILLIS;
     List<ClusterMap.Shard> shards = topology.get().map().shards();
     boolean wasInDoubt = inDoubt;
-    inDoubt = !shards.isEmpty() && !hearsLeader.getAsBoolean();
+    inDoubt = !shards.isEmpty() && !hasLeaderInReach.getAsBoolean();
     if (!inDoubt || !wasInDoubt || findsMajority(shards)) {
       reachedAtMillis = now;
       answered.clear();

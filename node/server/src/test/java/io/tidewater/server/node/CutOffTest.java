@@ -55,6 +55,40 @@ class CutOffTest {
     assertThat(pollAt(cluster, 1)).isInstanceOf(WorkerReply.Deliveries.class);
   }
 
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {1, 2, 3})
+  void aNodeThatHearsItsPeersButCannotSendIsCutOffAndNotReadyUntilItCan(int mute) {
+    SmallCluster cluster = new SmallCluster(1);
+    cluster.world.runFor(3_000);
+    cluster.hosts.forEach(host -> cluster.world.network().cutOneWay(mute, host.id()));
+    cluster.world.runFor(3_500);
+
+    for (int step = 0; step < 200; step++) {
+      cluster.world.runFor(100);
+      for (int id = 1; id <= 3; id++) {
+        assertThat(cluster.node(id).isCutOff()).as("node %d is cut off", id).isEqualTo(id == mute);
+        assertThat(cluster.node(id).ready()).as("node %d is ready", id).isEqualTo(id != mute);
+      }
+    }
+
+    cluster.world.network().heal();
+    cluster.world.runFor(500);
+    assertThat(cluster.node(mute).isCutOff()).isFalse();
+    cluster.awaitReady();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "mute-node-stays-ready-and-hangs-calls",
+      withExceptions = AssertionError.class)
+  void andSaysSoWithinTwoSeconds() {
+    SmallCluster cluster = new SmallCluster(1);
+    cluster.world.runFor(3_000);
+    cluster.hosts.forEach(host -> cluster.world.network().cutOneWay(1, host.id()));
+    cluster.world.runFor(2_500);
+    assertThat(cluster.node(1).isCutOff()).isTrue();
+  }
+
   @Test
   void nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty() {
     SmallCluster cluster = new SmallCluster(1);

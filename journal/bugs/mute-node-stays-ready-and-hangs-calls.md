@@ -1,0 +1,22 @@
+# A node that hears its peers but cannot send to them stays ready, and hangs every call
+
+**Fixed in part. Found by** a check of bad links on real processes, which dropped one node's packets to its peers' port.
+
+**How it showed.** `/readyz` stayed at 200, and 24 of 24 enqueues at that node failed after 15 s. Nothing was lost.
+
+**Cause.** A node sends only on connections that it dials, so this one still heard its shards' leaders. `Reach` took that as proof that it reached them, and sent no ping. Readiness did not ask `Reach` at all.
+
+**Fix.** A leader to which the connection has broken does not count (`Control.hasLeaderInReach`), and a node that is cut off is not ready.
+That only starts the pings. The verdict is as before, a second with no answer from any shard's majority, so a node whose connections are whole behaves as it did.
+
+**Rerun.** `/readyz` was 503, and all 24 enqueues got "cut off" at once.
+
+**What is left.**
+
+- A connection breaks after 5 s of silence, so by those constants the node finds out after 6 to 7 s, where 2 s are promised. The rerun first looked after 8 s.
+  Unanswered heartbeats to the control group would tell sooner. They also go unanswered on busy machines, where a late ping would then turn clients away, so that was not tried.
+- `/v1/stats` at a healthy node gave 503 in 3 of 8 tries, as it had now and then before. By reading, a client asks any node for statistics, and the mute one answers with only its own. It should redirect a client that has another node to ask.
+
+**Cost.** A node without shards is now also not ready while it is cut off.
+
+**Test.** `CutOffTest.aNodeThatHearsItsPeersButCannotSendIsCutOffAndNotReadyUntilItCan`, which fails without the fix. `andSaysSoWithinTwoSeconds` is expected to fail.
