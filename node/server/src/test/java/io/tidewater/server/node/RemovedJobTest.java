@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -115,6 +116,41 @@ class RemovedJobTest {
     assertThat(cluster.ask(leader, enqueues ? delayedReplacementOf(id) : lookUp))
         .isNotInstanceOf(Refusal.class);
     assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lagging-link-starts-purged-jobs", withExceptions = AssertionError.class)
+  void norDoesOneThatHearsItsShardFourSecondsLate() {
+    assertThat(pollAfterPurgeBehindLag(4_000)).isEmpty();
+  }
+
+  @Test
+  void norOneThatHearsItOnlyALittleLate() {
+    assertThat(pollAfterPurgeBehindLag(50)).isEmpty();
+  }
+
+  /** The lag grows gradually, so the dispatcher never meets a silence. */
+  private List<Delivery> pollAfterPurgeBehindLag(long lagMillisMax) {
+    String id = idLedByDispatcher(false);
+    Request purge = bufferAndPrepare(Removal.PURGE, id);
+    long sinceMillis = cluster.world.nowMillis();
+    cluster
+        .world
+        .network()
+        .tap((from, to, message) -> {
+          boolean lags = to == dispatcher && from != to;
+          if (lags) {
+            cluster.world.afterMillis(
+                Math.min((cluster.world.nowMillis() - sinceMillis) / 2, lagMillisMax),
+                () -> cluster.host(to).execute(node -> node.receive(from, message)));
+          }
+          return !lags;
+        });
+    cluster.world.runFor(8_000);
+    silenceDispatcher();
+
+    assertTookEffect(cluster.ask(shardOf(id).preferredLeader(), purge));
+    return poll(dispatcher);
   }
 
   /** Leaves the removal committed and unanswered. */
