@@ -48,6 +48,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `finished-restore-drops-type-policies` | Fixed | [Finishing an interrupted restore dropped the types' own policies](bugs/finished-restore-drops-type-policies.md) |
 | `first-dead-letters-raise-no-alert` | Fixed | [A quiet queue's dead letters raised no alert](bugs/first-dead-letters-raise-no-alert.md) |
 | `flush-returns-before-last-result` | Fixed | [Java's `flush()` returned before the last enqueue had its result](bugs/flush-returns-before-last-result.md) |
+| `found-disk-deletes-job-by-expired-id` | Fixed in part | [A lost disk that turned up deleted waiting jobs by their remembered IDs](bugs/found-disk-deletes-job-by-expired-id.md) |
 | `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
 | `gone-job-counts-as-running` | Open | [A dispatcher that was cut off counts a job as running after it has gone](bugs/gone-job-counts-as-running.md) |
 | `gone-workers-give-run-time` | Fixed | [A type's run time and cause were those of workers that had gone](bugs/gone-workers-give-run-time.md) |
@@ -71,6 +72,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
 | `leader-that-cannot-commit-keeps-leading` | Fixed | [A leader whose entries reached nobody kept its shard](bugs/leader-that-cannot-commit-keeps-leading.md) |
 | `leaving-type-starts-nothing` | Open | [A type that is to give up its record starts nothing for five seconds](bugs/leaving-type-starts-nothing.md) |
+| `local-clusters-share-ports` | Fixed | [Two local clusters could choose the same ports](bugs/local-clusters-share-ports.md) |
 | `lone-process-stops-as-replaced` | Fixed | [With one copy, a node stopped as "replaced" long after it got a new disk](bugs/lone-process-stops-as-replaced.md) |
 | `long-tracestate-stops-every-worker` | Fixed | [One job with a long `tracestate` ended every `work` that got it](bugs/long-tracestate-stops-every-worker.md) |
 | `look-up-falls-back-to-other-types-letter` | Fixed | [A completed ID can read `dead` again](bugs/look-up-falls-back-to-other-types-letter.md) |
@@ -153,6 +155,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `retry-now-ends-delay-after-disasters` | Fixed | [After salvages and a merge, retry-now ended the delay of a new payload](bugs/retry-now-ends-delay-after-disasters.md) |
 | `returning-node-shows-older-jobs-result` | Open | [A node that was away shows an older job's result](bugs/returning-node-shows-older-jobs-result.md) |
 | `salvage-buries-jobs-without-payload` | Fixed in part | [A salvage made dead letters of jobs with no payload](bugs/salvage-buries-jobs-without-payload.md) |
+| `salvage-deletes-displaced-letter` | Fixed | [A salvage deleted a dead letter that a merge had displaced](bugs/salvage-deletes-displaced-letter.md) |
 | `salvage-drops-edit-that-goes-back` | Fixed in part | [A salvage dropped the newest edit of a batch, if it equalled an earlier one](bugs/salvage-drops-edit-that-goes-back.md) |
 | `salvage-forgets-edit-in-force` | Fixed | [A salvaged shard served for a second by a map from before a confirmed edit](bugs/salvage-forgets-edit-in-force.md) |
 | `salvage-gives-edit-to-other-job` | Fixed | [A salvage gave an edit to an older job with its ID](bugs/salvage-gives-edit-to-other-job.md) |

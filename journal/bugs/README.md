@@ -149,6 +149,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
 - [A cluster at format 4 kept eight known faults](format-4-still-served.md)
 - [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)
+- [A lost disk that turned up deleted waiting jobs by their remembered IDs](found-disk-deletes-job-by-expired-id.md)
 - [A lost disk that turned up deleted a waiting job](found-disk-deletes-waiting-job.md)
 - [Four jobs ran under a concurrency of three](four-jobs-under-a-limit-of-three.md)
 - [A replica on a full disk applied its log without any bound on memory](full-disk-fills-memory.md)
@@ -229,6 +230,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Past 50,000 types, a listed type could count too few jobs](listed-type-counts-too-few.md)
 - [Listings that ran at the same time ran the node out of heap](listings-kill-node.md)
 - [Listings each waited 15 s, one after another](listings-wait-in-turn.md)
+- [Two local clusters could choose the same ports](local-clusters-share-ports.md)
 - [Damage in the only log undid every later completion](log-damage-undoes-completions.md)
 - [A graceful restart of a lone node started its running jobs again](lone-node-restart-reruns-jobs.md)
 - [The slot policy refused a job to an idle worker, on too little evidence](lone-poller-is-refused.md)
@@ -465,6 +467,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
 - [A salvage made dead letters of jobs with no payload](salvage-buries-jobs-without-payload.md)
+- [A salvage deleted a dead letter that a merge had displaced](salvage-deletes-displaced-letter.md)
 - [A salvage dropped the newest edit of a batch, if it equalled an earlier one](salvage-drops-edit-that-goes-back.md)
 - [Salvage dropped a later payload whose status it could not read](salvage-drops-later-payload.md)
 - [A salvage dropped the last whole copy of a job whose damage the leader had forgotten](salvage-drops-whole-copy.md)
