@@ -50,6 +50,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `flush-returns-before-last-result` | Fixed | [Java's `flush()` returned before the last enqueue had its result](bugs/flush-returns-before-last-result.md) |
 | `found-disk-deletes-job-by-expired-id` | Fixed in part | [A lost disk that turned up deleted waiting jobs by their remembered IDs](bugs/found-disk-deletes-job-by-expired-id.md) |
 | `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
+| `gateway-keeps-link-that-drops-large-packets` | Open | [A client never goes round a link that drops only large packets](bugs/gateway-keeps-link-that-drops-large-packets.md) |
 | `gone-job-counts-as-running` | Open | [A dispatcher that was cut off counts a job as running after it has gone](bugs/gone-job-counts-as-running.md) |
 | `gone-workers-give-run-time` | Fixed | [A type's run time and cause were those of workers that had gone](bugs/gone-workers-give-run-time.md) |
 | `handover-abandons-lost-finishes` | Open | [After an accepted loss, a handover let finished jobs run again](bugs/handover-abandons-lost-finishes.md) |
@@ -62,6 +63,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
 | `job-stranded-at-left-dispatcher` | Fixed | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
+| `lagging-link-starts-purged-jobs` | Open | [Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed](bugs/lagging-link-starts-purged-jobs.md) |
 | `last-attempt-charged-at-eighth-loss` | Fixed | [A job on its last attempt was charged at its eighth loss](bugs/last-attempt-charged-at-eighth-loss.md) |
 | `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
 | `late-completed-letter-holds-freed-id` | Not a bug | [A dead letter's late completion holds an ID that a cancel had freed](bugs/late-completed-letter-holds-freed-id.md) |
@@ -106,6 +108,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `merge-reruns-remembered-ticks` | Fixed | [A merge ran a schedule's ticks a second time](bugs/merge-reruns-remembered-ticks.md) |
 | `misspelt-schedule-reported-deleted` | Fixed | [Deleting a schedule or limit that did not exist said "Deleted."](bugs/misspelt-schedule-reported-deleted.md) |
 | `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
+| `mute-node-stays-ready-and-hangs-calls` | Fixed in part | [A node that hears its peers but cannot send to them stays ready, and hangs every call](bugs/mute-node-stays-ready-and-hangs-calls.md) |
 | `no-workers-metric-misses-queues` | Fixed | [The metrics gave `no_workers` for only 64 queues a node](bugs/no-workers-metric-misses-queues.md) |
 | `node-cancel-misses-job-with-null-key` | Fixed | [With `orderKey: null`, a cancel missed the job that the same options had enqueued](bugs/node-cancel-misses-job-with-null-key.md) |
 | `node-fails-job-that-ended-in-time` | Fixed | [A Node.js worker failed a quick job if the next handler blocked](bugs/node-fails-job-that-ended-in-time.md) |

@@ -156,6 +156,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [On a disk that another program had filled, jobs that failed again and again stopped all calls](full-index-keeps-old-rows.md)
 - [A shard waits when its majority needs a full replica that lacks jobs](full-majority-lacks-jobs.md)
 - [A full node could not start once its index was damaged](full-node-cannot-start-anew.md)
+- [A client never goes round a link that drops only large packets](gateway-keeps-link-that-drops-large-packets.md)
 - [A handler that was a generator completed its job without running](generator-handler-completes-job.md)
 - [A handler that gave up on a lost lease completed its job](giving-up-completes-job.md)
 - [A dispatcher that was cut off counts a job as running after it has gone](gone-job-counts-as-running.md)
@@ -196,6 +197,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A killed `work` left its command a cut payload that looked whole](killed-work-cuts-payload.md)
 - [A command under `timeout` outlived a killed `work`](killed-work-leaves-timeout-command.md)
 - [A standing lag held senders back where only some types are slow](lag-holds-slow-types-senders.md)
+- [Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed](lagging-link-starts-purged-jobs.md)
 - [The only survivor's jobs become dead letters if its disk lagged](lagging-survivor-is-salvaged.md)
 - [Open: large workers take every node's connections, and keep later ones out](large-workers-take-every-seat.md)
 - [Raising the quota of a node on a full file system crashed it](larger-quota-on-full-disk.md)
@@ -299,6 +301,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`6M` was six minutes, and `SUN-SUN/2` was every second day](misread-months-and-sundays.md)
 - [Deleting a schedule or limit that did not exist said "Deleted."](misspelt-schedule-reported-deleted.md)
 - [Two nodes that moved at one restart never found each other](moved-together.md)
+- [A node that hears its peers but cannot send to them stays ready, and hangs every call](mute-node-stays-ready-and-hangs-calls.md)
 - [New jobs passed their type's backlog, and large polls got few jobs](new-jobs-pass-backlog.md)
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](new-leader-forgets-write-off.md)
 - [A new concurrency can miss a removed job that still runs](new-limit-misses-removed-job.md)
