@@ -1,9 +1,9 @@
 # Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed
 
-**Open. Found by** a check of bad links on real processes. It takes two faults on one node's link: what it receives comes to lag by 4 s, and then what it sends is dropped.
+**Open. Found by** a check of bad links on real processes. What one node receives comes to lag by 4 s, and then what it sends is dropped. The lag alone is enough for starts up to 1.2 s late.
 
 **How it shows.** Polls at that node got purged jobs for up to 2.4 s after the confirmation. One run with a lag of 2.6 s did not show it, nor did simulated lags of 50 ms to 1 s.
-By reading, cancels, completions, `run_again` and pauses have the same window. Only purges were run.
+A record under load also showed completed jobs delivered again, and an early retry. By reading, cancels, `run_again` and pauses have the same window.
 
 **Cause.** A shard that writes a dispatcher off waits 700 ms (`Drops.LAPSE_MILLIS`), as if its last feed arrived at once. The dispatcher counts its 600 ms of silence from when a feed arrives. So feeds that are still on their way keep its round alive.
 
