@@ -81,6 +81,21 @@ final class CallerTest {
   }
 
   @Test
+  void norDoesItShortenTheLeaseAfterItsDispatchersRefusal() {
+    Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
+    var done = cluster.core.report(extension, caller);
+    var first = cluster.expect(WorkerRequest.Report.class, 10);
+    waits = false;
+    first.answer(
+        new WorkerReply.Settled(first.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
+    var second = cluster.expect(ShardRequest.Settle.class, 2_000);
+    assertThat(second.message().outcomes()).containsExactly(extension.onlyLengthening());
+    second.answer(
+        new WorkerReply.Settled(second.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
+    endsWithNoMore(WorkerRequest.Report.class, done);
+  }
+
+  @Test
   void aNewPayloadIsNotResent() {
     var done = enqueue(true);
     cluster.expect(ShardRequest.Enqueue.class, 10).link().breakOff();
