@@ -383,17 +383,24 @@ final class Session {
     heardAtMillis = detector.nowMillis();
   }
 
-  /** A gap ends the round at once, where a silence would let the dispatcher go on starting jobs. */
   void breakOff() {
     if (phase == Phase.OPEN) {
-      send(RelayMessage.Feed.of(new RelayMessage.Beat(leader.shard(), round, sent + 2)));
+      sendGap();
     }
+  }
+
+  /** A gap ends the round at once, where a silence would let the dispatcher go on starting jobs. */
+  private void sendGap() {
+    send(RelayMessage.Feed.of(new RelayMessage.Beat(leader.shard(), round, sent + 2)));
   }
 
   void close() {
     if (isEmpty()) {
       flush();
       send(new RelayMessage.Close(leader.shard(), round));
+    } else if (mayHoldJobs()) {
+      // It may still hear, and be in a round that has not opened here.
+      sendGap();
     }
     phase = Phase.CLOSED;
     round = -1;
