@@ -30,6 +30,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `closed-client-hangs-bulk-operation` | Fixed | [A Java bulk operation with a rate never ended if its client was closed](bugs/closed-client-hangs-bulk-operation.md) |
 | `closed-python-client-runs-jobs` | Fixed | [A closed Python client ran jobs and dropped their outcomes](bugs/closed-python-client-runs-jobs.md) |
 | `ctrl-c-cuts-running-commands-short` | Fixed | [Ctrl-C gave the commands of `work` no grace, and completed jobs half done](bugs/ctrl-c-cuts-running-commands-short.md) |
+| `cut-index-waits-for-accept-risk` | Open | [An only copy whose index has gone back can wait for `accept-risk`](bugs/cut-index-waits-for-accept-risk.md) |
 | `cut-link-leaves-outcomes-unanswered` | Fixed | [One cut link left outcomes unanswered](bugs/cut-link-leaves-outcomes-unanswered.md) |
 | `cut-off-node-gives-stale-policy` | Fixed | [A node that had just been cut off gave a stale policy](bugs/cut-off-node-gives-stale-policy.md) |
 | `damaged-job-holds-its-key` | Fixed | [A damaged job stopped its order key](bugs/damaged-job-holds-its-key.md) |

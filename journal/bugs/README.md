@@ -82,6 +82,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A crowded dispatcher left a worker idle beside a due job](crowded-dispatcher-leaves-worker-idle.md)
 - [Ctrl-C gave the commands of `work` no grace, and completed jobs half done](ctrl-c-cuts-running-commands-short.md)
 - [Over HTTP/1.0, a backup that was cut short looked whole](cut-backup-looks-whole.md)
+- [An only copy whose index has gone back can wait for `accept-risk`](cut-index-waits-for-accept-risk.md)
 - [One cut link in a split's last pass stopped the child's range](cut-link-in-split-stops-range.md)
 - [One cut link left outcomes unanswered](cut-link-leaves-outcomes-unanswered.md)
 - [One cut link kept jobs from the pollers at both its ends](cut-link-starves-pollers.md)
@@ -300,6 +301,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A downstream that is mildly overloaded from the start passes for normal](mild-overload-passes-for-normal.md)
 - [`6M` was six minutes, and `SUN-SUN/2` was every second day](misread-months-and-sundays.md)
 - [Deleting a schedule or limit that did not exist said "Deleted."](misspelt-schedule-reported-deleted.md)
+- [The model refuses a look-up between an extension and its stale resend](model-misses-look-up-inside-resent-extension.md)
 - [Two nodes that moved at one restart never found each other](moved-together.md)
 - [A node that hears its peers but cannot send to them stays ready, and hangs every call](mute-node-stays-ready-and-hangs-calls.md)
 - [New jobs passed their type's backlog, and large polls got few jobs](new-jobs-pass-backlog.md)
@@ -646,6 +648,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Workers that do not fit in dispatch memory take turns of seconds](workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](workers-stay-at-cut-off-node.md)
 - [An interrupted Java handler completed its job behind a plain `Executor`](wrapped-executor-completes-interrupted-job.md)
+- [A written-off dispatcher started jobs whose leases were recorded](written-off-dispatcher-doubles-recorded-lease.md)
 - [Some wrong command lines exited 1](wrong-command-line-exits-1.md)
 - [A full node with young shards stopped on a damaged log, though it had peers](young-shard-seems-alone.md)
 - [Losing a zone stopped a shard that was moving within it](zone-lost-in-a-move.md)
