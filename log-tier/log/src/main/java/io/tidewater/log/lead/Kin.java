@@ -9,6 +9,7 @@ import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Schedule;
 import java.util.Collection;
@@ -269,7 +270,10 @@ final class Kin {
       return Relation.SAME_OR_LATER_STAGE;
     }
     Lineage present = lineageOf(here);
-    if (present == null) {
+    // A salvaged letter may be from a lost history, beside which its job has carried on.
+    if (present == null
+        || here.job().statusOrInitial().isSalvaged()
+        || arrived.cause() == Cause.SALVAGED) {
       return Relation.ANOTHER_JOB;
     }
     if (present.replaces(lineage)) {

@@ -92,11 +92,12 @@ final class Merger {
             takeInPlace(here, view, kin);
             return;
           }
-          if (!isLate || !record.isUnfinished() || view.state() != JobView.State.DEAD) {
-            earlierStages.add(record);
-          } else if (kin.holdsPayloadOf(record, view.job())) {
+          if (isLate && record.isUnfinished() && view.state() == JobView.State.DEAD) {
+            // As an ordinary letter, it would take the job's place in a later restore.
+            takeLetter(view.withCause(Cause.SALVAGED), sameId, kin);
             return;
           }
+          earlierStages.add(record);
         }
         case SAME_OR_LATER_STAGE -> {
           if (runsAgain && record.isStandIn()) {
@@ -207,8 +208,9 @@ final class Merger {
   /** Removes the job here that has completed elsewhere. False if that must be asked again. */
   boolean endCompletedBy(JobView view, List<JobRef> sameId, Kin kin) {
     for (JobRef record : sameId) {
+      // A salvaged letter holds no ID, so it has answered for no repeat.
       if (record.state() instanceof Whole
-          && (!isLate || isSalvagedLetter(record))
+          && (!isLate || record.statusOrInitial().isSalvaged())
           && kin.isCompletedBy(CurrentJob.among(proposals, record, sameId), view)) {
         if (record.isBlocked() && !turns.settle(record, () -> {})) {
           return false;
@@ -221,11 +223,6 @@ final class Merger {
       }
     }
     return true;
-  }
-
-  /** It holds no ID, so it has answered for no repeat. */
-  private static boolean isSalvagedLetter(JobRef record) {
-    return record.state() instanceof Dead letter && letter.cause() == Cause.SALVAGED;
   }
 
   /** It changes no job here, and is left out only if one has its very payload. */
