@@ -12,9 +12,11 @@
 
 **Cost.** A merge may keep a salvaged letter whose payload has since been replaced. It does not run by itself.
 
-**What stays.** These are from reading, and were not run.
+**What stays.** A redrive takes the mark off the letter. If the earlier payload dies, the letter is redriven and dies, and the earlier one is then redriven, a restore keeps only the later payload's letter. `aRestoreKeepsAJobBesideASalvagedLetterThatWasRedrivenAndDied` shows that, and is expected to fail.
+By their lineages these look like two stages of one job, which a backup under load may hold. Telling them apart needs a lineage that records the fork, which was not built.
 
-- A redrive takes the mark off the letter. If it then dies, and the earlier payload's job has died and is redriven too, a restore keeps only the later payload's letter.
+Two more are from reading, and were not run:
+
 - An only copy whose index cannot be read no longer knows that the record was a letter, and runs it in the job's place.
 - A restore leaves out a salvaged letter if a remembered ID or a record shows that its payload has completed, and may do so if a later one has.
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard goes on from an earlier stage of a job, and a later stage turns up as a dead letter. */
 class JobBesideLetterTest {
@@ -124,5 +125,25 @@ class JobBesideLetterTest {
 
     assertThat(restored.contents())
         .containsExactlyInAnyOrder("the last edit WAITING", "edited DEAD");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restore-drops-job-beside-salvaged-letter",
+      withExceptions = AssertionError.class)
+  void aRestoreKeepsAJobBesideASalvagedLetterThatWasRedrivenAndDied() {
+    jobAndLetterOfItsEdit(false);
+    survivor.run("doc", Action.FAIL_PERMANENTLY);
+    long firstHasDied = survivor.cluster.host(1).wallMillis();
+    survivor.cluster.world.runFor(1_000);
+    survivor.sweep(Operation.REDRIVE, ALL.onlySalvaged());
+    survivor.run("doc", Action.FAIL_PERMANENTLY);
+    survivor.sweep(Operation.REDRIVE, ShardUser.between(0, firstHasDied));
+    List<String> before = survivor.contents();
+    var restored = new ShardUser();
+
+    restored.restore(backUp(survivor));
+
+    assertThat(restored.contents()).containsExactlyInAnyOrderElementsOf(before);
   }
 }
