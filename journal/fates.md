@@ -9,6 +9,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `absolute-url-is-not-found` | Fixed | [A request with a whole URL got 404](bugs/absolute-url-is-not-found.md) |
 | `accept-risk-gives-edited-jobs-others-records` | Fixed | [After `accept-risk` on damaged logs, edited jobs had other jobs' records](bugs/accept-risk-gives-edited-jobs-others-records.md) |
 | `accepted-loss-reruns-cancelled-running-jobs` | Fixed | [After an accepted loss, jobs that were cancelled while they ran came back](bugs/accepted-loss-reruns-cancelled-running-jobs.md) |
+| `answered-extend-goes-on-and-shortens-lease` | Fixed | [A gateway went on with an extension that it had answered, and cut a later lease short](bugs/answered-extend-goes-on-and-shortens-lease.md) |
 | `backup-drops-owed-ticks` | Fixed in part | [A backup of a cluster at its quota dropped the ticks that it owed](bugs/backup-drops-owed-ticks.md) |
 | `backup-drops-salvaged-ordered-jobs` | Fixed | [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](bugs/backup-drops-salvaged-ordered-jobs.md) |
 | `backup-fails-when-ordered-jobs-finish` | Fixed | [A backup could time out if thousands of ordered jobs completed meanwhile](bugs/backup-fails-when-ordered-jobs-finish.md) |
@@ -49,6 +50,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `finished-restore-drops-type-policies` | Fixed | [Finishing an interrupted restore dropped the types' own policies](bugs/finished-restore-drops-type-policies.md) |
 | `first-dead-letters-raise-no-alert` | Fixed | [A quiet queue's dead letters raised no alert](bugs/first-dead-letters-raise-no-alert.md) |
 | `flush-returns-before-last-result` | Fixed | [Java's `flush()` returned before the last enqueue had its result](bugs/flush-returns-before-last-result.md) |
+| `found-disk-buries-waiting-job` | Fixed | [A lost disk that turned up replaced waiting jobs with their old dead letters](bugs/found-disk-buries-waiting-job.md) |
 | `found-disk-deletes-job-by-expired-id` | Fixed in part | [A lost disk that turned up deleted waiting jobs by their remembered IDs](bugs/found-disk-deletes-job-by-expired-id.md) |
 | `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
 | `gateway-keeps-link-that-drops-large-packets` | Open | [A client never goes round a link that drops only large packets](bugs/gateway-keeps-link-that-drops-large-packets.md) |
@@ -70,6 +72,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `late-completed-letter-holds-freed-id` | Not a bug | [A dead letter's late completion holds an ID that a cancel had freed](bugs/late-completed-letter-holds-freed-id.md) |
 | `late-delete-queue-deletes-new-queue` | Fixed | [A late copy of DeleteQueue deleted the queue that was created since](bugs/late-delete-queue-deletes-new-queue.md) |
 | `late-extend-copy-shortens-lease` | Fixed in part | [A gateway's own late copy of an extension cut a confirmed lease short](bugs/late-extend-copy-shortens-lease.md) |
+| `late-extend-copy-undoes-shortening` | Open | [A late copy of a long extension undoes a later shortening](bugs/late-extend-copy-undoes-shortening.md) |
 | `late-poll-copy-buries-unseen-job` | Fixed | [A poll that came after its notice of loss leased a job to nobody](bugs/late-poll-copy-buries-unseen-job.md) |
 | `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
@@ -108,6 +111,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `merge-reruns-recorded-ticks` | Fixed | [A merge ran jobs twice where only a record showed their completion](bugs/merge-reruns-recorded-ticks.md) |
 | `merge-reruns-remembered-ticks` | Fixed | [A merge ran a schedule's ticks a second time](bugs/merge-reruns-remembered-ticks.md) |
 | `misspelt-schedule-reported-deleted` | Fixed | [Deleting a schedule or limit that did not exist said "Deleted."](bugs/misspelt-schedule-reported-deleted.md) |
+| `model-misses-look-up-inside-resent-extension` | Open | [The model refuses a look-up between an extension and its stale resend](bugs/model-misses-look-up-inside-resent-extension.md) |
 | `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
 | `mute-node-stays-ready-and-hangs-calls` | Fixed in part | [A node that hears its peers but cannot send to them stays ready, and hangs every call](bugs/mute-node-stays-ready-and-hangs-calls.md) |
 | `no-workers-metric-misses-queues` | Fixed | [The metrics gave `no_workers` for only 64 queues a node](bugs/no-workers-metric-misses-queues.md) |
@@ -153,6 +157,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `restart-stops-type-at-lone-poller` | Fixed | [After a restart, a lone poller got no job of a type until its long jobs ended](bugs/restart-stops-type-at-lone-poller.md) |
 | `resting-poller-starves-types-and-tenants` | Fixed in part | [A poller that rested for over 5 s got the same types and tenant each time](bugs/resting-poller-starves-types-and-tenants.md) |
 | `restore-breaks-held-format` | Fixed | [A restore stored a field of format 6 in a cluster held at 5](bugs/restore-breaks-held-format.md) |
+| `restore-drops-job-beside-salvaged-letter` | Fixed in part | [A restore dropped a waiting job beside a salvaged letter of a later edit](bugs/restore-drops-job-beside-salvaged-letter.md) |
 | `resumed-restore-skips-jobs-after-deleted-queue` | Fixed | [A restore that a merge finished skipped jobs, if the source had deleted an SQS queue](bugs/resumed-restore-skips-jobs-after-deleted-queue.md) |
 | `resumed-restore-skips-missing-jobs` | Fixed | [A resumed restore reported jobs that it had left out](bugs/resumed-restore-skips-missing-jobs.md) |
 | `retry-now-ends-carried-lease` | Fixed | [After a salvage or a restore, `retry-now` started jobs that still ran](bugs/retry-now-ends-carried-lease.md) |
@@ -209,6 +214,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `worker-keeps-old-authority` | Fixed | [After the authority was replaced, a running worker stopped for good in silence](bugs/worker-keeps-old-authority.md) |
 | `worker-stop-behind-nginx-buries-jobs` | Fixed | [Behind nginx, a worker's clean stop cost a job that it never started an attempt](bugs/worker-stop-behind-nginx-buries-jobs.md) |
 | `worker-with-removed-token-idles` | Fixed | [A Java worker whose token was removed idled in silence](bugs/worker-with-removed-token-idles.md) |
+| `written-off-dispatcher-doubles-recorded-lease` | Fixed in part | [A written-off dispatcher started jobs whose leases were recorded](bugs/written-off-dispatcher-doubles-recorded-lease.md) |
 
 ## The numbered list
 

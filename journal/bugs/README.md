@@ -9,6 +9,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After `accept-risk` on damaged logs, edited jobs had other jobs' records](accept-risk-gives-edited-jobs-others-records.md)
 - [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
 - [After an accepted loss, jobs that were cancelled while they ran came back](accepted-loss-reruns-cancelled-running-jobs.md)
+- [A gateway went on with an extension that it had answered, and cut a later lease short](answered-extend-goes-on-and-shortens-lease.md)
 - [Any certificate from the authority passes as a node's](any-certificate-passes-as-a-nodes.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
 - [A backup of a cluster at its quota dropped the ticks that it owed](backup-drops-owed-ticks.md)
@@ -150,6 +151,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lease of another cluster could move a job to a dead-letter queue](foreign-lease-moves-job.md)
 - [A cluster at format 4 kept eight known faults](format-4-still-served.md)
 - [A backup went on in its old format after `raise-format`](format-raised-in-a-backup.md)
+- [A lost disk that turned up replaced waiting jobs with their old dead letters](found-disk-buries-waiting-job.md)
 - [A lost disk that turned up deleted waiting jobs by their remembered IDs](found-disk-deletes-job-by-expired-id.md)
 - [A lost disk that turned up deleted a waiting job](found-disk-deletes-waiting-job.md)
 - [Four jobs ran under a concurrency of three](four-jobs-under-a-limit-of-three.md)
@@ -212,6 +214,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A late copy of DeleteQueue deleted the queue that was created since](late-delete-queue-deletes-new-queue.md)
 - [An expiry that was set after an outage did not count from the missed ticks](late-expiry-spares-stale-ticks.md)
 - [A gateway's own late copy of an extension cut a confirmed lease short](late-extend-copy-shortens-lease.md)
+- [A late copy of a long extension undoes a later shortening](late-extend-copy-undoes-shortening.md)
 - [Jobs that were only late drained one to a poll](late-jobs-drain-singly.md)
 - [On nodes that are short of CPU, some healthy jobs start 10 to 20 s late](late-jobs-on-starved-nodes.md)
 - [A concurrency that was set later missed running jobs](late-limit-misses-leases.md)
@@ -440,6 +443,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A restore stored a field of format 6 in a cluster held at 5](restore-breaks-held-format.md)
 - [A restore buried a replaced job under an old dead letter](restore-buries-replaced-job.md)
 - [A restore confused a snooze with a delay](restore-confuses-snooze-and-delay.md)
+- [A restore dropped a waiting job beside a salvaged letter of a later edit](restore-drops-job-beside-salvaged-letter.md)
 - [A restore stored expiries in a cluster of format 2](restore-ignores-format.md)
 - [A backup whose policies were at their limit could not be restored](restore-refuses-full-policies.md)
 - [The backup of an upgraded cluster could not be restored](restore-refuses-upgraded-policy.md)

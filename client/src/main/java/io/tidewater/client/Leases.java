@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.OutcomeBatch;
 import io.tidewater.client.core.Poll;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
@@ -15,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -200,52 +199,11 @@ public final class Leases {
       }
     }
     return engine.call(core -> {
-      List<CompletableFuture<Outcome.Status>> results =
-          copy.stream()
-              .map(each -> core.report(each, caller).exceptionally(Leases::unanswered))
-              .toList();
-      if (promptExtensions && results.size() > 1) {
-        endSoonAfterAnExtension(copy, results);
+      OutcomeBatch batch = new OutcomeBatch(core, copy, caller);
+      if (promptExtensions && copy.size() > 1) {
+        batch.firstExtension().thenRun(() -> engine.after(PATIENCE_NANOS, batch::giveUp));
       }
-      return CompletableFuture.allOf(results.toArray(new CompletableFuture<?>[0]))
-          .handle((all, thrown) -> statusesOf(results));
+      return batch.statuses();
     });
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The results carry any failure.
-  private void endSoonAfterAnExtension(
-      List<Outcome> outcomes, List<CompletableFuture<Outcome.Status>> results) {
-    CompletableFuture<?>[] extensions =
-        IntStream.range(0, outcomes.size())
-            .filter(i -> outcomes.get(i).action() == Outcome.Action.EXTEND)
-            .mapToObj(results::get)
-            .toArray(CompletableFuture<?>[]::new);
-    Runnable giveUp = () -> results.forEach(result -> result.complete(Outcome.Status.UNKNOWN));
-    CompletableFuture.anyOf(extensions).thenRun(() -> engine.after(PATIENCE_NANOS, giveUp));
-  }
-
-  /**
-   * Nodes answer for their own parts, and one part's refusal must not hide that another is done.
-   */
-  private static List<Outcome.Status> statusesOf(List<CompletableFuture<Outcome.Status>> results) {
-    boolean allRefused = results.stream().allMatch(CompletableFuture::isCompletedExceptionally);
-    return results.stream()
-        .map(result -> (allRefused ? result : result.exceptionally(Leases::refused)).join())
-        .toList();
-  }
-
-  private static Outcome.Status refused(Throwable thrown) {
-    Failure failure = Failure.of(thrown);
-    return failure != null && failure.code().equals("forbidden")
-        ? Outcome.Status.STALE
-        : Outcome.Status.UNKNOWN;
-  }
-
-  private static Outcome.Status unanswered(Throwable thrown) {
-    Failure failure = Failure.of(thrown);
-    if (failure != null && (failure.mayBeDone() || failure.code().equals(Failure.UNAVAILABLE))) {
-      return Outcome.Status.UNKNOWN;
-    }
-    throw new CompletionException(thrown);
   }
 }

@@ -96,6 +96,22 @@ final class CallerTest {
   }
 
   @Test
+  void norOnceItsBatchHasBeenAnswered() {
+    Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
+    var batch = new OutcomeBatch(cluster.core, List.of(extension), caller);
+    var first = cluster.expect(WorkerRequest.Report.class, 10);
+    batch.giveUp();
+    assertThat(batch.statuses()).isCompletedWithValue(List.of(Outcome.Status.UNKNOWN));
+    first.answer(
+        new WorkerReply.Settled(first.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
+    cluster.run(100);
+
+    assertThat(cluster.take(WorkerRequest.Report.class)).isEmpty();
+    assertThat(cluster.expect(ShardRequest.Settle.class, 2_000).message().outcomes())
+        .containsExactly(extension.onlyLengthening());
+  }
+
+  @Test
   void aNewPayloadIsNotResent() {
     var done = enqueue(true);
     cluster.expect(ShardRequest.Enqueue.class, 10).link().breakOff();

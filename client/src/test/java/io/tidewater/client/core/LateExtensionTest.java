@@ -74,6 +74,22 @@ final class LateExtensionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "late-extend-copy-undoes-shortening",
+      withExceptions = AssertionError.class)
+  void aLateCopyOfALongOneUndoesNoShortening() {
+    var first = extend(HOUR);
+    List<Outcome> late = lose(atDispatcher()).outcomes();
+    serveAll();
+    var second = extend(12_000);
+    serveAll();
+    assertThat(List.of(first, second)).allMatch(done -> done.getNow(UNKNOWN) == OK);
+    long confirmed = leftMillis;
+    judge(late);
+    assertThat(leftMillis).isEqualTo(confirmed);
+  }
+
+  @Test
   void aShorteningTakesOneMoreTryAtTheDispatcher() {
     var done = extend(1_000);
     serve(atDispatcher());
