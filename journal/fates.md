@@ -114,6 +114,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `model-misses-look-up-inside-resent-extension` | Open | [The model refuses a look-up between an extension and its stale resend](bugs/model-misses-look-up-inside-resent-extension.md) |
 | `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
 | `mute-node-stays-ready-and-hangs-calls` | Fixed in part | [A node that hears its peers but cannot send to them stays ready, and hangs every call](bugs/mute-node-stays-ready-and-hangs-calls.md) |
+| `mute-node-without-shards-stays-ready` | Fixed | [A node without shards that could not send stayed ready, and hung every call](bugs/mute-node-without-shards-stays-ready.md) |
 | `no-workers-metric-misses-queues` | Fixed | [The metrics gave `no_workers` for only 64 queues a node](bugs/no-workers-metric-misses-queues.md) |
 | `node-cancel-misses-job-with-null-key` | Fixed | [With `orderKey: null`, a cancel missed the job that the same options had enqueued](bugs/node-cancel-misses-job-with-null-key.md) |
 | `node-fails-job-that-ended-in-time` | Fixed | [A Node.js worker failed a quick job if the next handler blocked](bugs/node-fails-job-that-ended-in-time.md) |
@@ -202,6 +203,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `thin-link-catch-up-resends-pages` | Fixed | [A catch-up over a thin link sent everything five times](bugs/thin-link-catch-up-resends-pages.md) |
 | `thin-uplink-worker-outruns-results` | Fixed | [On a slow uplink, a worker with large results completed hardly any job](bugs/thin-uplink-worker-outruns-results.md) |
 | `token-edit-locks-node-out` | Fixed | [An edit of the tokens locked the node out of their file](bugs/token-edit-locks-node-out.md) |
+| `two-one-way-cuts-turn-clients-away` | Open | [With two one-way cuts, a node that could serve turns its clients away](bugs/two-one-way-cuts-turn-clients-away.md) |
 | `two-resting-pollers-starve-types` | Fixed | [Two resting pollers with different lists got the same type each time](bugs/two-resting-pollers-starve-types.md) |
 | `underscore-host-loses-https` | Fixed | [HTTPS callers could not name a host with an underscore](bugs/underscore-host-loses-https.md) |
 | `undone-purge-runs-snoozed-jobs-early` | Fixed | [The manual's way to undo a purge ran snoozed jobs early](bugs/undone-purge-runs-snoozed-jobs-early.md) |

@@ -307,6 +307,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The model refuses a look-up between an extension and its stale resend](model-misses-look-up-inside-resent-extension.md)
 - [Two nodes that moved at one restart never found each other](moved-together.md)
 - [A node that hears its peers but cannot send to them stays ready, and hangs every call](mute-node-stays-ready-and-hangs-calls.md)
+- [A node without shards that could not send stayed ready, and hung every call](mute-node-without-shards-stays-ready.md)
 - [New jobs passed their type's backlog, and large polls got few jobs](new-jobs-pass-backlog.md)
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](new-leader-forgets-write-off.md)
 - [A new concurrency can miss a removed job that still runs](new-limit-misses-removed-job.md)
@@ -618,6 +619,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Two nodes that start cold may take the wrong one of their clocks](two-clocks-at-a-cold-start.md)
 - [A large batch of jobs beside a large batch of outcomes ran the smallest node out of heap](two-large-batches-kill-node.md)
 - [Two old disks, or one old and one lost, go unnoticed](two-old-disks.md)
+- [With two one-way cuts, a node that could serve turns its clients away](two-one-way-cuts-turn-clients-away.md)
 - [Two resting pollers with different lists got the same type each time](two-resting-pollers-starve-types.md)
 - [HTTPS callers could not name a host with an underscore](underscore-host-loses-https.md)
 - [The manual's way to undo a purge ran snoozed jobs early](undone-purge-runs-snoozed-jobs-early.md)

@@ -116,13 +116,13 @@ public final class Control implements Component {
   }
 
   /**
-   * Whether a shard here has a leader or, on a node without shards, the control group has. A
-   * shard's leader speaks unasked, so one that this node cannot dial does not count.
+   * Whether a shard here has a leader or, on a node without shards, the control group has. A leader
+   * speaks unasked, so one that this node cannot dial does not count.
    */
   public boolean hasLeaderInReach() {
     return replicas.hasShards()
         ? !replicas.leaders().values().stream().allMatch(platform.network()::isBroken)
-        : hearsControl();
+        : hearsControl() && !platform.network().isBroken(heartbeats.leader());
   }
 
   public boolean hearsControl() {

@@ -8,6 +8,7 @@ import io.tidewater.client.core.Dialer;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.client.core.SweepRun;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
@@ -87,6 +88,42 @@ class CutOffTest {
     cluster.hosts.forEach(host -> cluster.world.network().cutOneWay(1, host.id()));
     cluster.world.runFor(2_500);
     assertThat(cluster.node(1).isCutOff()).isTrue();
+  }
+
+  @Test
+  void soIsOneWithoutShards() {
+    SmallCluster cluster = new SmallCluster(1);
+    cluster.start(4);
+    cluster.world.runFor(5_000);
+    cluster.ask(1, new ControlRequest.SetDuty(1, 4, ClusterMap.Duty.DRAINING));
+    cluster.world.runFor(60_000);
+    assertThat(cluster.node(4).topology().map().shards())
+        .noneMatch(shard -> shard.replicas().contains(4));
+    assertThat(cluster.node(4).ready()).isTrue();
+    cluster.hosts.forEach(host -> cluster.world.network().cutOneWay(4, host.id()));
+    cluster.world.runFor(3_500);
+
+    for (int step = 0; step < 200; step++) {
+      cluster.world.runFor(100);
+      assertThat(cluster.node(4).isCutOff()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two-one-way-cuts-turn-clients-away",
+      withExceptions = AssertionError.class)
+  void butNotOneThatCanStillServeThroughAPeer() {
+    for (int id = 1; id <= 3; id++) {
+      for (int turn = 1; turn <= 2; turn++) {
+        SmallCluster cluster = new SmallCluster(1);
+        cluster.world.runFor(3_000);
+        cluster.world.network().cutOneWay(id, (id - 1 + turn) % 3 + 1);
+        cluster.world.network().cutOneWay((id + 2 - turn) % 3 + 1, id);
+        cluster.world.runFor(10_000);
+        assertThat(cluster.node(id).isCutOff()).isFalse();
+      }
+    }
   }
 
   @Test
