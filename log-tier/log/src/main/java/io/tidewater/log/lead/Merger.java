@@ -8,6 +8,8 @@ import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.Supersede;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.store.entry.JobRef;
@@ -70,6 +72,41 @@ final class Merger {
       takeLetter(view, sameId, kin);
       return;
     }
+    if (view.state() == JobView.State.REMEMBERED
+        && sameId.stream().anyMatch(record -> keepsOut(record, view, sameId, kin))) {
+      return;
+    }
+    fitAmong(view, sameId, kin, runsAgain);
+  }
+
+  /**
+   * A late salvage changes nothing that the shard holds, but for salvaged letters. Those hold no
+   * ID, so they have answered for no repeat.
+   */
+  private boolean stands(JobRef record) {
+    return isLate && !record.statusOrInitial().isSalvaged();
+  }
+
+  /** A stand-in would cut its hold short, or have a later restore take its job for completed. */
+  private boolean keepsOut(JobRef record, JobView standIn, List<JobRef> sameId, Kin kin) {
+    if (!stands(record)) {
+      return false;
+    }
+    if (record.state() instanceof StandIn held) {
+      return !(stateOf(standIn, List.of()) instanceof Remembered hold
+          && hold.untilMillis() > held.untilMillis());
+    }
+    return record.isUnfinished()
+        || (record.isDead()
+            && kin.isCompletedBy(CurrentJob.among(proposals, record, sameId), standIn));
+  }
+
+  /** The records of an edited letter arrive one by one. */
+  private static boolean diedWith(JobRef record, JobView letter) {
+    return record.isDead() && record.atMillis() == letter.atMillis();
+  }
+
+  private void fitAmong(JobView view, List<JobRef> sameId, Kin kin, boolean runsAgain) {
     List<CurrentJob> others = new ArrayList<>();
     List<JobRef> earlierStages = new ArrayList<>();
     List<JobRef> completions = new ArrayList<>();
@@ -92,7 +129,7 @@ final class Merger {
             takeInPlace(here, view, kin);
             return;
           }
-          if (isLate && record.isUnfinished() && view.state() == JobView.State.DEAD) {
+          if (stands(record) && view.state() == JobView.State.DEAD && !diedWith(record, view)) {
             // As an ordinary letter, it would take the job's place in a later restore.
             takeLetter(view.withCause(Cause.SALVAGED), sameId, kin);
             return;
@@ -208,9 +245,8 @@ final class Merger {
   /** Removes the job here that has completed elsewhere. False if that must be asked again. */
   boolean endCompletedBy(JobView view, List<JobRef> sameId, Kin kin) {
     for (JobRef record : sameId) {
-      // A salvaged letter holds no ID, so it has answered for no repeat.
       if (record.state() instanceof Whole
-          && (!isLate || record.statusOrInitial().isSalvaged())
+          && !stands(record)
           && kin.isCompletedBy(CurrentJob.among(proposals, record, sameId), view)) {
         if (record.isBlocked() && !turns.settle(record, () -> {})) {
           return false;
@@ -317,8 +353,7 @@ final class Merger {
       List<CurrentJob> here,
       Kin kin) {
     long time = standIn.dueAtMillis();
-    boolean endsJob =
-        salvaged && !isLate && unfinished != null && unfinished.enqueuedAtMillis() <= time;
+    boolean endsJob = salvaged && unfinished != null && unfinished.enqueuedAtMillis() <= time;
     // A dead letter that is completed late leaves its hold beside a newer job.
     boolean precedesJob = !salvaged && unfinished != null && time <= unfinished.enqueuedAtMillis();
     if ((unfinished != null && !endsJob && !precedesJob)

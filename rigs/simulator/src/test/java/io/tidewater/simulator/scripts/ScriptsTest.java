@@ -89,6 +89,20 @@ class ScriptsTest {
     assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
   }
 
+  /** About one seed in 30 has the letter age out between the restore and the merge. */
+  @Test
+  @ExpectedToFail(
+      value = "scripts-merge-letter-that-aged-out",
+      withExceptions = AssertionError.class)
+  void aMergeIsGivenNoJobWhoseLetterAgesOutMeanwhile() {
+    String steps =
+        "enqueue\nlook\npoll\nmerge\nset-keep-dead to=50\nbackup\npoll\nbury\nmerge\npoll";
+    for (long seed = 88_036_000_494L; seed < 88_036_000_794L; seed++) {
+      Trial trial = WorldDoor.play(Script.parse("seed " + seed + "\n" + steps), null);
+      assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
+    }
+  }
+
   /** The simulator's seeds that once failed play these. The sum is that of 0a8de011. */
   @Test
   void withoutTheNewestFeaturesASeedKeepsItsScript() {
