@@ -53,6 +53,8 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `found-disk-buries-waiting-job` | Fixed | [A lost disk that turned up replaced waiting jobs with their old dead letters](bugs/found-disk-buries-waiting-job.md) |
 | `found-disk-deletes-job-by-expired-id` | Fixed in part | [A lost disk that turned up deleted waiting jobs by their remembered IDs](bugs/found-disk-deletes-job-by-expired-id.md) |
 | `found-disk-deletes-waiting-job` | Fixed | [A lost disk that turned up deleted a waiting job](bugs/found-disk-deletes-waiting-job.md) |
+| `found-disk-replaces-new-dead-letter` | Fixed | [A lost disk that turned up replaced new dead letters with old ones](bugs/found-disk-replaces-new-dead-letter.md) |
+| `found-disk-shortens-remembered-id` | Fixed | [A lost disk that turned up freed IDs that were remembered for a completion since](bugs/found-disk-shortens-remembered-id.md) |
 | `gateway-keeps-link-that-drops-large-packets` | Open | [A client never goes round a link that drops only large packets](bugs/gateway-keeps-link-that-drops-large-packets.md) |
 | `gone-job-counts-as-running` | Open | [A dispatcher that was cut off counts a job as running after it has gone](bugs/gone-job-counts-as-running.md) |
 | `gone-workers-give-run-time` | Fixed | [A type's run time and cause were those of workers that had gone](bugs/gone-workers-give-run-time.md) |
@@ -159,6 +161,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `resting-poller-starves-types-and-tenants` | Fixed in part | [A poller that rested for over 5 s got the same types and tenant each time](bugs/resting-poller-starves-types-and-tenants.md) |
 | `restore-breaks-held-format` | Fixed | [A restore stored a field of format 6 in a cluster held at 5](bugs/restore-breaks-held-format.md) |
 | `restore-drops-job-beside-salvaged-letter` | Fixed in part | [A restore dropped a waiting job beside a salvaged letter of a later edit](bugs/restore-drops-job-beside-salvaged-letter.md) |
+| `restore-drops-letter-beside-salvaged-id` | Fixed in part | [A restore dropped a dead letter beside a salvaged remembered ID](bugs/restore-drops-letter-beside-salvaged-id.md) |
 | `resumed-restore-skips-jobs-after-deleted-queue` | Fixed | [A restore that a merge finished skipped jobs, if the source had deleted an SQS queue](bugs/resumed-restore-skips-jobs-after-deleted-queue.md) |
 | `resumed-restore-skips-missing-jobs` | Fixed | [A resumed restore reported jobs that it had left out](bugs/resumed-restore-skips-missing-jobs.md) |
 | `retry-now-ends-carried-lease` | Fixed | [After a salvage or a restore, `retry-now` started jobs that still ran](bugs/retry-now-ends-carried-lease.md) |
@@ -177,6 +180,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `salvage-scrambles-order` | Fixed | [A salvage scrambled an order key, and dropped results](bugs/salvage-scrambles-order.md) |
 | `salvage-shows-older-jobs-result` | Fixed | [After a salvage, a look-up gave an older job's result](bugs/salvage-shows-older-jobs-result.md) |
 | `salvage-shows-result-behind-damage` | Fixed | [After a salvage, an older job's result stood in for a damaged one](bugs/salvage-shows-result-behind-damage.md) |
+| `scripts-merge-letter-that-aged-out` | Open | [A script merges a job whose dead letter has just aged out, and the model refuses its return](bugs/scripts-merge-letter-that-aged-out.md) |
 | `second-merge-reruns-failed-payload` | Fixed | [A second merge ran a replaced payload, if that had failed once](bugs/second-merge-reruns-failed-payload.md) |
 | `second-merge-reruns-replaced-payload` | Fixed in part | [A second merge ran a replaced payload after its replacement](bugs/second-merge-reruns-replaced-payload.md) |
 | `second-salvage-revives-replaced-payload` | Fixed | [A second salvage made a dead letter of a replaced payload](bugs/second-salvage-revives-replaced-payload.md) |

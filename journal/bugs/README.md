@@ -154,6 +154,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lost disk that turned up replaced waiting jobs with their old dead letters](found-disk-buries-waiting-job.md)
 - [A lost disk that turned up deleted waiting jobs by their remembered IDs](found-disk-deletes-job-by-expired-id.md)
 - [A lost disk that turned up deleted a waiting job](found-disk-deletes-waiting-job.md)
+- [A lost disk that turned up replaced new dead letters with old ones](found-disk-replaces-new-dead-letter.md)
+- [A lost disk that turned up freed IDs that were remembered for a completion since](found-disk-shortens-remembered-id.md)
 - [Four jobs ran under a concurrency of three](four-jobs-under-a-limit-of-three.md)
 - [A replica on a full disk applied its log without any bound on memory](full-disk-fills-memory.md)
 - [On a disk that another program had filled, jobs that failed again and again stopped all calls](full-index-keeps-old-rows.md)
@@ -445,6 +447,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A restore buried a replaced job under an old dead letter](restore-buries-replaced-job.md)
 - [A restore confused a snooze with a delay](restore-confuses-snooze-and-delay.md)
 - [A restore dropped a waiting job beside a salvaged letter of a later edit](restore-drops-job-beside-salvaged-letter.md)
+- [A restore dropped a dead letter beside a salvaged remembered ID](restore-drops-letter-beside-salvaged-id.md)
 - [A restore stored expiries in a cluster of format 2](restore-ignores-format.md)
 - [A backup whose policies were at their limit could not be restored](restore-refuses-full-policies.md)
 - [The backup of an upgraded cluster could not be restored](restore-refuses-upgraded-policy.md)
@@ -502,6 +505,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [One failed read in a salvage destroyed intact jobs](salvage-skips-failed-read.md)
 - [A slow downstream that did not answer in line starved healthy types](scattered-calls-pass-for-healthy.md)
 - [The simulator blamed the cluster for a script that was still asleep](script-outwaits-its-run.md)
+- [A script merges a job whose dead letter has just aged out, and the model refuses its return](scripts-merge-letter-that-aged-out.md)
 - [The second lost disk salvaged the same jobs again, though they had finished since](second-disk-reruns-salvaged-jobs.md)
 - [A second merge ran a replaced payload, if that had failed once](second-merge-reruns-failed-payload.md)
 - [A second merge ran a replaced payload after its replacement](second-merge-reruns-replaced-payload.md)
