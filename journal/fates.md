@@ -125,6 +125,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `null-in-admin-call-stops-workers` | Fixed | [A null in one Java admin call kept that client's workers from all jobs](bugs/null-in-admin-call-stops-workers.md) |
 | `ok-to-stop-with-cut-link` | Fixed | [`ok-to-stop` said "ok" though the nodes that were left could not reach each other](bugs/ok-to-stop-with-cut-link.md) |
 | `old-backup-drops-tenants` | Fixed | [Release 0.2.0's backup dropped tenants and priorities in silence](bugs/old-backup-drops-tenants.md) |
+| `old-leader-holds-up-mistaken-roll` | Open | [A roll from too old a format can stop at its last old node](bugs/old-leader-holds-up-mistaken-roll.md) |
 | `old-leader-refuses-salvaged-shards-cursor` | Fixed | [A leader at 0.3.0 refused the cursors of a shard that was ever salvaged](bugs/old-leader-refuses-salvaged-shards-cursor.md) |
 | `ordered-backlog-shows-no-age` | Fixed | [A backlog behind an order key had an age of zero](bugs/ordered-backlog-shows-no-age.md) |
 | `ordered-jobs-pass-queue-quota` | Fixed | [Ordered jobs passed a queue's quota](bugs/ordered-jobs-pass-queue-quota.md) |

@@ -335,6 +335,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Release 0.2.0's backup dropped tenants and priorities in silence](old-backup-drops-tenants.md)
 - [The last release's clients could not read a job with a tenant](old-clients-cannot-read-tenants.md)
 - [Old counts by type passed for fresh ones](old-counts-are-not-marked.md)
+- [A roll from too old a format can stop at its last old node](old-leader-holds-up-mistaken-roll.md)
 - [A leader at 0.3.0 refused the cursors of a shard that was ever salvaged](old-leader-refuses-salvaged-shards-cursor.md)
 - [A lease of a lost cluster completed another job of the restored one](old-lease-completes-new-job.md)
 - [After two accepted losses, a returning disk brought back finished jobs](old-replica-reruns-finished-jobs.md)

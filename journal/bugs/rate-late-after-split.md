@@ -14,3 +14,5 @@
 - Asking the parent's issuer, as [after a handover](rate-late-after-hand-back.md). That one has not stopped, and may still stand in.
 
 **Test.** `ScriptsTest.aRateThatHasBeenIdleSinceASplitHoldsNoJob` and `norDoesAQueuesFirstRateIfItHadAConcurrencyBeforeTheSplit` are expected to fail.
+
+By its steps alone, model script 88041010602 shows this too: a snoozed job under a rate of 1 is late after a split. It also fails at c47a851a.

@@ -9,6 +9,7 @@
 **Fix.** Before the jobs go elsewhere, the shard sends the dispatcher a gap in its numbering, as a leader does that resigns. That ends the round, and the dispatcher forgets its buffer. The same check then doubled none of 282, 282 and 289 jobs. It costs one message, and nothing waits for it.
 
 **What is left.** The message may be lost or late. A dispatcher that heard its shard until just before the write-off, and not afterwards, still starts jobs for up to 600 ms.
+A second model-run test reached that with one fault, a firewall that rejects both ways with resets: 9, 11, 0 and 6 of about 440 jobs. By reading, a broken connection writes the dispatcher off after 250 ms, and cannot carry the gap. A firewall that drops doubled none.
 
 **Attempt, undone.** Extensions waited as completions do. After a plain crash of the dispatcher, one at the standby then took 698 ms. A worker has one renewal open at a time, so short leases would run out, and limited and keyed jobs would start late. Nor does it stop the second run: the lease is in the log meanwhile, and only its confirmation comes later.
 

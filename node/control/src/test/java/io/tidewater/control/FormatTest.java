@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Records;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Reply;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FormatTest {
   private static final int RETIRED = FORMAT_MIN - 1;
@@ -160,6 +163,10 @@ class FormatTest {
   private List<Integer> stopAtARetiredFormat() throws IOException {
     foundOnTheLastRelease(5);
     cluster.world.runFor(60_000);
+    return stopAndRetireTheFormat();
+  }
+
+  private List<Integer> stopAndRetireTheFormat() throws IOException {
     ClusterMap map = Records.with(ClusterMap.class, cluster.map(), "formatVersion", RETIRED);
     for (int node = 1; node <= 5; node++) {
       cluster.machine(node).crash();
@@ -189,6 +196,34 @@ class FormatTest {
 
     control.forEach(node -> cluster.machine(node).start());
     cluster.world.runFor(5_000);
+
+    assertThat(cluster.map().formatVersion()).isEqualTo(FORMAT_MIN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "old-leader-holds-up-mistaken-roll",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatHasAnEntryWhichTheOthersLack() throws IOException {
+    foundOnTheLastRelease(5);
+    cluster.world.runFor(60_000);
+    int leader =
+        cluster.node(1).stats(false).replicas().stream()
+            .filter(replica -> replica.shard() == 0)
+            .findFirst()
+            .orElseThrow()
+            .leader();
+    var others = IntStream.rangeClosed(1, 5).filter(node -> node != leader).boxed().toList();
+    cluster.world.network().partition(List.of(leader), others);
+    var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
+    cluster.send(leader, id -> new ControlRequest.ChangePolicy(id, new TypeName("q", "t"), pause));
+    cluster.world.runFor(100);
+    List<Integer> control = stopAndRetireTheFormat();
+    cluster.world.network().heal();
+    cluster.earlierReleases.put(leader, RETIRED);
+
+    control.forEach(node -> cluster.machine(node).start());
+    cluster.world.runFor(20_000);
 
     assertThat(cluster.map().formatVersion()).isEqualTo(FORMAT_MIN);
   }
