@@ -85,3 +85,23 @@ Between 299f3045 and 4252d719, 13,722 seeds, 134,564 scripts and 47,784 with dis
 | Seeds 88007000168, 88010000021, 88010000393, 88014000518 | [An outsize job](bugs/outsize-job-waits-for-room.md). Open |
 | Seed 388007000131 | [Workers' turns](bugs/workers-beyond-memory-take-turns.md). A stated limit |
 | Seed 5088010000164 | [A gone job counted as running](bugs/gone-job-counts-as-running.md). Open |
+
+## After the last fixes
+
+The product's last change is e26e8b02. 78f4c056 has it, and 94ba299f lacks only it and 3aa7d781.
+
+| Check | At | Result |
+|---|---|---|
+| `demo`, from a fresh clone | 78f4c056 | Passed |
+| `brownout-short.json`, once, on an idle machine | 78f4c056 | Passed every limit. None of 3,035,965 jobs was lost, and enqueues took 12 ms at p99 |
+| The independent record, on three nodes with 17 faults | 78f4c056 | Every rule held, for 45,168 jobs |
+| On five, with 16 faults | 78f4c056 | Nothing lost or doubled, of 43,488. **Two jobs were passed by 18 and 37 of higher priority,** 3 s after a kill. Not traced |
+| `chaos`, on six shared cores | 8f27f2ab | Passed, with a case for every rule. It missed 13 of the 14 times that it only measures |
+| Upgrades, rollbacks and restores | 94ba299f | Eight of nine passed. **`mistaken-roll` failed,** from [an older bug](bugs/old-leader-holds-up-mistaken-roll.md) |
+| Earlier reproductions | 94ba299f | 191 of 199 passed. Six fail as at c47a851a, and the stricter copy of `python-stalls-after-a-restart` passes. The other two passed at 78f4c056: one's harness had read a process that had just gone, and `far-replica-catches-up-slowly` had run beside the full tests, at 85 MB/s and not 108 |
+| `power-cut-after-restart 1 7000`, once | 78f4c056 | None of 31,200 jobs was lost |
+| Simulator seeds | 94ba299f | 6,392 ran, and none failed |
+| Model scripts | 94ba299f | 37,681 ran, and 17,956 with disasters. 88041010602 is [a late rate](bugs/rate-late-after-split.md), and 88036000350 [a letter that aged out](bugs/scripts-merge-letter-that-aged-out.md) |
+| Model scripts with disasters | 78f4c056 | 4,482 ran, and three failed. By their steps alone, 88045000171 and 88045001699 merge a letter that aged out. Both fail at 94ba299f and pass at c47a851a. **88046000877 was not traced:** a salvage made a dead letter of a job that had been edited while it ran. It fails at c47a851a too |
+
+`brownout.json` and the deep backlog were not run again, so the cost of these fixes was not measured. `node-jobs-join-wrong-trace` could not install its packages.

@@ -13,6 +13,7 @@
 **What stays.** A shard can still come to hold a job's letter and a sign of its completion, and a restore then leaves the letter out. Its payload has completed once.
 
 - The job died on the lost disk, and completed since under `keep_finished_ms`. The salvage adds the letter. Leaving it out would drop data, and the other fix is a change to restores.
+- A further model-run test saw it in 15 of 414 pairs of histories, against 17 at c47a851a. It also hits the salvaged letter of a job that only waited on the lost disk, and needs only `remember_ms`.
 - By reading, a salvaged record of a completion does the same to a letter or a job that the shard holds. That was not run.
 
 **Tests.** `LateSalvageTest.aLostCompletionTakesNoLetterOutOfALaterRestore` failed before. `aRestoreKeepsALostLetterOfAJobThatHasCompletedSince` is expected to fail. On real nodes the restore now gives all 20.
