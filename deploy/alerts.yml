@@ -1,5 +1,5 @@
 # Sample Prometheus rules. They assume that every node is scraped under job="tidewater".
-# docs/runbooks.md says what to do about each alert.
+# docs/operating/runbooks.md says what to do about each alert.
 groups:
   - name: tidewater
     rules:
@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node is up and ready"
-          runbook: docs/runbooks.md#tidewaterclusterdown
+          runbook: docs/operating/runbooks.md#tidewaterclusterdown
 
       # Nodes of 0.2.0 do not say how many there should be, so the last day's most stands in.
       - alert: TidewaterNodeMissing
@@ -20,7 +20,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} of the cluster's nodes are not among Prometheus's targets"
-          runbook: docs/runbooks.md#tidewaternodemissing
+          runbook: docs/operating/runbooks.md#tidewaternodemissing
 
       - alert: TidewaterNodeDown
         expr: up{job="tidewater"} == 0 or tidewater_ready == 0
@@ -28,7 +28,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or has not caught up"
-          runbook: docs/runbooks.md#tidewaternodedown
+          runbook: docs/operating/runbooks.md#tidewaternodedown
 
       - alert: TidewaterShardWithoutLeader
         expr: tidewater_replicas_leaderless > 0
@@ -36,7 +36,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader; `tidewater status` says why"
-          runbook: docs/runbooks.md#tidewatershardwithoutleader
+          runbook: docs/operating/runbooks.md#tidewatershardwithoutleader
 
       # A shard whose every copy is down cannot report itself. The control group has a leader too.
       - alert: TidewaterShardMissing
@@ -45,7 +45,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards are led by no node that answers; `tidewater status` names them"
-          runbook: docs/runbooks.md#tidewatershardmissing
+          runbook: docs/operating/runbooks.md#tidewatershardmissing
 
       - alert: TidewaterCertificateExpiring
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
@@ -53,7 +53,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The TLS certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
-          runbook: docs/runbooks.md#tidewatercertificateexpiring
+          runbook: docs/operating/runbooks.md#tidewatercertificateexpiring
 
       - alert: TidewaterQueueBehind
         expr: max by (queue) (tidewater_oldest_job_age_seconds) > 300
@@ -61,7 +61,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Jobs in {{ $labels.queue }} have waited {{ $value | humanizeDuration }}"
-          runbook: docs/runbooks.md#tidewaterqueuebehind
+          runbook: docs/operating/runbooks.md#tidewaterqueuebehind
 
       - alert: TidewaterNoWorkers
         expr: max by (queue) (tidewater_types_waiting{cause="no_workers"}) > 0
@@ -69,14 +69,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No worker handles {{ $value }} types in {{ $labels.queue }}"
-          runbook: docs/runbooks.md#tidewaternoworkers
+          runbook: docs/operating/runbooks.md#tidewaternoworkers
 
       - alert: TidewaterRefusingEnqueues
         expr: max(max_over_time(tidewater_refusing[2m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Enqueues are refused for quota; `tidewater status` says what holds the disk"
-          runbook: docs/runbooks.md#tidewaterrefusingenqueues
+          runbook: docs/operating/runbooks.md#tidewaterrefusingenqueues
 
       - alert: TidewaterClockWrong
         expr: tidewater_clock_error_seconds != 0
@@ -84,7 +84,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"
-          runbook: docs/runbooks.md#tidewaterclockwrong
+          runbook: docs/operating/runbooks.md#tidewaterclockwrong
 
       - alert: TidewaterDiskFilling
         expr: >
@@ -94,7 +94,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is near its disk quota, or will reach it within an hour"
-          runbook: docs/runbooks.md#tidewaterdiskfilling
+          runbook: docs/operating/runbooks.md#tidewaterdiskfilling
 
       # A queue with no jobs has no series, so the second part counts from zero. Old letters also appear
       # when a label changes hands or scraping begins, which its two conditions rule out.
@@ -111,7 +111,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.queue }} gained {{ $value }} dead letters in 15 minutes"
-          runbook: docs/runbooks.md#tidewaterdeadlettersgrowing
+          runbook: docs/operating/runbooks.md#tidewaterdeadlettersgrowing
 
       - alert: TidewaterAttemptsFailing
         expr: >
@@ -121,4 +121,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than one attempt in six fails in {{ $labels.queue }}"
-          runbook: docs/runbooks.md#tidewaterattemptsfailing
+          runbook: docs/operating/runbooks.md#tidewaterattemptsfailing

@@ -1,4 +1,4 @@
-# Three nodes on separate machines. docs/containers.md has the steps around it.
+# Three nodes on separate machines. docs/operating/containers.md has the steps around it.
 apiVersion: v1
 kind: Service
 metadata:

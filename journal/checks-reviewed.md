@@ -53,7 +53,7 @@ Many checks had been loosened after a failure, and none of the random ones ever 
 
 ## Disasters in the model
 
-The model already had one copy and every kind of job. It got [steps](../docs/model.md) that must change nothing, so they need almost no rules. They are put into a script after it is drawn, so that each old seed keeps its script.
+The model already had one copy and every kind of job. It got [steps](../docs/internals/model.md) that must change nothing, so they need almost no rules. They are put into a script after it is drawn, so that each old seed keeps its script.
 So they cannot judge a disaster that rightly loses or brings back jobs, an unreadable index, or a merge of settings or of a newer backup.
 
 The first 2,800 scripts found three bugs: [a rerun](bugs/merge-reruns-earlier-job-of-id.md), [an early expiry](bugs/merge-takes-old-lease-for-progress.md) and [a lasting delay](bugs/salvage-keeps-replaced-delay.md).

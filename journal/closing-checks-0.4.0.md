@@ -60,7 +60,7 @@ The only later change to the product, a90d019c, undoes 5444184f in the Java clie
 
 | Check | Result |
 |---|---|
-| `brownout.json`, on an idle machine | [Nothing lost, and the limits on enqueues missed again](../docs/performance.md#a-brownout). By the medians a job costs 6% more CPU than in 0.3.0. Not traced |
+| `brownout.json`, on an idle machine | [Nothing lost, and the limits on enqueues missed again](../docs/reference/performance.md#a-brownout). By the medians a job costs 6% more CPU than in 0.3.0. Not traced |
 | Upgrades, rollbacks and restores | All nine passed |
 | Earlier reproductions | 193 of 199 passed. Five fail as above: three are outdated, one is an open bug and one a listed difference. `python-stalls-after-a-restart` fails its set-up, which wants the client to change nodes. A copy without that demand passes, and waits 53 s on 0.3.0. A second model [checked that change, and added demands of its own](bugs/python-stalls-after-a-restart.md), with the same verdicts |
 | The independent record, on three nodes with 17 faults | Every rule held, for 45,407 jobs |

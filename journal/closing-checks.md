@@ -68,7 +68,7 @@ The load average was 100 to 240 on 32 cores, and there were no quiet cores. No r
 | Failure | It showed | Verdict |
 |---|---|---|
 | `rollback-command` | A node was not ready in 60 s | Short of CPU. It took 50 s to listen |
-| `restore-last` | Besides the restore's gap, a schedule lacked the job of the last tick but one before it | Probably the check is too strict. A backup reads its shards in turn, and [may lack a job that is saved meanwhile](../docs/backup.md). The backup's start was not recorded, so this is inferred. The check is unchanged, and can fail so again if a backup is slow |
+| `restore-last` | Besides the restore's gap, a schedule lacked the job of the last tick but one before it | Probably the check is too strict. A backup reads its shards in turn, and [may lack a job that is saved meanwhile](../docs/operating/backup.md). The backup's start was not recorded, so this is inferred. The check is unchanged, and can fail so again if a backup is slow |
 | `scripts/rolling-upgrade` | Enqueues took 10 s before any restart, and up to 143 s. `chaos` found no broken promise in 50,936 jobs, but failed for lack of a case of `order`. `bench` did not finish its check | Short of CPU. The nine restarts took 309 s, so `chaos` had ended before the second upgrade was done, and could send no order key |
 | `many-types-backlog-stops-node`, in an adapted copy | 251,728, 0 and 216,385 of 300,000 jobs were left at its deadline. No node stopped | Probably short of CPU, as above. It was not repeated on quiet cores |
 

@@ -1,7 +1,7 @@
 # The closing runs of 0.2.0
 
 The question was whether the rebuilt hot path and store beat ff5f4c3 on the workload that matters. They cost less CPU, and they do not have shorter tails.
-[docs/performance.md](../docs/performance.md) has the summary. No run lost a job.
+[docs/performance.md](../docs/reference/performance.md) has the summary. No run lost a job.
 
 ## On idle machines
 
@@ -101,7 +101,7 @@ On our own machine, with other work going on:
 | `tails`, 1 | 99303 | 2.1 | Passed | p99.9 of 13 to 32 in its six windows | |
 | `delays`, 1, at 737c2ca5 on 25 cores | 31278 | | Failed | 11 | Delayed jobs of healthy types waited up to 3 s as the reminders fell due |
 
-Beside Kafka, there too, the figures are those of [docs/performance.md](../docs/performance.md#beside-kafka). At 134,740 jobs/s Tidewater fell behind, and finished 113,600 a second.
+Beside Kafka, there too, the figures are those of [docs/performance.md](../docs/reference/performance.md#beside-kafka). At 134,740 jobs/s Tidewater fell behind, and finished 113,600 a second.
 
 With the last fixes, at 355b9391, and nothing else running on that machine:
 

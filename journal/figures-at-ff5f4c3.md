@@ -1,6 +1,6 @@
 # The figures at ff5f4c3
 
-This was the performance page of the release at commit ff5f4c3. It has every run made up to then, each with its own commit. [docs/performance.md](../docs/performance.md) has the present figures.
+This was the performance page of the release at commit ff5f4c3. It has every run made up to then, each with its own commit. [docs/performance.md](../docs/reference/performance.md) has the present figures.
 
 Every figure is from 32-core AMD EPYC virtual machines with one virtual disk, which three nodes and the load generator share over loopback.
 Durability is at its defaults, and every job is checked off. Like runs differ by 30% or more. Sections measured on separate machines say so.
@@ -19,7 +19,7 @@ groups have 12 topics flat out and 6 at the fixed rate. "In limits" is p99 enque
 | Server CPU a job flat out | 46 µs | 91 µs | 12 µs |
 | Bytes written a payload byte, all replicas | 2.1 | 3.0 | |
 
-Flat out that is 2.6 times Kafka, and in limits **twice**. It beats bare replication because most jobs [finish before their third copy](../docs/architecture.md#the-log-tier) is written.
+Flat out that is 2.6 times Kafka, and in limits **twice**. It beats bare replication because most jobs [finish before their third copy](../docs/internals/architecture.md#the-log-tier) is written.
 **CPU is two thirds of Kafka's, and the aim is a third.** The machine was slow in this sitting: Kafka has done 94,000 on others, and Tidewater 272,000 earlier on this one.
 
 **Ten minutes at 150,000 jobs/s (`-Dsecs=600`) missed the limits.** It kept the rate, and none of 90 million jobs was lost or repeated, but enqueue p99 was 1.2 s and the longest 6.1 s.
@@ -289,7 +289,7 @@ a second between two machines. A shard or a dispatcher at full load needs more t
 On nodes of two cores, 30 passed at no scale tried.
 
 Nodes have `--dispatch-memory 64MB`. `bench` ran on one machine for 3 nodes and on four to eleven of eight cores for 30,
-[in parts](../docs/benchmarking.md#several-machines), with `--clock-skew 150ms`, as clocks were up to 69 ms apart. No run in the next two tables lost a job or ran one twice.
+[in parts](../docs/operating/benchmarking.md#several-machines), with `--clock-skew 150ms`, as clocks were up to 69 ms apart. No run in the next two tables lost a job or ran one twice.
 
     jq '.groups[] += {payload_bytes: {uniform: [64, 256]}, compressible: 0}' workloads/brownout-short.json > small.json
 

@@ -9,7 +9,7 @@ A `Status` had four, and hid the rest in other fields. A lease of -1 meant snooz
 ## The design
 
 `Lifecycle.decide` takes a sealed state, an event, the policy and the time, and returns a `Decision`: the change, the reply, what to count, and the end of a lease.
-The idea of returning records and a reply together is that of Kafka's `ControllerResult`. `Transitions` alone proposes a decision, after `Invariants` has checked it. [The manual](../docs/lifecycle.md) has the diagram.
+The idea of returning records and a reply together is that of Kafka's `ControllerResult`. `Transitions` alone proposes a decision, after `Invariants` has checked it. [The manual](../docs/internals/lifecycle.md) has the diagram.
 
 Only the chosen options were built. The others were turned down from reading.
 

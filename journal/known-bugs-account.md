@@ -78,7 +78,7 @@ What it left was listed again for 0.3.0, under other numbers, and [fates.md](fat
 | K23 | So do jobs that fail while another program keeps taking room | Open | [index-room-is-taken](bugs/index-room-is-taken.md) |
 | K24 | A full node with a damaged index could not start | Fixed | [full-node-cannot-start-anew](bugs/full-node-cannot-start-anew.md) |
 | K25 | A long lease that had ended held up limited jobs | Fixed | [horizon-outlasts-its-lease](bugs/horizon-outlasts-its-lease.md) |
-| K25 | Limited jobs stop while half of the hashes have no majority | No bug | Two sides of a partition cannot both keep one limit, and the limit wins ([limits](../docs/limits.md#when-a-shard-has-no-majority)). The README lists it |
+| K25 | Limited jobs stop while half of the hashes have no majority | No bug | Two sides of a partition cannot both keep one limit, and the limit wins ([limits](../docs/using/limits.md#when-a-shard-has-no-majority)). The README lists it |
 | K26 | Ticks made no job while dead letters filled the disks | No bug | The check was wrong, and every tick came once there was room: [ticks-wait-for-room](bugs/ticks-wait-for-room.md) |
 | K27 | A killed node waits for a peer that is down | Open | [killed-node-waits-for-peer](bugs/killed-node-waits-for-peer.md) |
 | K28 | A lag holds back senders where some types are slow | Open | [lag-holds-slow-types-senders](bugs/lag-holds-slow-types-senders.md) |
@@ -91,7 +91,7 @@ What it left was listed again for 0.3.0, under other numbers, and [fates.md](fat
 | K32 | A lost delivery waits out its lease if its worker never returns | No bug | The dispatcher cannot tell that from a crash, and the guarantees say so |
 | K32 | A catch-up that the backlog outruns; a crash under Flight Recorder's method timing | Not tried | |
 | K33 | A trickling sender held up large frames | Fixed | [trickler-holds-large-frames](bugs/trickler-holds-large-frames.md) |
-| K34 | No encryption at rest or revocation list; wide trust in certificates, the tokens file and the map | No bug | These are features that nothing promises. [Security](../docs/security.md) states each |
+| K34 | No encryption at rest or revocation list; wide trust in certificates, the tokens file and the map | No bug | These are features that nothing promises. [Security](../docs/operating/security.md) states each |
 | K35 | A copy of a directory misled a cut-off peer | Fixed | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
 | K35 | A copy takes the place of a node that is down | Fixed | [copy-takes-its-nodes-place](bugs/copy-takes-its-nodes-place.md) |
 | K36 | Slow types that outnumber the slots delay healthy ones | Open | [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md) |
@@ -105,13 +105,13 @@ What it left was listed again for 0.3.0, under other numbers, and [fates.md](fat
 | K43 | The copy of a damaged log passed the quota | Fixed | [damaged-log-copy-passes-quota](bugs/damaged-log-copy-passes-quota.md) |
 | K44 | Memory passed its bound at 144 million jobs | Unsettled | That size was not run again. Nodes of 384 MB kept their bound with 11.5 million: [mass-expiry-fills-memory](bugs/mass-expiry-fills-memory.md) |
 | K45 | Cost grows with the backlog, and disk comes back late | Not tried | Left as speed work |
-| K46 | An unreleased build could not read later data | No bug | No release is affected. What is stored anew since 5226a23d waits for cluster format 4 ([formats](../docs/formats.md)) |
+| K46 | An unreleased build could not read later data | No bug | No release is affected. What is stored anew since 5226a23d waits for cluster format 4 ([formats](../docs/internals/formats.md)) |
 | K47 | The brief's hour has never passed | Unsettled | At half the rate it kept every rule, and missed its latencies: [real-hour](real-hour.md#the-whole-hour-at-half-the-rate) |
 | K48 | CI skipped the miss of K36, and lacked five failing seeds | Fixed | That test is now expected to fail: [slow-types-outnumber-slots](bugs/slow-types-outnumber-slots.md). Three of the seeds are in `once-failed.txt`. The two of K21 are traced in its entries, and take other paths now |
 | K48 | Two runs of `chaos` let four rules have no case; 12 nodes are overloaded for only 20 s | Not tried | `ChaosCommandTest`, `scripts/rolling-upgrade` and `PastCapacityTest` still do so |
 | K49 | The simulator excused early runs after any `retry-now` | Fixed | [retry-now-ends-snooze](bugs/retry-now-ends-snooze.md) |
-| K49 | Its other allowances, and the areas that it leaves out | Not tried | [Its page](../docs/simulator.md) lists them |
-| K50 | The blind spots of `chaos` | Not tried | [Its page](../docs/chaos.md#promises-that-are-not-checked-here) lists them |
+| K49 | Its other allowances, and the areas that it leaves out | Not tried | [Its page](../docs/internals/simulator.md) lists them |
+| K50 | The blind spots of `chaos` | Not tried | [Its page](../docs/internals/chaos.md#promises-that-are-not-checked-here) lists them |
 | K51 | Parts of the safety argument are unproved | Not tried | The model has gained only a swap of voters: [zone-lost-in-a-move](bugs/zone-lost-in-a-move.md) |
 | K52 | Never run: Docker, a kubelet, a real cgroup, Spring Boot, a change of daylight saving, 30 overloaded nodes, CI on 2 cores | Not tried | |
 | | **Leads in the core** | | |

@@ -485,7 +485,7 @@ so they had few cases for the rules that need calm. The separate machines had 13
 
 In both failed runs `bench` filled the 500 MB quota with jobs that `chaos` does not count. At every refusal two nodes held 410 MB or more.
 `available` met enqueues that ended `unknown` at the quota. `limits-hold` saw four jobs at once under a limit of three, as a queue moved back after a restart.
-That [is allowed](../docs/scheduling.md) if two dispatchers had started them, which the history does not show.
+That [is allowed](../docs/internals/scheduling.md) if two dispatchers had started them, which the history does not show.
 
 Runs of 70 s with `--seed 1` on 8 cores also passed, at 04a3217 with the start-up rehearsal added. These nodes are too small to rehearse.
 
@@ -604,7 +604,7 @@ A shard waits up to 3 s for a silent replica that might have room before it refu
 Early in a drain, enqueues wait while files are rewritten.
 
 With `failing`, every job first fails with an error of 2,000 characters. In the first two columns they had all failed after 29 and 25 s, a disk held at most 961 and 987 MB, and all then drained.
-In the third, with the code of a little earlier, [calls stopped](../docs/guarantees.md#out-of-room) until the program let go, and all then drained.
+In the third, with the code of a little earlier, [calls stopped](../docs/reference/guarantees.md#out-of-room) until the program let go, and all then drained.
 
 ### Planted bugs
 

@@ -1,6 +1,6 @@
 # Recipes that the tests run
 
-The manual explained each feature, but a newcomer had to work out an outbox, a fan-out or a Spring application alone. [docs/recipes.md](../docs/recipes.md) now has seven such programs.
+The manual explained each feature, but a newcomer had to work out an outbox, a fan-out or a Spring application alone. [docs/recipes.md](../docs/using/recipes.md) now has seven such programs.
 
 ## Choices
 

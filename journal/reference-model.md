@@ -2,7 +2,7 @@
 
 **The problem.** Each pass of testing before 18101d19 found about 40 new bugs, and the rate never fell. Many lay where two features meet. The simulator could not find those, as its `Kind` gives most features a type of their own.
 
-**The choice.** A [model](../docs/model.md) of the manual, in a module with no dependency, judges a recorded history in which each call is an interval. So one model serves simulated time, storms and real sockets.
+**The choice.** A [model](../docs/internals/model.md) of the manual, in a module with no dependency, judges a recorded history in which each call is an interval. So one model serves simulated time, storms and real sockets.
 
 | Option | Why not |
 |---|---|

@@ -1,7 +1,7 @@
 # Rebuilding the slot controller
 
 [The first controller](slot-controller.md) passed its tests only because they had been loosened, had 66 numbers in it, and let a healthy type wait over a second in
-the main benchmark. It is at commit 607fc568. This entry is about its replacement, whose rules are in [docs/scheduling.md](../docs/scheduling.md).
+the main benchmark. It is at commit 607fc568. This entry is about its replacement, whose rules are in [docs/scheduling.md](../docs/internals/scheduling.md).
 
 ## The judge
 

@@ -16,7 +16,7 @@ On ten seeds the lanes passed `brownout.json` at scale 0.02 only once. They fail
 
 ## What was built
 
-[docs/scheduling.md](../docs/scheduling.md) has the rules. There are four ideas.
+[docs/scheduling.md](../docs/internals/scheduling.md) has the rules. There are four ideas.
 
 - **Strikes.** A start must be vouched for by a completion, as in TCP. Any job that is on time clears the count. This replaces the lanes' usual slots, quick jobs and slow line.
 - **A slot for each idle type.** Types with strikes leave that much free. It is what makes a pool of 16 work, where a sixteenth is one slot.

@@ -47,7 +47,7 @@ One run each.
 | `tenants-deep.json`, at 15afb07d | 32 cores | **No figure.** Its quota of 18 GB was full at 8.9 million jobs, and the refused jobs count as never started. The 9.4 million saved jobs all completed, through a killed node |
 | The same with 30 GB and `--kill 2=57s`, on the code of 1168b817e | 32 cores | Passes. Small tenants wait **341 ms** at p99 behind 10 million jobs, and the big one gets 79% of the starts |
 
-The 18 GB were the workload's error. By [the manual](../docs/operations.md) such a job counts for 64 + 330 + 55 bytes, so ten million need 4.5 GB a node, and a quota of 1.5 times that and 4 GB: 32 GB in all.
+The 18 GB were the workload's error. By [the manual](../docs/operating/operations.md) such a job counts for 64 + 330 + 55 bytes, so ten million need 4.5 GB a node, and a quota of 1.5 times that and 4 GB: 32 GB in all.
 A node's 6 GB left 4.25 after its log and reserve, and it refused at about 480 bytes a job.
 
 ## What is missed, and what to try

@@ -4,7 +4,7 @@
 
 Up to 750 MB/s passes through a node's log, from several groups, under a hard bound as small as 32 MB. Most jobs finish within
 milliseconds and should be written once. The log has to tell a torn tail from damage, and keep working on a full disk.
-[docs/formats-wal.md](../docs/formats-wal.md) has the bytes.
+[docs/formats-wal.md](../docs/internals/formats-wal.md) has the bytes.
 
 ## Choices
 

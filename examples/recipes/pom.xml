@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.4.0</version><relativePath>../..</relativePath></parent>
   <artifactId>tidewater-recipes</artifactId>
-  <description>The programs of docs/recipes.md</description>
+  <description>The programs of docs/using/recipes.md</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release><maven.compiler.testRelease>25</maven.compiler.testRelease>
     <maven.install.skip>true</maven.install.skip><maven.deploy.skip>true</maven.deploy.skip>

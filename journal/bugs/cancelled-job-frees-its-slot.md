@@ -1,6 +1,6 @@
 # A job that was cancelled while it ran freed its slot at once
 
-**Found by** reading the caveats of [limits.md](../../docs/limits.md).
+**Found by** reading the caveats of [limits.md](../../docs/using/limits.md).
 
 **How it shows.** Under a `concurrency` of 1, a second job starts while the cancelled one's handler, which learns of it at its next renewal, still runs.
 

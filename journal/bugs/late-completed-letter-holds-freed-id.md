@@ -8,7 +8,7 @@
 
 **Why it stands.** This is from reading. The case was not played against the model.
 
-- The manual takes a completion ["however late"](../../docs/lifecycle.md), and `remember_ms` is [how long a completed job's ID counts as a duplicate](../../docs/http.md). The cancel did free the ID. The completion came after it, and began a hold of its own.
+- The manual takes a completion ["however late"](../../docs/internals/lifecycle.md), and `remember_ms` is [how long a completed job's ID counts as a duplicate](../../docs/reference/http.md). The cancel did free the ID. The completion came after it, and began a hold of its own.
 - The reference model has the same rule. `Life.completeLate` goes through `Life.finish`, which holds the ID whether or not the letter was followed. Only the hold of a letter as such ends with a newer job, in `Life.heldUntil`.
 
 **The other reading.** "A letter holds its ID until a newer job takes that" could be taken to cover its completion too. But a completed job is no longer a letter.

@@ -1,6 +1,6 @@
 # More jobs started in a second than their rate
 
-**Found by** reading the caveats of [limits.md](../../docs/limits.md).
+**Found by** reading the caveats of [limits.md](../../docs/using/limits.md).
 
 **How it showed.** After a pause, a queue with three dispatchers started 211 jobs in a second under a rate of 200. Other tests saw 201 to 207 around faults.
 Under one start in 200 s, a second job started after 150 s, once the nodes had restarted.

@@ -4,7 +4,7 @@
 In the run before, the machine froze for about 15 s, and all three nodes logged that their clock was off cluster time.
 
 **Likely cause.** The load tool ties itself to the wall clock once, and then judges by the monotonic clock with no slack. Cluster time follows a step of all wall clocks: at once up to 250 ms, and after a minute beyond that.
-Due times shift with it, as [the guarantees](../../docs/guarantees.md) say. That the clock was stepped in those two runs is inferred, and cannot now be proved.
+Due times shift with it, as [the guarantees](../../docs/reference/guarantees.md) say. That the clock was stepped in those two runs is inferred, and cannot now be proved.
 
 **Reproduction.** Three nodes before the fixes, at 300 jobs/s for 30 s, with 30% of jobs delayed and 30% of attempts failing. Steps came from a preloaded `clock_gettime` in all the run's processes. Each row is one run.
 

@@ -3,7 +3,7 @@ import { randomBytes } from 'node:crypto';
 /** Shards remember a job for five minutes, and a try may take some of that to reach them. */
 export const RESEND_MS_MAX = 180_000;
 
-/** The headers by which shards know a job that they have seen before. See docs/http.md. */
+/** The headers by which shards know a job that they have seen before. See docs/reference/http.md. */
 export class Fence {
   readonly #sender = randomBytes(8).toString('hex');
   #clockOffsetMs = Date.now() - performance.now();

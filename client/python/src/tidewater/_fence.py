@@ -10,7 +10,7 @@ RESEND_S_MAX = 180.0
 
 
 class Fence:
-    """The headers by which shards know a job that they have seen before. See docs/http.md."""
+    """The headers by which shards know a job that they have seen before. See docs/reference/http.md."""
 
     def __init__(self) -> None:
         self._sender = secrets.token_hex(8)

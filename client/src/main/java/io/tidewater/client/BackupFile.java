@@ -24,8 +24,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a backup. docs/formats.md describes them, and later versions must go on reading
- * them.
+ * The bytes of a backup. docs/internals/formats.md describes them, and later versions must go on
+ * reading them.
  */
 final class BackupFile {
   private static final byte[] MAGIC_1 = "Tidewater backup 1\n".getBytes(StandardCharsets.US_ASCII);

@@ -1,4 +1,4 @@
-/** Programs to copy into an application. docs/recipes.md explains each. */
+/** Programs to copy into an application. docs/using/recipes.md explains each. */
 @NullMarked
 package io.tidewater.recipes;
 

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 final class ManualTest {
-  private static final Path PAGE = Programs.ROOT.resolve("docs/recipes.md");
+  private static final Path PAGE = Programs.ROOT.resolve("docs/using/recipes.md");
   private static final Pattern SOURCE_LINK = Pattern.compile("]\\((\\.\\./examples/.+?)\\)");
 
   @Test

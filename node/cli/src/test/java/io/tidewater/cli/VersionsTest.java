@@ -23,7 +23,7 @@ class VersionsTest {
           client/js/package-lock.json  | @tidewater/client",\\s+"version": "(.+)"
           client/python/pyproject.toml | version = "(.+)"
           deploy/kubernetes.yaml       | image: tidewater:(.+)
-          docs/java-client.md          | tidewater-client</artifactId><version>(.+?)<
+          docs/using/java-client.md          | tidewater-client</artifactId><version>(.+?)<
           node/gateway/src/main/resources/io/tidewater/gateway/web/openapi.yaml | (?m)^  version: (.+)
           """)
   void everyPackageHasTheBuildsVersion(String file, String pattern) throws IOException {

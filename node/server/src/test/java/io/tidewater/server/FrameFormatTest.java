@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Speaks the bytes of docs/formats-wire.md, with none of the project's own framing. */
+/** Speaks the bytes of docs/internals/formats-wire.md, with none of the project's own framing. */
 class FrameFormatTest {
   private static final HexFormat HEX = HexFormat.of();
 

@@ -27,7 +27,7 @@ class BullMqExportTest {
 
   @Test
   void idsNameTheirQueueAndOnlyASchedulersNextTickIsLeftOut(@TempDir Path folder) throws Exception {
-    String page = Files.readString(Path.of("../../docs/migrating.md"));
+    String page = Files.readString(Path.of("../../docs/using/migrating.md"));
     int start = page.indexOf("// node export.mjs");
     String script = page.substring(start, page.indexOf("```", start));
     Path file = folder.resolve("export.mjs");

@@ -38,14 +38,14 @@ class DeployTest {
 
   @Test
   void everyAlertHasARunbookAndATest() throws IOException {
-    List<String> runbooks = Files.readAllLines(ROOT.resolve("docs/runbooks.md"));
+    List<String> runbooks = Files.readAllLines(ROOT.resolve("docs/operating/runbooks.md"));
     String tests = Files.readString(ROOT.resolve("deploy/alerts-test.yml"));
     assertThat(documentsOf("alerts.yml").getFirst().findParents("alert"))
         .isNotEmpty()
         .allSatisfy(rule -> {
           String name = rule.get("alert").asText();
           assertThat(rule.at("/annotations/runbook").asText())
-              .isEqualTo("docs/runbooks.md#" + name.toLowerCase(Locale.ROOT));
+              .isEqualTo("docs/operating/runbooks.md#" + name.toLowerCase(Locale.ROOT));
           assertThat(runbooks).contains("## " + name);
           assertThat(tests).contains(name);
         });

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class UndoPurgeTest {
   @Test
   void aSnoozedJobKeepsItsTime() throws Exception {
-    String page = Files.readString(Path.of("../../docs/disaster.md"));
+    String page = Files.readString(Path.of("../../docs/operating/disaster.md"));
     Matcher filter = Pattern.compile("jq -cs '(.*?)'").matcher(page);
     assertThat(filter.find()).isTrue();
 

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     header = "Inject faults under load, and check every promise.",
     description =
-        "Records all that clients send and get back. Exits 0 only if that history keeps every promise. See docs/chaos.md.")
+        "Records all that clients send and get back. Exits 0 only if that history keeps every promise. See docs/internals/chaos.md.")
 final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--seed",

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Derives a layout from a Java type. docs/formats.md describes the bytes. */
+/** Derives a layout from a Java type. docs/internals/formats.md describes the bytes. */
 final class Layouts {
   private Layouts() {}
 

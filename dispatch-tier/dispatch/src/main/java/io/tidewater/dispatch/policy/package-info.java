@@ -1,7 +1,7 @@
 /**
  * Decides which type gets each worker slot, from how long jobs have been out, how many complete and
- * how many fail. docs/dispatch.md explains the rules. Nothing here knows of jobs, shards or
- * connections, and times are monotonic nanoseconds.
+ * how many fail. docs/internals/dispatch.md explains the rules. Nothing here knows of jobs, shards
+ * or connections, and times are monotonic nanoseconds.
  */
 @NullMarked
 package io.tidewater.dispatch.policy;

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
-/** One record of the write-ahead log. docs/formats-wal.md describes the bytes. */
+/** One record of the write-ahead log. docs/internals/formats-wal.md describes the bytes. */
 record WalRecord(
     Type type,
     Entry.Kind kind,

@@ -5,7 +5,7 @@ import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import org.jspecify.annotations.Nullable;
 
-/** Where one of a shard's records stands. docs/lifecycle.md has the diagram. */
+/** Where one of a shard's records stands. docs/internals/lifecycle.md has the diagram. */
 public sealed interface JobState {
   /** A job that still has its payload. Users see no others. */
   sealed interface Whole extends JobState {

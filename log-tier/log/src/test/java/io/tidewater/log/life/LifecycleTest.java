@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LifecycleTest {
-  private static final Path MANUAL = Path.of("../../docs/lifecycle.md");
+  private static final Path MANUAL = Path.of("../../docs/internals/lifecycle.md");
 
   @Test
   void theManualsDiagramHasEveryTransitionAndNoOther() throws IOException {

@@ -26,7 +26,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Checks the generated codec on random messages, against docs/formats.md written out plainly. */
+/**
+ * Checks the generated codec on random messages, against docs/internals/formats.md written out
+ * plainly.
+ */
 class CodecBytesTest {
   private static final int MESSAGES = 5_000;
 

@@ -108,7 +108,7 @@ class RecordFormatTest {
   private void assertPinned(String file) throws IOException {
     Files.write(Path.of("target", file), declarations);
     assertThat(declarations)
-        .as("the format has changed; see docs/formats.md")
+        .as("the format has changed; see docs/internals/formats.md")
         .containsExactlyInAnyOrderElementsOf(
             Files.readAllLines(Path.of("src/test/resources/formats", file)));
   }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** What a run can do to its cluster. docs/chaos.md describes each. */
+/** What a run can do to its cluster. docs/internals/chaos.md describes each. */
 public enum FaultKind {
   KILL,
   PAUSE,

@@ -157,7 +157,7 @@ final class Network implements AutoCloseable {
     }
   }
 
-  /** By docs/formats-wire.md: kind, tag, version, cluster, and then the dialler's ID. */
+  /** By docs/internals/formats-wire.md: kind, tag, version, cluster, and then the dialler's ID. */
   private static int diallerOf(ByteBuffer hello) {
     for (int skipped = 0; skipped < 4; ) {
       skipped += hello.get() >= 0 ? 1 : 0;

@@ -3,7 +3,7 @@ package io.tidewater.chaos.history;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** What a history is checked for. docs/chaos.md gives the exact rules. */
+/** What a history is checked for. docs/internals/chaos.md gives the exact rules. */
 public enum Promise {
   NOTHING_LOST,
   INTACT,

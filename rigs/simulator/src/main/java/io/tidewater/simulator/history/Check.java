@@ -2,7 +2,9 @@ package io.tidewater.simulator.history;
 
 import java.util.function.Supplier;
 
-/** Each thing that a run must show. docs/guarantees.md maps the promises to these names. */
+/**
+ * Each thing that a run must show. docs/reference/guarantees.md maps the promises to these names.
+ */
 public enum Check {
   NO_SAVED_JOB_LOST,
   EVERY_JOB_FINISHES,

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored form of a {@link JobState}. A job that was never delayed, failed or long leased has
  * none. The store files it by its {@code kind} and {@code atMillis}. The other components mean
- * different things in different states, as docs/formats.md lists, so only this class reads them.
+ * different things in different states, as docs/internals/formats.md lists, so only this class
+ * reads them.
  *
  * @param atMillis when it is due (or first was, if it is back in its place), its lease is over, it
  *     died, or its ID is forgotten
