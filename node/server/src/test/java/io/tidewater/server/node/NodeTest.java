@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.scenarios.SmallCluster;
 import io.tidewater.world.Connection;
 import io.tidewater.world.Host;
 import java.util.Collections;

@@ -1,0 +1,64 @@
+package io.tidewater.server.scenarios.answers;
+
+import static io.tidewater.server.scenarios.SmallCluster.QUEUE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.OrderedId;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.scenarios.SmallCluster;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockedAgeTest {
+  private final SmallCluster cluster = new SmallCluster(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogBehindAnOrderKeyIsAsOldAsItsOldestDueJob(boolean spilled) {
+    enqueue("head", "head", 0);
+    enqueue("delayed", "edit", 3_600_000);
+    long firstAt = enqueue("first", "edit", 0);
+    cluster.world.runFor(3_000);
+    long secondAt = enqueue("second", "edit", 0);
+    if (spilled) {
+      cluster.spillAll();
+    }
+    cluster.world.runFor(12_000);
+
+    assertThat(oldestDueAt()).isCloseTo(firstAt, within(500L));
+    var past = (ControlReply.Past) cluster.ask(1, new ControlRequest.GetHistory(1, 0));
+    assertThat(past.history().episodes()).anyMatch(each -> each.name().type().equals("edit"));
+
+    cancel("first");
+    assertThat(oldestDueAt()).isCloseTo(secondAt, within(500L));
+    cancel("second");
+    assertThat(oldestDueAt()).isZero();
+  }
+
+  private long enqueue(String name, String type, long delayMillis) {
+    cluster.enqueue(new NewJob(idOf(name), QUEUE, type, delayMillis, 0, Map.of(), new byte[1]));
+    return cluster.node(1).timeMillis();
+  }
+
+  private void cancel(String name) {
+    cluster.cancel(QUEUE, idOf(name));
+    cluster.world.runFor(1_000);
+  }
+
+  private static String idOf(String name) {
+    return new OrderedId("key", name).toString();
+  }
+
+  private long oldestDueAt() {
+    var reply = (ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true));
+    return reply.stats().logTypes().stream()
+        .filter(type -> type.name().type().equals("edit"))
+        .mapToLong(LogType::oldestDueAtMillis)
+        .sum();
+  }
+}
