@@ -76,7 +76,7 @@ spec:
             matchLabels: {app: tidewater}
       containers:
         - name: tidewater
-          image: tidewater:0.4.0
+          image: tidewater:0.5.0
           args:
             - server
             - --id=$(NODE_ID)

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.4.0</version></parent>
+  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.5.0</version></parent>
   <artifactId>tidewater-embedded</artifactId>
   <description>A real one-node cluster inside an application's tests</description>
   <!-- Its tests run as a user's would, with no JVM flags. -->

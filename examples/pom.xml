@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.4.0</version></parent>
+  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.5.0</version></parent>
   <artifactId>tidewater-examples</artifactId>
   <description>Small programs that use the Java client</description>
   <properties><maven.compiler.release>17</maven.compiler.release><maven.compiler.testRelease>25</maven.compiler.testRelease></properties>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.4.0</version><relativePath>../..</relativePath></parent>
+  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.5.0</version><relativePath>../..</relativePath></parent>
   <artifactId>tidewater-transport</artifactId>
   <description>Framed messages over TCP, for clients and nodes alike</description>
   <properties><maven.compiler.release>17</maven.compiler.release></properties>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.4.0</version><relativePath>../..</relativePath></parent>
+  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.5.0</version><relativePath>../..</relativePath></parent>
   <artifactId>tidewater-server</artifactId>
   <description>One node: the state machines on real threads, sockets and disks</description>
   <dependencies>

@@ -20,7 +20,6 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Selection;
-import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
@@ -157,16 +156,6 @@ public final class AsyncAdmin {
 
   private CompletableFuture<PolicyState> changePolicy(TypeName name, PolicyChange change) {
     String problem = change.check(name);
-    String setting = change.newSetting();
-    if (problem != null || setting == null) {
-      return changePolicy(name, change, problem);
-    }
-    // A node of an earlier release would leave the setting out, and say nothing.
-    return topology().thenCompose(now -> changePolicy(name, change, now.lacksFormat(5, setting)));
-  }
-
-  private CompletableFuture<PolicyState> changePolicy(
-      TypeName name, PolicyChange change, @Nullable String problem) {
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
         : edit(
@@ -191,16 +180,7 @@ public final class AsyncAdmin {
   public CompletableFuture<Defined> putSchedule(String name, @Nullable Schedule schedule) {
     Objects.requireNonNull(name, "name");
     String problem = schedule == null ? null : schedule.check();
-    if (problem != null || schedule == null || schedule.job().standing() == null) {
-      return putSchedule(name, schedule, problem);
-    }
-    // A node of an earlier release would leave that out, and say nothing.
-    return topology()
-        .thenCompose(now -> putSchedule(name, schedule, now.lacksFormat(5, Standing.FEATURE)));
-  }
 
-  private CompletableFuture<Defined> putSchedule(
-      String name, @Nullable Schedule schedule, @Nullable String problem) {
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
         : edit(
@@ -260,15 +240,8 @@ public final class AsyncAdmin {
 
   /** The cluster's last hours, or with a time other than 0 what has been added since then. */
   public CompletableFuture<History> history(long afterMillis) {
-    return topology()
-        .thenCompose(now -> {
-          String lack = now.lacksFormat(5, History.FEATURE);
-          return lack != null
-              ? CompletableFuture.failedFuture(
-                  new TidewaterException.NotDone(Failure.INVALID, lack))
-              : ask(ControlReply.Past.class, id -> new ControlRequest.GetHistory(id, afterMillis))
-                  .thenApply(ControlReply.Past::history);
-        });
+    return ask(ControlReply.Past.class, id -> new ControlRequest.GetHistory(id, afterMillis))
+        .thenApply(ControlReply.Past::history);
   }
 
   public CompletableFuture<WorkerView.Page> workers(

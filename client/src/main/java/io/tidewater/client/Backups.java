@@ -109,7 +109,7 @@ public final class Backups {
             map.usedQueues()));
 
     try (var export = new Export(engine, admin, out, scratch, progress)) {
-      Summary all = export.run(map);
+      Summary all = export.run();
       BackupFile.write(out, new BackupFile.End(all.jobs()));
       return all;
     }
@@ -191,7 +191,7 @@ public final class Backups {
       }
       settings.setSchedules();
       Map<String, Long> used = start.usedQueues();
-      if (used != null && admin.topology().map().hasFormat(6)) {
+      if (used != null) {
         engine.await(() -> admin.async().recordUses(used));
       }
     } catch (IOException | RuntimeException e) {

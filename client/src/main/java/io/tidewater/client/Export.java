@@ -1,7 +1,6 @@
 package io.tidewater.client;
 
 import io.tidewater.client.core.Sweep;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
@@ -37,7 +36,7 @@ final class Export implements BackedUpLines.Source, Closeable {
 
   private final FiledSet copiedTicks;
 
-  /** A cursor for the jobs that were added since the backup began. Below format 6 it gives all. */
+  /** A cursor for the jobs that were added since the backup began. */
   private String laterJobs = "";
 
   private long written;
@@ -55,11 +54,9 @@ final class Export implements BackedUpLines.Source, Closeable {
     copiedTicks = new FiledSet(folder);
   }
 
-  Backups.Summary run(ClusterMap map) throws IOException {
+  Backups.Summary run() throws IOException {
     var ticks = new PendingTicks(engine, copiedTicks);
-    if (map.hasFormat(6)) {
-      laterJobs = ticks.begin();
-    }
+    laterJobs = ticks.begin();
     forEachPage(
         Operation.EXPORT,
         "",

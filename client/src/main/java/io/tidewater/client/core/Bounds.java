@@ -1,8 +1,6 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
@@ -37,10 +35,7 @@ final class Bounds {
 
   CompletableFuture<Long> of(String queue, Consumer<Answer> heard) {
     return askAll(queue, null, heard)
-        .thenCompose(bound ->
-            cluster.topology().map().hasFormat(6)
-                ? askAll(queue, bound, answer -> {}).thenApply(told -> bound)
-                : CompletableFuture.completedFuture(bound));
+        .thenCompose(bound -> askAll(queue, bound, answer -> {}).thenApply(told -> bound));
   }
 
   /** The answers that come promptly, in the order of their hashes. */
@@ -62,9 +57,6 @@ final class Bounds {
       String queue, @Nullable Long taken, Consumer<Answer> heard) {
     return core.topology()
         .thenCompose(topology -> {
-          if (!topology.map().hasFormat(5)) {
-            return afterEveryNodesTime();
-          }
           CompletableFuture<Long> latest = CompletableFuture.completedFuture(0L);
           long from = 0;
           for (ClusterMap.Shard shard : topology.shards()) {
@@ -99,10 +91,5 @@ final class Bounds {
                 ? CompletableFuture.completedFuture(bound.millis())
                 : ofHashes(queue, taken, askedThrough.get() + 1, last, heard)
                     .thenApply(rest -> Math.max(rest, bound.millis())));
-  }
-
-  private CompletableFuture<Long> afterEveryNodesTime() {
-    return core.control(request -> new ControlRequest.GetStats(request, true, false))
-        .thenApply(reply -> ((ControlReply.Stats) reply).stats().timeMillis() + 1);
   }
 }

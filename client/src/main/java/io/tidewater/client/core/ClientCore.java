@@ -203,11 +203,10 @@ public final class ClientCore {
     if (waitMillis == 0 && only == null) {
       return lookUp(queue, id);
     }
-    return (cluster.topology().map().hasFormat(5) ? topology() : refreshTopology())
-        .thenCompose(map -> {
+    return topology()
+        .thenCompose(known -> {
           String problem = Limits.checkRange("wait_ms", waitMillis, 0, Limits.DELAY_MILLIS_MAX);
-          problem =
-              problem != null ? problem : map.lacksFormat(5, "a look-up with wait_ms or a key");
+
           if (problem != null) {
             return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
           }

@@ -7,7 +7,6 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
-import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
@@ -127,16 +126,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   /** It would be saved just after its caller gave up, and the caller's repeat would be too. */
   @Override
   boolean isTooLate(Pending pending, int shard) {
-    // A leader of an earlier release would take its ID for an ordinary one, and drop its standing.
-    String lack =
-        OrderedId.isOne(pending.job.id()) ? cluster.topology().lacksFormat(5, "order_key") : null;
-    if (lack == null && pending.job.standing() != null) {
-      lack = cluster.topology().lacksFormat(5, Standing.FEATURE);
-    }
-    if (lack != null) {
-      inFlight.fail(pending, Failure.INVALID, lack);
-      return true;
-    }
+
     if (pending.mayHaveLanded()) {
       return false;
     }

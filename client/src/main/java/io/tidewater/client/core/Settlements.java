@@ -52,9 +52,8 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
     private Outcome toSend() {
       wasSentToLengthen =
-          isGuarded(outcome)
-              && cluster.topology().map().hasFormat(5)
-              && !(nextMayShorten && later == null && caller.waits());
+          isGuarded(outcome) && !(nextMayShorten && later == null && caller.waits());
+
       nextMayShorten = false;
       return wasSentToLengthen ? outcome.onlyLengthening() : outcome;
     }
@@ -133,7 +132,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
     boolean isExtension = outcome.action() == Outcome.Action.EXTEND;
     Pending pending = new Pending(outcome, isExtension ? caller : Caller.PATIENT);
     if (isExtension) {
-      pending.sendFor(() -> caller.waits() || cluster.topology().map().hasFormat(5));
+      pending.sendFor(Caller.PATIENT);
     }
     inFlight.add(pending);
     // A node would reject the whole batch, and with it other callers' outcomes.

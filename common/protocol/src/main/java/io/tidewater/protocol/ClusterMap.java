@@ -40,12 +40,10 @@ public record ClusterMap(
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
-  public static final int FORMAT_MAX = 6;
+  public static final int FORMAT_MAX = 7;
 
-  /**
-   * The oldest at which it serves jobs, which is the last release's. It reads every earlier one.
-   */
-  public static final int FORMAT_MIN = 5;
+  /** The oldest at which it serves jobs. It reads every earlier one. */
+  public static final int FORMAT_MIN = 7;
 
   /** What a node knows before it has joined a cluster. */
   public static final ClusterMap NONE =

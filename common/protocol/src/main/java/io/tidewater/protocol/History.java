@@ -16,7 +16,7 @@ public record History(
     List<Episode> episodes,
     @Extension(value = 1071, advisory = true) @Nullable Boolean partial) {
   public static final History EMPTY = new History(List.of(), List.of());
-  public static final String FEATURE = "the history";
+
   public static final long SAMPLE_MILLIS = 10_000;
 
   public History(List<Sample> samples, List<Episode> episodes) {

@@ -118,10 +118,6 @@ public final class Topology {
     return map.hasFormat(ClusterMap.FORMAT_MAX) ? null : formatWait.describe(map);
   }
 
-  public @Nullable String lacksFormat(String feature) {
-    return lacksFormat(5, feature);
-  }
-
   /** Why a feature that came with that format is refused, or null if it may be used. */
   public @Nullable String lacksFormat(int version, String feature) {
     return map.hasFormat(version)

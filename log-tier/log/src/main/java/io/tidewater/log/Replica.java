@@ -310,7 +310,7 @@ final class Replica implements StateMachine {
     logFirst.flush();
     checkpointer.tick();
     repair.tick();
-    finishedRepair.tick(topology().map().hasFormat(6));
+    finishedRepair.tick();
     Changes.Range range = store.range();
     store.finished().tick(keptThroughHash());
     if (range != null && range.damagedInEpoch() != null) {

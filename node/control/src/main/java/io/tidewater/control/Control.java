@@ -108,7 +108,7 @@ public final class Control implements Component {
 
   /** The part of it that this node may heed. */
   public ConsensusMessage screen(int from, ConsensusMessage message) {
-    if (message.runs() == null && cache.map().hasFormat(6)) {
+    if (message.runs() == null) {
       // No member runs a release that names no run, so this process has been replaced.
       return new ConsensusMessage.Urgent(List.of(), null);
     }

@@ -150,7 +150,7 @@ final class Replicas {
   private void followMap() {
     if (!cache.topology().equals(seen)) {
       seen = cache.topology();
-      if (cache.version() > 0 && cache.map().hasFormat(6)) {
+      if (cache.version() > 0 && !cache.isOutdated()) {
         consensus.allowStoringRuns();
       }
       listed = groupsHere(cache.map());

@@ -76,9 +76,8 @@ public final class Leases {
   private @Nullable Integer cluster;
 
   /** Whether every shard leaves it to dispatchers to let a slow rate's job start. */
-  private boolean allowsSlowStartsAlone;
-
   private long lastLeaseId;
+
   private long lastReportId;
 
   public Leases(
@@ -103,7 +102,6 @@ public final class Leases {
 
   public void mapChanged(ClusterMap map) {
     cluster = LeaseToken.clusterOf(map);
-    allowsSlowStartsAlone = map.hasFormat(6);
   }
 
   public long lastLeaseId() {
@@ -449,7 +447,7 @@ public final class Leases {
   }
 
   private boolean mayShardStart(Lease lease) {
-    return !(allowsSlowStartsAlone && lease.hasSlowStart());
+    return !lease.hasSlowStart();
   }
 
   /** The shard has taken the job back, or is no longer listening. */

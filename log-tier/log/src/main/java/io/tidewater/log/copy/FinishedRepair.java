@@ -47,14 +47,13 @@ public final class FinishedRepair {
     this.replyBytes = replyBytes;
   }
 
-  /** {@code allCanAnswer}: no peer runs a release that ignores the question. */
-  public void tick(boolean allCanAnswer) {
+  public void tick() {
     if (mend == null) {
       busy = busy || finished.beginMend(now() >= retryAtMillis, this::begin);
     } else if (!finished.needs(mend)) {
       end();
     } else if (now() >= giveUpAtMillis) {
-      if (hasHeardMost() || !allCanAnswer) {
+      if (hasHeardMost()) {
         finished.giveUp(mend, awaited.isEmpty());
         retryAtMillis = now() + (awaited.isEmpty() ? RETRY_MILLIS : PATIENCE_MILLIS);
       }

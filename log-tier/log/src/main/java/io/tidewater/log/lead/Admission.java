@@ -305,10 +305,7 @@ final class Admission {
       long now = clock.wallMillis();
       Job made =
           Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()))
-              .with(
-                  proposals.hasFormat(6) && !inDoubt
-                      ? Lineage.ofTick(tickMillis, job.type())
-                      : null);
+              .with(inDoubt ? null : Lineage.ofTick(tickMillis, job.type()));
       if (!inDoubt) {
         add(made, sameId);
       } else if (sameId.isEmpty()) {

@@ -10,7 +10,7 @@ record BulkCalls(Proposals proposals, OwnedNumbers numbers) {
   private static final long NO_END = Long.MAX_VALUE;
 
   BulkCalls(Proposals proposals) {
-    this(proposals, new OwnedNumbers(proposals));
+    this(proposals, new OwnedNumbers());
   }
 
   /** An SQS purge names no end, so each gateway takes its own, and the earliest holds. */
@@ -21,8 +21,7 @@ record BulkCalls(Proposals proposals, OwnedNumbers numbers) {
     }
     long earlier = recordOf(attempt).toMillis();
     if (sweep.selection().toMillis() < earlier) {
-      proposals.note(
-          new BulkCall(keysOf(attempt).written(), 0, 0, 0, sweep.selection().toMillis()));
+      proposals.note(new BulkCall(keysOf(attempt).owned(), 0, 0, 0, sweep.selection().toMillis()));
     }
     return sweep.before(earlier);
   }
@@ -31,7 +30,7 @@ record BulkCalls(Proposals proposals, OwnedNumbers numbers) {
   boolean isLatest(Attempt attempt) {
     BulkCall call = recordOf(attempt);
     if (attempt.number() > Math.max(stepOf(attempt), call.latestTry())) {
-      proposals.note(new BulkCall(keysOf(attempt).written(), attempt.number(), 0, 0, NO_END));
+      proposals.note(new BulkCall(keysOf(attempt).owned(), attempt.number(), 0, 0, NO_END));
     }
     return attempt.number() >= Math.max(call.latestTry(), call.step());
   }
@@ -42,7 +41,7 @@ record BulkCalls(Proposals proposals, OwnedNumbers numbers) {
     if (attempt != null && attempt.isOneSweep() == null && jobs > 0) {
       proposals.note(
           new BulkCall(
-              keysOf(attempt).written(), 0, stepOf(attempt), countOf(attempt) + jobs, NO_END));
+              keysOf(attempt).owned(), 0, stepOf(attempt), countOf(attempt) + jobs, NO_END));
     }
   }
 

@@ -50,11 +50,6 @@ final class Calls {
       }
     }
 
-    /** For a message that answers nothing. */
-    void sendAhead(Reply message) {
-      client.send(message);
-    }
-
     void redirect() {
       reply(redirects.apply(requestId));
     }

@@ -287,11 +287,8 @@ public final class HashRange {
       // An edit was confirmed before this node had saved its map.
       return;
     }
-    boolean inDoubt =
-        sure != null
-            && sure.isUnknown()
-            && map.hasFormat(6)
-            && !map.defined().schedules().isEmpty();
+    boolean inDoubt = sure != null && sure.isUnknown() && !map.defined().schedules().isEmpty();
+
     PastTicks past = inDoubt ? refill.ticksInOldFilesOf(store.shard()) : sure;
     if (past != null) {
       Ticked notes = notesOf(past, inDoubt, map);

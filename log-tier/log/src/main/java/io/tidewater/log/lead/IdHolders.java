@@ -92,7 +92,7 @@ final class IdHolders {
   /** Tells the ID's dead letters that it has passed on, so that none holds it again. */
   void followLetters(List<JobRef> sameId, Sequel sequel) {
     for (JobRef job : sameId) {
-      if (job.isDead() && policies.get().topology().map().hasFormat(6)) {
+      if (job.isDead()) {
         transitions.follow(job, sequel);
       }
     }
@@ -161,10 +161,7 @@ final class IdHolders {
   }
 
   private Cancel cancellationOf(JobRef job, long idHeldUntilMillis, boolean freesKey) {
-    return new Cancel(
-        relay.get().mayBeDispatched(job.sequence()),
-        idHeldUntilMillis,
-        freesKey && proposals.hasFormat(6));
+    return new Cancel(relay.get().mayBeDispatched(job.sequence()), idHeldUntilMillis, freesKey);
   }
 
   /** Only its record has the ID, which may still be held, or have an earlier job's epitaph. */

@@ -19,7 +19,6 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
-import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Tenants;
 import java.util.ArrayList;
@@ -183,8 +182,8 @@ final class Merger {
               ? job
               : job.enqueuedAt(here.enqueuedAtMillis() + 1, job.dueAtMillis())
                   .redrivenFrom(job.originMillis());
-      Lineage lineage = proposals.hasFormat(6) ? later.lineage() : null;
-      transitions.apply(here.job(), new Replace(later, proposals.nextSequence(), lineage));
+
+      transitions.apply(here.job(), new Replace(later, proposals.nextSequence(), later.lineage()));
     }
     advance(Objects.requireNonNull(proposals.current(here.job())), view);
   }
@@ -212,9 +211,7 @@ final class Merger {
   }
 
   private void follow(JobRef letter, Sequel sequel) {
-    if (proposals.hasFormat(6)) {
-      transitions.apply(letter, new Follow(sequel));
-    }
+    transitions.apply(letter, new Follow(sequel));
   }
 
   /** The state in which it arrives. A letter's ID has passed on if a job here came after it. */
@@ -223,9 +220,7 @@ final class Merger {
     if (!(state instanceof Dead letter)) {
       return state;
     }
-    if (!proposals.hasFormat(6)) {
-      return letter.followedBy(null);
-    }
+
     boolean isFollowed =
         !salvaged && here.stream().anyMatch(other -> other.enqueuedAtMillis() > view.atMillis());
     return isFollowed && letter.sequel() == null ? letter.followedBy(Sequel.ANOTHER_JOB) : letter;
@@ -278,7 +273,7 @@ final class Merger {
   }
 
   private void fitIn(JobView view, List<CurrentJob> here, Kin kin) {
-    Job job = salvaged && proposals.hasFormat(6) ? view.job() : view.job().withOwner(null);
+    Job job = salvaged ? view.job() : view.job().withOwner(null);
     Predicate<CurrentJob> isSameJob = other -> salvaged && kin.isRecordOf(other.job(), view.job());
     JobState state = stateOf(view, here);
     long time = job.enqueuedAtMillis();

@@ -26,7 +26,7 @@ final class NewUses {
   /** Goes with a job's addition, so that the next leader knows of the use. */
   void log(String queue) {
     ClusterMap now = map.get();
-    if (now.used().containsKey(queue) || !now.hasFormat(6)) {
+    if (now.used().containsKey(queue)) {
       return;
     }
     long nowMillis = clock.getAsLong();

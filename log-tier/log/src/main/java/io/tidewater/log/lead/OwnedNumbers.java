@@ -18,7 +18,7 @@ final class OwnedNumbers {
    * Where a number's records may be. Those from before cluster format 6, and of callers with no
    * token, are under the plain number, which is therefore read too.
    */
-  record Keys(long plain, long owned, long written) {
+  record Keys(long plain, long owned) {
     <T> @Nullable T find(LongFunction<@Nullable T> read) {
       T found = read.apply(owned);
       return found != null || plain == owned ? found : read.apply(plain);
@@ -35,16 +35,11 @@ final class OwnedNumbers {
 
   private record Digested(long owner, long number, long owned) {}
 
-  private final Proposals proposals;
   private final @Nullable Digested[] recent = new Digested[CACHED];
-
-  OwnedNumbers(Proposals proposals) {
-    this.proposals = proposals;
-  }
 
   Keys keysOf(@Nullable Long owner, long number) {
     if (owner == null) {
-      return new Keys(number, number, number);
+      return new Keys(number, number);
     }
     int slot = Math.floorMod(number, CACHED);
     Digested known = recent[slot];
@@ -52,7 +47,7 @@ final class OwnedNumbers {
       known = new Digested(owner, number, digestOf(owner, number));
       recent[slot] = known;
     }
-    return new Keys(number, known.owned, proposals.hasFormat(6) ? known.owned : number);
+    return new Keys(number, known.owned);
   }
 
   private static long digestOf(long owner, long number) {

@@ -340,7 +340,7 @@ public final class Proposals {
 
   void setState(JobRef job, JobState state) {
     Status status = Status.of(state);
-    JobRef after = job.with(hasFormat(6) ? status.freeingFirstPayload() : status);
+    JobRef after = job.with(status.freeingFirstPayload());
     addStatus(after);
     if (job.isInLine() && !after.isInLine()) {
       fronts.left(job);
@@ -385,7 +385,7 @@ public final class Proposals {
   }
 
   private void keep(JobView finished, long sequence) {
-    Finished record = Finished.of(nextFinished++, sequence, finished, hasFormat(6));
+    Finished record = Finished.of(nextFinished++, sequence, finished);
     open().ended.add(record);
     if (record.keepMillis() > 0) {
       lastKept.put(record.queue(), record.number());
@@ -578,10 +578,6 @@ public final class Proposals {
     return nextSequence;
   }
 
-  boolean hasFormat(int version) {
-    return policies.get().topology().map().hasFormat(version);
-  }
-
   RecentOutcomes recentOutcomes() {
     return outcomes;
   }
@@ -731,7 +727,7 @@ public final class Proposals {
       if (!open.ended.isEmpty()) {
         open.notes.add(new Note.Ended(open.ended, nextFinished));
       }
-      if (range != null && open.endsAnyJob() && hasFormat(6)) {
+      if (range != null && open.endsAnyJob()) {
         open.notes.add(new Note.RangeEnd(range.lastHash()));
       }
       repeatTicksIfDue(open);

@@ -50,7 +50,7 @@ record Reaches(Proposals proposals) {
 
   /** It goes as far as its bound, if the cluster gave that, or else as the jobs so far. */
   void begin(long name, String queue, long boundMillis) {
-    if (of(name) == null && proposals.hasFormat(6)) {
+    if (of(name) == null) {
       Reach bound = of(nameOf(queue, boundMillis));
       long below = bound != null ? bound.belowSequence() : proposals.nextSequence();
       proposals.note(new Reach(name, range().lastHash(), 0, below));

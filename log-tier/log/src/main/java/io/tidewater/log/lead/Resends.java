@@ -65,7 +65,7 @@ final class Resends {
     this.clock = clock;
     this.senders = senders;
     marks = proposals.marks();
-    numbers = new OwnedNumbers(proposals);
+    numbers = new OwnedNumbers();
   }
 
   /** The answer for a copy that must have no effect, or null if this one is to be decided. */
@@ -133,14 +133,14 @@ final class Resends {
     EnqueueResult own = result.status() == Status.QUOTA_EXHAUSTED ? null : kept;
     long fence = own == null ? request.requestId() : 0;
     mark(
-        keysOf(request, request.sender()).written(),
+        keysOf(request, request.sender()).owned(),
         request.floor(),
         fence,
         request.serials()[i],
         own);
     Origin origin = originOf(request, i);
     if (origin != null && needsMark(request, origin)) {
-      mark(keysOf(request, origin.sender()).written(), origin.floor(), 0, origin.serial(), kept);
+      mark(keysOf(request, origin.sender()).owned(), origin.floor(), 0, origin.serial(), kept);
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
     }
@@ -154,10 +154,9 @@ final class Resends {
     return numbers.keysOf(request.owner(), sender);
   }
 
-  /** A leader of the last release would take such a floor for the sender's, and refuse its job. */
   private void makeRoomForSerials() {
     long bytesMax = SERIAL_BYTES_PER_SENDER * senders;
-    if (marks.serialBytes() > bytesMax && proposals.hasFormat(6)) {
+    if (marks.serialBytes() > bytesMax) {
       for (Changes.Mark halving : marks.halvings(clock.monotonicMillis())) {
         if (marks.serialBytes() > bytesMax * 3 / 4) {
           proposals.beginAnswer(EnqueueResult.SAVED);

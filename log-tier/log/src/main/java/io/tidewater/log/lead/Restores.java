@@ -274,7 +274,7 @@ final class Restores {
   /** Follows the job, so as to commit with it. */
   private void notePlace(Restore request, long serial, boolean joinsLine) {
     Restore.Part part = request.part();
-    if (part != null && policies.get().topology().map().hasFormat(6)) {
+    if (part != null) {
       long lastHash = Objects.requireNonNull(proposals.range()).lastHash();
       proposals.notePlace(
           new Note.RestoredPart(

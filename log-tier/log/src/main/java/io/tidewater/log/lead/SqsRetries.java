@@ -29,7 +29,7 @@ final class SqsRetries {
   SqsRetries(SqsCalls applied, Proposals proposals) {
     this.applied = applied;
     this.proposals = proposals;
-    numbers = new OwnedNumbers(proposals);
+    numbers = new OwnedNumbers();
   }
 
   /** Null if none of its jobs came by such a call. */
@@ -77,7 +77,7 @@ final class SqsRetries {
       name = Name.AS_SENT;
     }
     if (request.originOf(i).isOfCall()) {
-      file(proposals.nextSequence() - 1, callOf(request, i).written(), name);
+      file(proposals.nextSequence() - 1, callOf(request, i).owned(), name);
     }
   }
 
@@ -87,7 +87,7 @@ final class SqsRetries {
    */
   void answered(Enqueue request, int i, @Nullable Name name) {
     if (request.originOf(i).isOfCall()) {
-      file(proposals.skipSequence(), callOf(request, i).written(), name);
+      file(proposals.skipSequence(), callOf(request, i).owned(), name);
     }
   }
 

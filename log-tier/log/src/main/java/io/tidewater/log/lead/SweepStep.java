@@ -244,9 +244,7 @@ final class SweepStep {
   }
 
   byte[] nextCursor() {
-    return new Sweeps.Cursor(
-            next.from(), next.to(), proposals.hasFormat(6) ? countedIds.from(next.from()) : null)
-        .toBytes();
+    return new Sweeps.Cursor(next.from(), next.to(), countedIds.from(next.from())).toBytes();
   }
 
   void reply() {

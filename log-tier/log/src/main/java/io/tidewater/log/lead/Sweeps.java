@@ -12,7 +12,6 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
-import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
@@ -33,12 +32,6 @@ final class Sweeps {
   private static final int JOBS_PER_STEP_MIN = 256;
   private static final int JOBS_PER_STEP_MAX = 1_024;
   private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
-
-  /**
-   * Releases 0.2.0 and 0.3.0 ask for a backup alike, and the first drops what it does not know. It
-   * also ends a connection that brings this, which the second ignores.
-   */
-  private static final ShardReply ONLY_IN_FORMAT_FIVE = new ShardReply.Bound(Long.MAX_VALUE, 0);
 
   /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
   record Cursor(long from, long to, @Extension(1304) @Nullable List<CountedIds.Entry> counted) {
@@ -168,34 +161,13 @@ final class Sweeps {
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
     if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
-      if (proposals.hasFormat(6)) {
-        String reason = "this program's backup would lack some of the cluster's data; upgrade it";
-        step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
-        return;
-      }
-      if (needsFormatFive(chosen)) {
-        step.call().sendAhead(ONLY_IN_FORMAT_FIVE);
-      }
+
+      String reason = "this program's backup would lack some of the cluster's data; upgrade it";
+      step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
+      return;
     }
     step.runBetween(cursor, next);
     act(step, chosen);
-  }
-
-  /** Whether a backup in format 4 would lack a setting, a record, or a field of these jobs. */
-  private boolean needsFormatFive(List<CurrentJob> jobs) {
-    return store.finished().nextNumber() > 0
-        || jobs.stream()
-            .map(CurrentJob::job)
-            .anyMatch(job -> hasStanding(job) || job.keyed() != null)
-        || policies.get().topology().map().policies().values().stream()
-            .anyMatch(policy ->
-                policy.keyConcurrency() != null
-                    || policy.keepDeadMillis() != null
-                    || policy.keepFinishedMillis() != null);
-  }
-
-  private static boolean hasStanding(JobRef job) {
-    return Tenants.orNull(job.tenant()) != null || !job.name().equals(job.name().whole());
   }
 
   /** A job that is redriven or moved during a backup gets a new number, and must not be missed. */

@@ -141,7 +141,7 @@ final class Transitions {
 
   /** What a producer's job leaves would otherwise look like a tick's from below format 6. */
   private Job toldFromTick(Job ended) {
-    return ended.lineage() == null && Schedule.tickOf(ended.id()) != null && proposals.hasFormat(6)
+    return ended.lineage() == null && Schedule.tickOf(ended.id()) != null
         ? ended.with(Lineage.ofNoTick(ended))
         : ended;
   }
@@ -214,7 +214,7 @@ final class Transitions {
 
   /** A later payload as it is stored. */
   Job asPayloadOf(JobRef job, Job payload) {
-    return payload.withOwner(proposals.hasFormat(6) ? job.enqueuedAtMillis() : null);
+    return payload.withOwner(job.enqueuedAtMillis());
   }
 
   private void leave(JobRef job, Exit exit, @Nullable Job standIn) {

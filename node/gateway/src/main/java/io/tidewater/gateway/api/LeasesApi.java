@@ -38,27 +38,14 @@ final class LeasesApi {
     Integer queues = said == null ? null : Integer.valueOf(said);
     return call.cluster()
         .poll(call.request().json(in -> read(in, queues)), call.request())
-        .thenCompose(leased ->
-            showsDeadlines(call.cluster(), leased.jobs())
-                .thenCompose(shows -> {
-                  Response reply =
-                      reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes(), shows)
-                          .with(WAITED, Long.toString(leased.waitedMillis()));
-                  return leased.jobs().isEmpty()
-                      ? markIfPartial(call.cluster(), reply)
-                      : CompletableFuture.completedFuture(reply);
-                }));
-  }
-
-  /** Workers that see one send {@code precedes_start}, which an earlier release would refuse. */
-  private static CompletableFuture<Boolean> showsDeadlines(Cluster cluster, List<Delivery> jobs) {
-    return jobs.stream().allMatch(job -> job.startWithinMillis() == null)
-        ? CompletableFuture.completedFuture(false)
-        : cluster
-            .admin()
-            .cachedTopology()
-            .thenApply(topology -> topology.map().hasFormat(6))
-            .exceptionally(_ -> false);
+        .thenCompose(leased -> {
+          Response reply =
+              reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes())
+                  .with(WAITED, Long.toString(leased.waitedMillis()));
+          return leased.jobs().isEmpty()
+              ? markIfPartial(call.cluster(), reply)
+              : CompletableFuture.completedFuture(reply);
+        });
   }
 
   /** The shard may only be cut off, and have jobs for those who ask another node. */
@@ -70,16 +57,13 @@ final class LeasesApi {
         .exceptionally(_ -> empty);
   }
 
-  private static Response reply(
-      Cluster cluster, List<Delivery> leased, long roomBytes, boolean showsDeadlines) {
+  private static Response reply(Cluster cluster, List<Delivery> leased, long roomBytes) {
     List<Delivery> jobs =
         leased.subList(0, JobForms.countThatFit(leased, Delivery::job, roomBytes));
     if (jobs.size() < leased.size()) {
       cluster.release(leased.subList(jobs.size(), leased.size()));
     }
-    return Response.json(
-            JsonObject.listing(
-                "jobs", jobs, showsDeadlines ? JobForms::withDeadline : JobForms::of))
+    return Response.json(JsonObject.listing("jobs", jobs, JobForms::withDeadline))
         .ifUndelivered(cluster.releaseOf(jobs));
   }
 

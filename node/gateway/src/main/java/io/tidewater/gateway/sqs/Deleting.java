@@ -110,11 +110,6 @@ record Deleting(SqsCall call, String queue, AsyncAdmin admin, @Nullable String n
   }
 
   private CompletableFuture<Long> forgetIds() {
-    return admin
-        .cachedTopology()
-        .thenCompose(now ->
-            now.map().hasFormat(6)
-                ? admin.bulk(Operation.FORGET_IDS, Queues.allOf(queue)).start()
-                : completedFuture(0L));
+    return admin.bulk(Operation.FORGET_IDS, Queues.allOf(queue)).start();
   }
 }

@@ -22,13 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * SendMessage, single and batched.
- *
- * @param shardsDecide whether they apply the queue's attributes, in place of these settings
- */
-record Sending(
-    SqsCall call, @Nullable Invocation invocation, QueueSettings settings, boolean shardsDecide) {
+/** SendMessage, single and batched. */
+record Sending(SqsCall call, @Nullable Invocation invocation, QueueSettings settings) {
   private record Message(NewJob job, Origin origin, JsonObject checksums) {}
 
   static CompletableFuture<List<Result>> send(SqsCall call, List<SqsInput> entries) {
@@ -38,19 +33,13 @@ record Sending(
         .admin()
         .cachedTopology()
         .thenCompose(topology -> {
-          boolean shardsDecide = topology.map().hasFormat(6);
-          QueueSettings cached = QueueSettings.of(queue, topology.map());
-          return (shardsDecide
-                  ? CompletableFuture.completedFuture(cached)
-                  : ofCreated(call, queue, cached))
-              .thenCompose(settings -> {
-                call.known().noteUse(call, queue, settings);
-                Sending sending = new Sending(call, invocation, settings, shardsDecide);
-                return SqsCall.forEach(
-                    entries,
-                    entry -> sending.messageOf(entry, entries.indexOf(entry)),
-                    messages -> enqueue(call, messages));
-              });
+          QueueSettings settings = QueueSettings.of(queue, topology.map());
+          call.known().noteUse(call, queue, settings);
+          Sending sending = new Sending(call, invocation, settings);
+          return SqsCall.forEach(
+              entries,
+              entry -> sending.messageOf(entry, entries.indexOf(entry)),
+              messages -> enqueue(call, messages));
         });
   }
 
@@ -64,11 +53,7 @@ record Sending(
             Tracing.headersOf(call.request()),
             call.request().header("x-amzn-trace-id"));
     SqsMessage left = Messages.whatIsLeftToQueue(entry, queue);
-    String objection = shardsDecide ? null : left.objectionOf(queue, settings.policy());
-    if (objection != null) {
-      throw SqsError.invalid(objection);
-    }
-    NewJob job = shardsDecide ? withOwnMessageId(plain, left, place) : plain;
+    NewJob job = withOwnMessageId(plain, left, place);
     JsonObject checksums = Messages.checksumsOf(entry, job);
     return invocation == null
         ? new Message(job, ownOriginOf(job), checksums)
@@ -94,11 +79,10 @@ record Sending(
     return Limits.check(named) == null ? named : job.sentAs(left, job.headers());
   }
 
-  /** A FIFO queue deduplicates by its policy, which this gateway may not have heard of yet. */
-  private static CompletableFuture<QueueSettings> ofCreated(
-      SqsCall call, String queue, QueueSettings cached) {
-    if (!Fifo.is(queue) || cached.isCreated()) {
-      return CompletableFuture.completedFuture(cached);
+  /** A FIFO queue must be created before it is sent to. */
+  private static CompletableFuture<QueueSettings> ofCreated(SqsCall call, String queue) {
+    if (!Fifo.is(queue)) {
+      return CompletableFuture.completedFuture(QueueSettings.NONE);
     }
     return StoredSettings.of(call, queue)
         .thenApply(settings -> {
@@ -131,7 +115,7 @@ record Sending(
   private static CompletableFuture<List<Receipt>> ifQueueExists(
       SqsCall call, List<Receipt> answers) {
     return !answers.isEmpty() && answers.stream().allMatch(Sending::foundNoQueue)
-        ? ofCreated(call, call.queue(), QueueSettings.NONE).thenApply(_ -> answers)
+        ? ofCreated(call, call.queue()).thenApply(_ -> answers)
         : CompletableFuture.completedFuture(answers);
   }
 

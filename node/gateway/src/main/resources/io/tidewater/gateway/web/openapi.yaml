@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: Tidewater
-  version: 0.4.0
+  version: 0.5.0
   description: Any node takes any request. A body is JSON of at most 16 MiB, whatever its Content-Type.
   license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
 security: [{}, {token: []}]

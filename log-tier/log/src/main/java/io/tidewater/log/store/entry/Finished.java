@@ -44,7 +44,7 @@ public record Finished(
       byte @Nullable [] result,
       @Extension(2112) @Nullable Lineage lineage) {}
 
-  public static Finished of(long number, long sequence, JobView view, boolean withLineage) {
+  public static Finished of(long number, long sequence, JobView view) {
     Job job = view.job();
     JobView.End end = Objects.requireNonNull(view.end());
     boolean isRetimed = job.lineage() != null || job.redrivenFromMillis() != null;
@@ -61,7 +61,7 @@ public record Finished(
             view.lastError(),
             end.run(),
             end.result(),
-            withLineage && isRetimed && view.state() == State.COMPLETED ? Lineage.of(job) : null);
+            isRetimed && view.state() == State.COMPLETED ? Lineage.of(job) : null);
     return new Finished(
         number,
         view.atMillis(),
