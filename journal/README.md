@@ -57,6 +57,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How do jobs expire without scans? | [expiry](expiry.md) |
 | How is a running job's payload replaced? | [run-again](run-again.md) |
 | How does each tick make exactly one job? | [schedules](schedules.md) |
+| What if nodes disagree about a time zone? | [recorded-zones](recorded-zones.md) |
 | How are rights checked when a request names no queue? | [rights-by-queue](rights-by-queue.md) |
 | Why did a full cluster look healthy? | [honest-health](honest-health.md) |
 | Where does a removal's bound come from? | [removal-bounds](removal-bounds.md) |

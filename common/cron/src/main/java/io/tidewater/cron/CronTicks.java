@@ -3,10 +3,8 @@ package io.tidewater.cron;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
@@ -64,7 +62,8 @@ final class CronTicks implements Ticks {
   private final ZoneRules rules;
   private final boolean namesHours;
 
-  CronTicks(String expression, String zone) {
+  CronTicks(String expression, ZoneRules rules) {
+    this.rules = rules;
     String spelled = NICKNAMES.getOrDefault(expression, expression).strip();
     String[] fields = spelled.split("\\s+", -1);
     if (fields.length != 5 && fields.length != 6) {
@@ -83,11 +82,6 @@ final class CronTicks implements Ticks {
               PARSER.parse((fields.length == 5 ? "0 " : "") + String.join(" ", fields)));
     } catch (RuntimeException e) {
       throw new IllegalArgumentException("cron cannot be read: " + e.getMessage(), e);
-    }
-    try {
-      rules = ZoneId.of(zone).getRules();
-    } catch (DateTimeException e) {
-      throw new IllegalArgumentException("zone must be a name such as Europe/Paris", e);
     }
   }
 

@@ -31,7 +31,7 @@ final class CronTicksTest {
     "0 0 29 2 *, 2027-01-01T00:00:00Z, 2028-02-29T05:00:00Z, 2032-02-29T05:00:00Z"
   })
   void theNextTwoTicksInNewYork(String cron, Instant from, Instant first, Instant second) {
-    Ticks ticks = new CronTicks(cron, "America/New_York");
+    Ticks ticks = new CronTicks(cron, ZoneId.of("America/New_York").getRules());
     assertThat(Instant.ofEpochMilli(ticks.after(from.toEpochMilli()))).isEqualTo(first);
     assertThat(Instant.ofEpochMilli(ticks.after(first.toEpochMilli()))).isEqualTo(second);
   }
@@ -92,10 +92,12 @@ final class CronTicksTest {
   void mistakesAreNamed() {
     for (String cron :
         List.of("* * * *", "61 * * * *", "*/0 * * * *", "a * * * *", "5-1 * * * *")) {
-      assertThatThrownBy(() -> new CronTicks(cron, "UTC")).as(cron).hasMessageStartingWith("cron");
+      assertThatThrownBy(() -> new CronTicks(cron, ZoneOffset.UTC.getRules()))
+          .as(cron)
+          .hasMessageStartingWith("cron");
     }
-    assertThatThrownBy(() -> new CronTicks("@daily", "Paris")).hasMessageStartingWith("zone");
-    assertThat(new CronTicks("0 0 30 2 *", "UTC").after(YEAR_START)).isEqualTo(Ticks.NEVER);
+    assertThat(new CronTicks("0 0 30 2 *", ZoneOffset.UTC.getRules()).after(YEAR_START))
+        .isEqualTo(Ticks.NEVER);
   }
 
   private static int dayOf(LocalDateTime time) {
@@ -116,7 +118,7 @@ final class CronTicksTest {
   }
 
   private static List<Instant> ticksOfYear(String cron, String zone) {
-    Ticks ticks = new CronTicks(cron, zone);
+    Ticks ticks = new CronTicks(cron, ZoneId.of(zone).getRules());
     List<Instant> all = new ArrayList<>();
     for (long tick = ticks.after(YEAR_START - 1); tick < YEAR_END; tick = ticks.after(tick)) {
       all.add(Instant.ofEpochMilli(tick));

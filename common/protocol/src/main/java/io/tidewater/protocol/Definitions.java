@@ -1,6 +1,7 @@
 package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,19 @@ public record Definitions(Map<String, Limit> limits, Map<String, Scheduled> sche
 
   private static final Codec<Definitions> CODEC = Codec.of(Definitions.class);
 
-  /** A schedule, whose ticks count from after {@code sinceMillis}. */
-  public record Scheduled(Schedule schedule, long sinceMillis) {}
+  /**
+   * A schedule, whose ticks count from after {@code sinceMillis}.
+   *
+   * @param offsets null in UTC, and where an earlier release stored it, until they are recorded
+   */
+  public record Scheduled(
+      Schedule schedule,
+      long sinceMillis,
+      @Extension(value = 4302, advisory = true) @Nullable ZoneOffsets offsets) {
+    public Scheduled(Schedule schedule, long sinceMillis) {
+      this(schedule, sinceMillis, null);
+    }
+  }
 
   /** The step from one set of definitions to the next. */
   public record Change(Definitions put, List<String> limitsDeleted, List<String> schedulesDeleted) {
@@ -61,9 +73,12 @@ public record Definitions(Map<String, Limit> limits, Map<String, Scheduled> sche
     return new Definitions(limits, Map.of());
   }
 
-  /** Why a cluster cannot have all of these, or null. */
+  /** Why a cluster cannot have all of these, or null. Only what users gave counts. */
   public @Nullable String checkSize() {
-    return schedules.size() > SCHEDULES_MAX || CODEC.encode(this).length > BYTES_MAX
+    Map<String, Scheduled> given = new TreeMap<>(schedules);
+    given.replaceAll((name, each) -> new Scheduled(each.schedule, each.sinceMillis));
+    return schedules.size() > SCHEDULES_MAX
+            || CODEC.encode(new Definitions(limits, given)).length > BYTES_MAX
         ? "there may be "
             + SCHEDULES_MAX
             + " schedules, and "

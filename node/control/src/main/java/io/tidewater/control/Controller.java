@@ -46,6 +46,7 @@ final class Controller {
   private final long term;
   private final Roster roster;
   private final Operations operations;
+  private final ZonePlan zonePlan = new ZonePlan();
   private final RecentEdits recentEdits = new RecentEdits();
   private final Confirmations confirmations = new Confirmations();
   private final ArrayDeque<Asked> queued = new ArrayDeque<>();
@@ -140,6 +141,7 @@ final class Controller {
       }
       Planner.plan(draft, roster.survey(cache.topology(), nowMillis));
       cache.note(FormatPlan.plan(draft, roster, nowMillis));
+      zonePlan.plan(draft, platform.clock().wallMillis());
       operations.recordUses(reportedUses, draft);
       reportedUses.clear();
       propose(draft);

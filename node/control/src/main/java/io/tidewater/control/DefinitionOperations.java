@@ -14,6 +14,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest.PutLimit;
 import io.tidewater.protocol.message.ControlRequest.PutSchedule;
 import io.tidewater.protocol.message.Refusal.Rejected;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,7 +38,8 @@ final class DefinitionOperations {
 
     try {
       problem = schedule.check();
-      return problem == null && Ticks.of(schedule).after(0) == Ticks.NEVER
+      return problem == null
+              && Ticks.of(schedule, ZoneOffset.UTC.getRules()).after(0) == Ticks.NEVER
           ? "cron names a time that never comes"
           : problem;
     } catch (IllegalArgumentException e) {
@@ -66,15 +68,21 @@ final class DefinitionOperations {
   static @Nullable Rejected put(PutSchedule request, Draft draft, long nowMillis) {
     Definitions before = draft.definitions();
     Schedule schedule = request.schedule();
-
     Scheduled old = before.schedules().get(request.name());
-    // A deploy that sends the same times again must not pass over a tick that is just due.
-    Scheduled next =
-        schedule == null
-            ? null
-            : new Scheduled(
-                schedule,
-                old != null && old.schedule().hasTicksOf(schedule) ? old.sinceMillis() : nowMillis);
+    Scheduled next = null;
+    if (schedule != null && old != null && old.schedule().hasTicksOf(schedule)) {
+      // A deploy that sends the same times again must not pass over a tick that is just due.
+      next = new Scheduled(schedule, old.sinceMillis(), old.offsets());
+    } else if (schedule != null) {
+      next =
+          ZonePlan.withCurrentOffsets(new Scheduled(schedule, nowMillis), nowMillis).orElse(null);
+      if (next == null) {
+        return new Rejected(
+            request.requestId(),
+            "invalid",
+            "zone must be a name such as Europe/Paris that the nodes' JDK knows");
+      }
+    }
     Map<String, Scheduled> schedules = with(before.schedules(), request.name(), next);
     return define(request.requestId(), new Definitions(before.limits(), schedules), draft);
   }
@@ -112,9 +120,7 @@ final class DefinitionOperations {
     Definitions all = map.defined();
     var named = new Definitions(named(all.limits(), name), named(all.schedules(), name));
     Map<String, Long> next = new TreeMap<>();
-    named
-        .schedules()
-        .forEach((key, each) -> next.put(key, Ticks.of(each.schedule()).after(nowMillis)));
+    named.schedules().forEach((key, each) -> next.put(key, Ticks.of(each).after(nowMillis)));
     return new ControlReply.DefinitionsFound(requestId, new Defined(named, next), map.version());
   }
 

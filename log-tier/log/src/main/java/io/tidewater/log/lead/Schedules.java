@@ -161,7 +161,7 @@ final class Schedules {
       Next next = known.get(name);
       if (next == null || !next.scheduled().equals(scheduled)) {
         long from = Math.max(scheduled.sinceMillis(), lastTicks().getOrDefault(name, 0L));
-        next = new Next(name, scheduled, Ticks.of(scheduled.schedule()), from).following();
+        next = new Next(name, scheduled, Ticks.of(scheduled), from).following();
       }
       upcoming.add(next);
     });

@@ -62,7 +62,7 @@ record TickListing(Proposals proposals, byte[] laterJobs, Map<String, Scheduled>
       Scheduled scheduled = Objects.requireNonNull(schedules.get(name));
       long at =
           parsed
-              .computeIfAbsent(name, _ -> Ticks.of(scheduled.schedule()))
+              .computeIfAbsent(name, _ -> Ticks.of(scheduled))
               .after(Math.max(next.getValue(), madeThrough.getOrDefault(name, 0L)));
       if (at > request.throughMillis() || at == Ticks.NEVER) {
         continue;
