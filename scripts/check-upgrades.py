@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-"""Takes jobs in every state through real upgrades, rollbacks and restores.
+"""Takes jobs in every state from an earlier release to this one, on real nodes.
 
-Usage: scripts/check-upgrades.py LAST OLDER [CHECK...]
+Usage: scripts/check-upgrades.py OLD [CHECK...]
 
-LAST is the launcher of a release at cluster format 5, and OLDER of one at format 4.
-It uses eight ports from 7600 up.
+OLD is the launcher in a built checkout of that release. It uses eight ports from 7600 up.
 """
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -20,8 +20,13 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-NEW = str(Path(__file__).resolve().parent.parent / "tidewater")
-LAST, OLDER, *CHOSEN = sys.argv[1:]
+HOME = Path(__file__).resolve().parent.parent
+NEW = str(HOME / "tidewater")
+OLD, *CHOSEN = sys.argv[1:]
+OLD_HOME = Path(OLD).resolve().parent
+FORMAT = 7
+STOP_SECONDS_MAX = 15
+ADVICE = "Stop every node and start them all on this release"
 NODES = (1, 2, 3)
 HOUR_MS = 3_600_000
 SOON_MS = 30_000
@@ -47,21 +52,61 @@ def job(queue: str, number: int, **more: object) -> dict[str, object]:
     return {"queue": queue, "id": name, "type": "t", "payload": name * 200, "headers": {"name": name}, **more}
 
 
+def client_commands(folder: Path) -> dict[str, list[str]]:
+    """Runs the programs in upgrade-clients/ with the earlier release's libraries."""
+    programs, tools = HOME / "scripts/upgrade-clients", HOME / "client/js/node_modules"
+    compiler = [tools / ".bin/tsc", "-p", OLD_HOME / "client/js", "--typeRoots", tools / "@types"]
+    subprocess.run([*compiler, "--outDir", folder / "js"], check=True)
+    (folder / "js/package.json").write_text('{"type": "module"}')
+    native, http = (",".join(address(node, offset) for node in NODES) for offset in (0, 1))
+    java = f"{os.environ['JAVA_HOME']}/bin/java"
+    python = ["env", f"PYTHONPATH={OLD_HOME}/client/python/src", sys.executable, "-B"]
+    return {
+        "java": [java, "-cp", f"{OLD_HOME}/build/lib/*", f"{programs}/Client.java", native],
+        "node": ["node", f"{programs}/client.mjs", http, f"{folder}/js/index.js"],
+        "python": [*python, f"{programs}/client.py", http],
+    }
+
+
+class Client:
+    """A producer and a worker in one process, on the queue that has its name. Any failed enqueue ends it."""
+
+    def __init__(self, name: str, command: list[str], folder: Path) -> None:
+        self.name = name
+        self.events, self.log = folder / f"{name}.events", folder / f"{name}.log"
+        with self.events.open("w") as events, self.log.open("w") as log:
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=events, stderr=log)
+
+    def times(self, event: str) -> dict[str, float]:
+        lines = [line.split() for line in self.events.read_text().split("\n")[:-1]]
+        return {number: float(at) for what, number, at in reversed(lines) if what == event}
+
+    def longest_gap(self, event: str) -> float:
+        return max(later - earlier for earlier, later in pairwise(sorted(self.times(event).values())))
+
+    def end(self) -> None:
+        self.process.communicate(timeout=90)
+        assert self.process.returncode == 0, f"the {self.name} client failed"
+
+
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.running: dict[int, subprocess.Popen[bytes]] = {}
+        self.programs: dict[int, str] = {}
+        self.clients: list[Client] = []
         self.batches: list[str] = []
         self.views: dict[str, object] = {}
         self.open_leases: list[Any] = []
         self.added_at: dict[str, float] = {}
         self.is_restored = False
 
-    def start(self, program: str, node: int, *flags: str) -> None:
+    def start(self, program: str, node: int) -> None:
+        self.programs[node] = program
         words = f"server --id {node} --listen {address(node)} --memory 512MB --disk-quota 300MB"
         place = ["--data", f"{self.folder}/{node}", "--join", ",".join(map(address, NODES))]
         with (self.folder / f"{node}.log").open("a") as log:
-            command = [program, *words.split(), *place, *flags]
+            command = [program, *words.split(), *place]
             self.running[node] = subprocess.Popen(command, stderr=log)
 
     def stop(self, *nodes: int) -> None:
@@ -70,12 +115,19 @@ class Cluster:
         for node in nodes:
             assert self.running.pop(node).wait() == 0, f"node {node} failed"
 
-    def tool(self, *words: str, program: str = NEW) -> subprocess.CompletedProcess[str]:
-        command = [program, *words, "--servers", address(min(self.running))]
+    def restart(self, program: str, *nodes: int) -> None:
+        self.stop(*nodes)
+        for node in nodes:
+            self.start(program, node)
+
+    def tool(self, *words: str, node: int | None = None) -> subprocess.CompletedProcess[str]:
+        """Asks a node with its own release's command."""
+        node = node or min(self.running)
+        command = [self.programs[node], *words, "--servers", address(node)]
         return subprocess.run(command, capture_output=True, text=True, check=False)
 
-    def must(self, *words: str, program: str = NEW) -> str:
-        result = self.tool(*words, program=program)
+    def must(self, *words: str) -> str:
+        result = self.tool(*words)
         assert result.returncode == 0, result
         return result.stdout
 
@@ -97,27 +149,51 @@ class Cluster:
     def found(self, program: str) -> None:
         for node in NODES:
             self.start(program, node)
-        wait_for("it is founded", lambda: self.tool("init", program=program).returncode == 0)
+        wait_for("it is founded", lambda: self.tool("init").returncode == 0)
         wait_for("all are ready", self.are_ready)
 
-    def roll(self, program: str, node: int, *flags: str) -> None:
-        wait_for("it may stop", lambda: not self.tool("node", "ok-to-stop", str(node)).returncode)
-        self.stop(node)
-        self.start(program, node, *flags)
+    def format(self) -> Any:
+        return self.call("stats").get("format_version")
+
+    def await_upgrade(self) -> None:
         wait_for("all are ready", self.are_ready)
+        assert self.format() == FORMAT
 
-    def await_format(self, version: int) -> None:
-        wait_for(f"format {version}", lambda: self.call("stats").get("format_version") == version)
+    def await_log(self, node: int, words: str) -> None:
+        wait_for(f"node {node} logs {words}", lambda: words in (self.folder / f"{node}.log").read_text())
 
-    def await_status(self, words: str) -> None:
-        wait_for(f"status says {words}", lambda: words in self.tool("status").stdout)
-        wait_for(f"stats say {words}", lambda: words in self.call("stats").get("format_wait", ""))
+    def await_advice(self, node: int) -> None:
+        wait_for("status says what to do", lambda: ADVICE in self.tool("status", node=node).stdout)
+        self.await_log(node, ADVICE)
+        assert not self.are_ready()
 
-    def check_refusal(self, program: str, node: int) -> None:
-        self.start(program, node)
+    def check_refusal(self, node: int) -> None:
+        """The earlier release leaves an upgraded data directory alone."""
+        self.restart(OLD, node)
         assert self.running[node].wait(30) == 1
-        del self.running[node]
-        assert "run a newer Tidewater" in (self.folder / f"{node}.log").read_text()[-2_000:]
+        self.await_log(node, "run a newer Tidewater")
+        self.start(NEW, node)
+        self.await_upgrade()
+
+    def start_clients(self) -> None:
+        self.clients = [Client(*each, self.folder) for each in client_commands(self.folder).items()]
+        wait_for("the clients work", lambda: all(len(each.times("ran")) > 100 for each in self.clients))
+
+    def check_clients(self) -> None:
+        """Every job that was saved has run. Java's are left to this script once its worker is refused."""
+        for client in self.clients:
+            client.end()
+            left = client.times("saved").keys() - client.times("ran").keys()
+            if client.name == "java":
+                assert "upgrade this program" in client.log.read_text()
+                deadline = time.monotonic() + 60
+                while (jobs := self.poll("java")) or (left and time.monotonic() < deadline):
+                    self.report(jobs, "complete")
+                    left -= {each["payload"] for each in jobs}
+            assert not left, f"{len(left)} of the {client.name} client's jobs never ran"
+        # A job that ran just before the stop may come again when its lease ends.
+        for client in self.clients:
+            self.must("purge", "--queue", client.name, "--yes")
 
     def send(self, path: str, items: list[Any], expected: str) -> None:
         for first in range(0, len(items), 100):
@@ -147,7 +223,7 @@ class Cluster:
         """Adds a queue for each state, and notes how its jobs look."""
         batch = f"b{len(self.batches)}"
         self.batches.append(batch)
-        self.must("policy", "set", f"{batch}.remembered", "t", "--remember", "1h", program=OLDER)
+        assert self.call(f"policies/{batch}.remembered/t", {"remember_ms": HOUR_MS}, "PUT")["remember_ms"]
         assert self.call(f"policies/{batch}.paused/t", {"paused": True}, "PUT")["paused"]
         schedule = {"every_ms": 1_000, "job": {"queue": f"{batch}.ticks", "type": "t", "payload": batch}}
         assert self.call(f"schedules/{batch}", schedule, "PUT")["next_at_ms"]
@@ -241,7 +317,7 @@ class Cluster:
         self.check_counts(unfinished_states=3, dead_states=0)
 
     def check_new_features(self) -> None:
-        """Uses what OLDER lacks, in a queue that the earlier release made."""
+        """Uses what the first releases lack, in a queue that the earlier release made."""
         queue = "b0.waiting"
         assert self.call(f"policies/{queue}/t", {"keep_finished_ms": HOUR_MS}, "PUT")["keep_finished_ms"]
         marks = {"order_key": "k", "tenant": "acme", "priority": "high"}
@@ -255,50 +331,28 @@ class Cluster:
             assert (found["state"], found["result"]) == ("completed", sent["id"]), found
 
 
-def rolling(cluster: Cluster) -> None:
-    cluster.found(LAST)
-    for node in NODES:
-        cluster.add_jobs()
-        if node == NODES[-1]:
-            cluster.await_status(f"waits for node {node} to")
-        cluster.roll(NEW, node)
-    cluster.await_format(6)
-    cluster.add_jobs()
-    cluster.check_refusal(LAST, 4)
-
-
-def rollback(cluster: Cluster, *flags: str) -> None:
-    cluster.found(LAST)
-    cluster.add_jobs()
-    if not flags:
-        cluster.must("node", "hold-format")
-    for node in NODES:
-        cluster.roll(NEW, node, *flags)
-    cluster.add_jobs()
-    cluster.await_status("format 5, and is held by")
-    for node in NODES:
-        cluster.roll(LAST, node)
-    cluster.add_jobs()
-    for node in NODES:
-        cluster.roll(NEW, node, *flags)
-    cluster.await_status("format 5, and is held by")
-    cluster.must("node", "raise-format")
-    cluster.await_format(6)
-
-
 def one_stop(cluster: Cluster) -> None:
-    cluster.found(OLDER)
+    cluster.found(OLD)
     cluster.add_jobs()
-    cluster.stop(*NODES)
-    for node in NODES:
-        cluster.start(NEW, node)
-    wait_for("all are ready", cluster.are_ready)
-    cluster.await_format(6)
+    cluster.start_clients()
+    began = time.monotonic()
+    cluster.restart(NEW, *NODES)
+    stopped = time.monotonic() - began
+    cluster.await_upgrade()
+    print(f"stopped after {stopped:.1f} s, and ready after {time.monotonic() - began:.1f} s")
+    time.sleep(10)
+    cluster.check_clients()
+    for client in cluster.clients:
+        for event in ("saved",) if client.name == "java" else ("saved", "ran"):
+            gap = client.longest_gap(event)
+            print(f"{client.name}: {len(client.times(event))} jobs {event}, with a gap of {gap:.1f} s")
+            assert gap < STOP_SECONDS_MAX
+    cluster.check_refusal(3)
 
 
 def dead_member(cluster: Cluster) -> None:
-    cluster.found(OLDER)
-    cluster.start(OLDER, 4)
+    cluster.found(OLD)
+    cluster.start(OLD, 4)
     cluster.add_jobs()
     cluster.running.pop(3).kill()
 
@@ -308,19 +362,17 @@ def dead_member(cluster: Cluster) -> None:
 
     time.sleep(30)
     wait_for("node 3's replicas have moved", is_replaced)
-    cluster.stop(1, 2, 4)
-    for node in (1, 2, 4):
-        cluster.start(NEW, node)
-    wait_for("the rest are ready", cluster.are_ready)
-    cluster.await_status("format 5, and waits for node 3 to")
+    cluster.restart(NEW, 1, 2, 4)
+    cluster.await_upgrade()
+    cluster.start(OLD, 3)
+    cluster.await_log(3, "stop every node and start them all on the newer release")
     cluster.add_jobs()
-    cluster.check_refusal(OLDER, 3)
-    cluster.must("node", "remove", "3", "--wait")
-    cluster.await_format(6)
+    cluster.restart(NEW, 3)
+    cluster.await_upgrade()
 
 
 def dead_voter(cluster: Cluster) -> None:
-    cluster.found(OLDER)
+    cluster.found(OLD)
     cluster.add_jobs()
     cluster.running.pop(3).kill()
     time.sleep(5)
@@ -329,30 +381,43 @@ def dead_voter(cluster: Cluster) -> None:
     (cluster.folder / "3").rename(cluster.folder / "lost")
     for node in NODES:
         cluster.start(NEW, node)
-    wait_for("all are ready", cluster.are_ready)
-    cluster.await_format(6)
+    cluster.await_upgrade()
+
+
+def roll_by_mistake(cluster: Cluster) -> None:
+    """Leaves node 1 on the earlier release, with jobs and policies that only one other node has."""
+    cluster.found(OLD)
+    cluster.add_jobs()
+    cluster.restart(NEW, 3)
+    cluster.await_advice(3)
+    cluster.await_log(1, "stop every node and start them all on the newer release")
+    cluster.add_jobs()
+    assert cluster.tool("node", "ok-to-stop", "2").returncode == 1
+    cluster.restart(NEW, 2)
+    cluster.await_advice(2)
 
 
 def mistaken_roll(cluster: Cluster) -> None:
-    cluster.found(OLDER)
-    cluster.stop(3)
-    cluster.start(NEW, 3)
-    wait_for("status says why", lambda: "format 4 is too old" in cluster.tool("status").stdout)
-    cluster.add_jobs()
-    assert cluster.tool("node", "ok-to-stop", "1").returncode == 1
-    cluster.stop(1)
-    cluster.start(NEW, 1)
-    assert cluster.running[2].wait(30) == 1
-    cluster.start(NEW, 2)
+    roll_by_mistake(cluster)
+    cluster.restart(NEW, 1)
+    cluster.await_upgrade()
+
+
+def mistaken_roll_undone(cluster: Cluster) -> None:
+    roll_by_mistake(cluster)
+    cluster.restart(OLD, 2, 3)
     wait_for("all are ready", cluster.are_ready)
-    cluster.await_format(6)
+    assert cluster.format() < FORMAT
+    cluster.add_jobs()
+    cluster.restart(NEW, *NODES)
+    cluster.await_upgrade()
 
 
-def restore(cluster: Cluster, program: str) -> None:
-    cluster.found(program)
+def restore(cluster: Cluster) -> None:
+    cluster.found(OLD)
     cluster.add_jobs()
     backup = f"{cluster.folder}/backup"
-    cluster.must("backup", backup, program=program)
+    cluster.must("backup", backup)
     cluster.stop(*NODES)
     for node in NODES:
         (cluster.folder / str(node)).rename(cluster.folder / f"lost-{node}")
@@ -370,15 +435,12 @@ def restore(cluster: Cluster, program: str) -> None:
 
 
 CHECKS: dict[str, Callable[[Cluster], None]] = {
-    "rolling": rolling,
-    "rollback-command": rollback,
-    "rollback-flag": lambda cluster: rollback(cluster, "--hold-format"),
     "one-stop": one_stop,
     "dead-member": dead_member,
     "dead-voter": dead_voter,
     "mistaken-roll": mistaken_roll,
-    "restore-last": lambda cluster: restore(cluster, LAST),
-    "restore-older": lambda cluster: restore(cluster, OLDER),
+    "mistaken-roll-undone": mistaken_roll_undone,
+    "restore": restore,
 }
 
 
@@ -393,7 +455,7 @@ def run(name: str) -> None:
             subprocess.run(["tail", "-n", "25", *cluster.folder.glob("*.log")], check=False)
             raise
         finally:
-            for process in cluster.running.values():
+            for process in [*cluster.running.values(), *(each.process for each in cluster.clients)]:
                 process.kill()
                 process.wait()
     print(f"{name}: passed", flush=True)

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Requests that any node takes. One that gets no answer moves on to the next node. */
 final class ControlCalls implements Part {
@@ -80,16 +79,7 @@ final class ControlCalls implements Part {
   CompletableFuture<Topology> presentMap() {
     return ask(id -> new ControlRequest.GetDefinitions(id, TypeName.ANY), Caller.PATIENT)
         .thenApply(found -> ((ControlReply.DefinitionsFound) found).mapVersion())
-        .exceptionallyCompose(thrown ->
-            // A node of 0.3.0 answers this only for a token with every right.
-            isForbidden(Failure.of(thrown))
-                ? CompletableFuture.completedFuture(0L)
-                : CompletableFuture.failedFuture(thrown))
         .thenCompose(version -> refreshMap(Objects.requireNonNullElse(version, 0L)));
-  }
-
-  private static boolean isForbidden(@Nullable Failure failure) {
-    return failure != null && failure.code().equals(Failure.FORBIDDEN);
   }
 
   private CompletableFuture<Topology> refreshMap(long versionMin) {

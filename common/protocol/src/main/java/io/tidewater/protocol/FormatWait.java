@@ -14,10 +14,7 @@ import java.util.stream.Collectors;
 public record FormatWait(List<Integer> awaited, List<Integer> holding) {
   public static final FormatWait NONE = new FormatWait(List.of(), List.of());
 
-  /**
-   * The format is held while this policy exists. Unlike a new field, a policy is something that a
-   * control leader of the last release can store, and keeps.
-   */
+  /** The format is held while this policy exists. */
   public static final TypeName HOLD = new TypeName("tidewater.format", "hold");
 
   public static final Policy HOLD_POLICY =
@@ -27,7 +24,16 @@ public record FormatWait(List<Integer> awaited, List<Integer> holding) {
     return !holding.isEmpty() || map.policies().containsKey(HOLD);
   }
 
-  String describe(ClusterMap map) {
+  /** What a node says while the cluster's format is too old for it to serve. */
+  public static String describeOutdated(ClusterMap map) {
+    return ("the cluster has format %d, at which this release serves no jobs, and it cannot run"
+            + " beside an earlier one. Stop every node and start them all on this release,"
+            + " or put the upgraded ones back. Neither loses a job")
+        .formatted(map.formatVersion());
+  }
+
+  /** For a cluster that serves jobs at a format below the newest. */
+  public String describe(ClusterMap map) {
     List<String> reasons = new ArrayList<>();
     if (!awaited.isEmpty()) {
       reasons.add("waits for " + named(awaited) + " to run this release or be removed");

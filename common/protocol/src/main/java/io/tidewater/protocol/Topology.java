@@ -115,14 +115,12 @@ public final class Topology {
 
   /** Why the cluster lacks the newest format, or null if it has it. */
   public @Nullable String formatDelay() {
-    return map.hasFormat(ClusterMap.FORMAT_MAX) ? null : formatWait.describe(map);
-  }
-
-  /** Why a feature that came with that format is refused, or null if it may be used. */
-  public @Nullable String lacksFormat(int version, String feature) {
-    return map.hasFormat(version)
-        ? null
-        : feature + " needs cluster format " + version + ", but " + formatWait.describe(map);
+    if (map.hasFormat(ClusterMap.FORMAT_MAX)) {
+      return null;
+    }
+    return map.hasFormat(ClusterMap.FORMAT_MIN)
+        ? formatWait.describe(map)
+        : FormatWait.describeOutdated(map);
   }
 
   /** Those that own hashes, in order of their ranges. */

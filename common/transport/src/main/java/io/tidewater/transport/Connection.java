@@ -37,6 +37,7 @@ public final class Connection implements Line {
   private volatile @Nullable Channel channel;
   private @Nullable Inbound straightReader;
   private boolean isPeer;
+  private volatile boolean onlyEnqueues;
   private final Visitor visitor = new Visitor();
   private volatile boolean writeScheduled;
   private volatile boolean open;
@@ -234,7 +235,8 @@ public final class Connection implements Line {
     }
   }
 
-  void welcome(Handshake.Welcome identity, Receiver accepted) {
+  void welcome(Handshake.Welcome identity, int diallersVersion, Receiver accepted) {
+    onlyEnqueues = diallersVersion == ProtocolVersions.ENQUEUE_ONLY;
     receiver = accepted;
     writeHandshake(identity);
     opened(identity);
@@ -301,6 +303,10 @@ public final class Connection implements Line {
       outbound.discard();
       hearing.closed(this, cause);
     }
+  }
+
+  boolean onlyEnqueues() {
+    return onlyEnqueues;
   }
 
   boolean hasEnded() {

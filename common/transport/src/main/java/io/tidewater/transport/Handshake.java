@@ -5,7 +5,6 @@ import io.tidewater.protocol.wire.Tag;
 
 /** What opens a connection, and what ends one with a reason. */
 public sealed interface Handshake extends Message {
-  int PROTOCOL_VERSION = 2;
 
   /**
    * The dialler's first frame.
@@ -18,7 +17,7 @@ public sealed interface Handshake extends Message {
   record Hello(int version, long clusterId, int fromNode, int toNode, Traffic channel, String token)
       implements Handshake {
     public static Hello ofClient(long clusterId, int toNode, String token) {
-      return new Hello(PROTOCOL_VERSION, clusterId, 0, toNode, Traffic.URGENT, token);
+      return new Hello(ProtocolVersions.CURRENT, clusterId, 0, toNode, Traffic.URGENT, token);
     }
 
     /** Leaves out the token, which is a secret. */

@@ -153,13 +153,19 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     keepalive.frameComplete(kind != Frames.BEAT);
     if (Frames.holdsMessage(kind) && connection.isOpen()) {
       int start = body.readerIndex();
+      if (connection.onlyEnqueues()
+          && !ProtocolVersions.isFromProducer(Varints.read(body.duplicate()))) {
+        // A subscription is no request, but it too begins with the number that a refusal names.
+        decline(Frames.REQUEST, body, ProtocolVersions.ONLY_ENQUEUES);
+        return;
+      }
       try {
         Message message = codec.read(body);
         batch = batch == null ? new ArrayList<>(2) : batch;
         batch.add(message);
         batchBytes += bytes;
       } catch (UnsupportedException e) {
-        decline(kind, body.readerIndex(start), e);
+        decline(kind, body.readerIndex(start), String.valueOf(e.getMessage()));
       }
     } else if (kind == Frames.HANDSHAKE) {
       deliver();
@@ -171,9 +177,8 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void decline(byte kind, ByteBuf message, UnsupportedException cause)
-      throws TransportException {
-    String reason = String.valueOf(cause.getMessage());
+  private void decline(byte kind, ByteBuf message, String reason) throws TransportException {
+
     // A sender that does not read its refusals must not fill our memory with them.
     if (kind == Frames.REQUEST && connection.unsentBytes() < connection.frameBytesMax()) {
       long unusedTag = Varints.read(message);

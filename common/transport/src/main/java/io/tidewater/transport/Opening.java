@@ -41,17 +41,7 @@ sealed interface Opening {
         throw new TransportException(Kind.MALFORMED, "a connection must begin with a hello");
       }
       Handshake.Welcome self = acceptor.identity();
-      if (hello.version() != Handshake.PROTOCOL_VERSION) {
-        throw new TransportException(
-            Kind.VERSION,
-            "this node speaks protocol version %d, not %d: upgrade %s, as the changelog describes"
-                .formatted(
-                    Handshake.PROTOCOL_VERSION,
-                    hello.version(),
-                    hello.version() < Handshake.PROTOCOL_VERSION
-                        ? "the client or node that dialled it"
-                        : "it"));
-      }
+      ProtocolVersions.check(hello);
       if (differ(self.clusterId(), hello.clusterId())) {
         throw new TransportException(
             Kind.WRONG_CLUSTER,
@@ -62,7 +52,7 @@ sealed interface Opening {
         throw new TransportException(
             Kind.WRONG_NODE, "this is node " + self.node() + ", not node " + hello.toNode());
       }
-      connection.welcome(self, acceptor.accept(connection, hello));
+      connection.welcome(self, hello.version(), acceptor.accept(connection, hello));
     }
 
     private static boolean differ(long actual, long expected) {

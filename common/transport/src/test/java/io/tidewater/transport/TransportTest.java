@@ -14,6 +14,8 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Tag;
 import io.tidewater.transport.TransportException.Kind;
@@ -295,8 +297,38 @@ final class TransportTest {
         Handshake.Hello.ofClient(0, 8, "good"), PLAIN, Kind.WRONG_NODE, "node 7, not node 8");
     assertDenied(Handshake.Hello.ofClient(0, 0, "bad"), PLAIN, Kind.UNAUTHORIZED, "no such token");
     Handshake.Hello newer = new Handshake.Hello(1, 0, 0, 0, Message.Traffic.URGENT, "good");
-    assertDenied(newer, PLAIN, Kind.VERSION, "version 2, not 1: upgrade the client");
+    assertDenied(newer, PLAIN, Kind.VERSION, "version 3, not 1: upgrade the client");
     assertThat(server.messages).isEmpty();
+  }
+
+  @Test
+  void nodesOfDifferentProtocolVersionsExchangeNoMessage() throws Exception {
+    listen(PLAIN);
+    for (int version : new int[] {ProtocolVersions.ENQUEUE_ONLY, ProtocolVersions.CURRENT + 1}) {
+      var peer = new Handshake.Hello(version, CLUSTER, 3, NODE, Message.Traffic.URGENT, "good");
+      assertDenied(peer, PLAIN, Kind.VERSION, "stop every node and start them all");
+    }
+    assertThat(server.messages).isEmpty();
+  }
+
+  @Test
+  void anEarlierClientMayEnqueueAndIsToldToUpgradeForAnythingElse() throws Exception {
+    Settings all =
+        Settings.of(
+            Codec.ofFamilies(
+                Message.class, List.of(ShardRequest.class, WorkerRequest.class, Refusal.class)));
+    listen(all);
+    var earlier =
+        new Handshake.Hello(ProtocolVersions.ENQUEUE_ONLY, 0, 0, 0, Message.Traffic.URGENT, "good");
+    Connection connection = dial(earlier, all);
+
+    connection.send(new WorkerRequest.Subscribe(41, "q", List.of(), 1, 0, List.of()));
+    connection.send(new ShardRequest.Enqueue(42, 1, 8, 1, new long[0], List.of()));
+
+    assertThat(server.messages.take()).isInstanceOf(ShardRequest.Enqueue.class);
+    Refusal.Rejected refusal = (Refusal.Rejected) client.messages.take();
+    assertThat(refusal.requestId()).isEqualTo(41);
+    assertThat(refusal.message()).contains("0.5.0", "upgrade this program");
   }
 
   @Test

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ConsensusMessage extends Message {
   List<RaftMessage> messages();
 
-  /** The sender's own, and then the latest that it knows of some others. Null from 0.3.0. */
+  /** The sender's own, and then the latest that it knows of some others. */
   @Nullable List<Run> runs();
 
   /** Whether it shows that its sender hears the receiver. */
@@ -24,17 +24,6 @@ public sealed interface ConsensusMessage extends Message {
     return messages().stream()
         .anyMatch(
             each -> each instanceof RaftMessage.Vote || each instanceof RaftMessage.TimeoutNow);
-  }
-
-  /** Just what lets a restarted replica settle: no votes, and no entries. */
-  default ConsensusMessage recoveryOnly() {
-    return new Urgent(
-        messages().stream()
-            .filter(each ->
-                each instanceof RaftMessage.RecoveryRequest
-                    || each instanceof RaftMessage.RecoveryResponse)
-            .toList(),
-        runs());
   }
 
   /** Everything small. It has its own connection, and so may overtake entries. */

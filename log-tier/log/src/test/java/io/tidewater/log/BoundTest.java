@@ -44,10 +44,8 @@ class BoundTest {
     assertThat(user.contents()).containsExactly("new WAITING");
   }
 
-  @ParameterizedTest(name = "in format {0}")
-  @ValueSource(ints = {5, 6})
-  void aLateCopySparesTheJobsOfALeaderWhoseClockIsBehind(int format) {
-    cluster.setFormat(format);
+  @Test
+  void aLateCopySparesTheJobsOfALeaderWhoseClockIsBehind() {
     cluster.host(2).jumpWallClock(-SKEW_MILLIS);
     Selection seen = ShardUser.between(0, cluster.host(1).wallMillis());
     user.sweep(Operation.PURGE, seen);

@@ -4,16 +4,10 @@ import static io.tidewater.log.ShardUser.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
-import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.Priority;
-import io.tidewater.protocol.Standing;
-import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import java.util.ArrayList;
@@ -23,7 +17,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup gets all that it must, or is refused. */
 class ExportTest {
@@ -50,56 +43,6 @@ class ExportTest {
       rest.addAll(page.jobs());
     }
     assertThat(rest).extracting(JobView::state).containsExactly(JobView.State.REMEMBERED);
-  }
-
-  /** Whether a request as from release 0.2.0 gets only messages that it can read. */
-  private boolean servesFormatFour() {
-    List<Message> got = new ArrayList<>();
-    user.cluster
-        .host(1)
-        .connect(got::add)
-        .send(
-            new Sweep(
-                2, 1, Operation.EXPORT, ALL, false, 9, new byte[0], Long.MAX_VALUE, null, null));
-    user.cluster.world.runFor(1_000);
-    assertThat(got.getLast()).as("what release 0.3.0 reads").isInstanceOf(ShardReply.Page.class);
-    return got.stream().noneMatch(ShardReply.Bound.class::isInstance);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"tenant", "priority", "sequence", "setting", "record"})
-  void aClientThatWouldDropSomethingGetsNoBackup(String what) {
-    user.cluster.setFormat(5);
-    user.enqueue("plain", "");
-    assertThat(servesFormatFour()).isTrue();
-
-    NewJob job = ShardUser.job("new", "", 0);
-    switch (what) {
-      case "tenant" -> user.cluster.enqueue(job.with(new Standing("acme", Priority.NORMAL)));
-      case "priority" -> user.cluster.enqueue(job.with(new Standing(null, Priority.HIGH)));
-      case "sequence" -> user.enqueue(OrderedId.whole("row", "e1"), "");
-      case "setting" -> user.cluster.setRarePolicy(Policy.EMPTY.withKeepDead(ShardUser.HOUR));
-      default -> {
-        user.cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(ShardUser.HOUR));
-        user.run("plain", Action.COMPLETE);
-        user.cluster.setRarePolicy(Policy.EMPTY);
-      }
-    }
-
-    assertThat(servesFormatFour()).isFalse();
-  }
-
-  @Test
-  void atFormatSixAnEarlierReleaseIsRefused() {
-    var undeclared =
-        new Sweep(2, 1, Operation.EXPORT, ALL, false, 9, new byte[0], Long.MAX_VALUE, null, null);
-    user.enqueue("plain", "");
-    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
-
-    user.cluster.enqueue(ShardUser.job("owned", "", 0).with(new Standing("acme", Priority.NORMAL)));
-
-    assertThat(user.cluster.ask("", _ -> undeclared)).isInstanceOf(Refusal.Rejected.class);
-    assertThat(user.contents()).hasSize(2);
   }
 
   @ParameterizedTest

@@ -272,10 +272,8 @@ class FinishedJobsTest {
     assertThat(statsOn(1).dropped()).isZero();
   }
 
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {5, 6})
-  void aSplitWaitsForTheOnlyWholeCopy(int format) {
-    cluster.setFormat(format);
+  @Test
+  void aSplitWaitsForTheOnlyWholeCopy() {
     finishAndStore();
     AtomicBoolean answers = new AtomicBoolean();
     cluster

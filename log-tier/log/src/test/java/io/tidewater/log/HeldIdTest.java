@@ -17,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which enqueues and look-ups find an ID in use, where a dead letter has it too. */
 class HeldIdTest {
@@ -87,13 +86,6 @@ class HeldIdTest {
     user.run("doc", Action.COMPLETE);
 
     assertThat(user.enqueue("doc", "fourth")).isEqualTo(EnqueueResult.Status.SAVED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "cancelled-id-is-held-again", withExceptions = AssertionError.class)
-  void aFreedIdStaysFreeBelowFormatSixToo() {
-    user.cluster.setFormat(5);
-    aFreedIdStaysFreeWhenThePolicyIsRaisedAndAfterARestore(false);
   }
 
   @Test

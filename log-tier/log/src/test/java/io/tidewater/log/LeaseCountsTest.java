@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseCountsTest {
@@ -35,14 +34,13 @@ class LeaseCountsTest {
     assertThat(count()).isEqualTo(Map.of("rare", 1));
   }
 
-  @ParameterizedTest(name = "removed at format {0}, counted at {1}, among {2} types")
-  @CsvSource({"5,5,1", "5,6,1", "6,6,1", "6,6,1500"})
-  void soIsThatOfARemovedJobAfterARestartUntilItsWorkerReports(int first, int then, int types) {
-    cluster.setFormat(first);
+  @ParameterizedTest(name = "among {0} types")
+  @ValueSource(ints = {1, 1500})
+  void aRemovedJobsLeaseIsCountedAfterARestartUntilItsWorkerReports(int types) {
     LeaseToken lease = start();
     ShardUser user = new ShardUser(cluster);
     assertThat(user.pages(Operation.PURGE, RARE).getFirst().count()).isOne();
-    cluster.setFormat(then);
+
     spillAndRestart(types);
 
     assertThat(cluster.lookUp("running")).isEmpty();

@@ -176,14 +176,12 @@ class ResentEnqueueTest {
   }
 
   @Test
-  void aTokensResendIsKnownAcrossARaiseOfTheFormat() {
-    var request = new Enqueue(1, 1, 8, 1, new long[] {1}, List.of(job("t", 1, false))).ownedBy(1);
-    cluster.setFormat(5);
+  void aTokensResendIsKnownByAMarkThatHasNoOwnerAsOfFormatFive() {
+    var request = new Enqueue(1, 1, 8, 1, new long[] {1}, List.of(job("t", 1, false)));
     ask(1, request);
     cluster.cancel("doc");
-    cluster.setFormat(6);
 
-    assertThat(ask(1, request)).containsExactly(EnqueueResult.SAVED);
+    assertThat(ask(1, request.ownedBy(1))).containsExactly(EnqueueResult.SAVED);
     assertThat(cluster.lookUp("doc")).isEmpty();
   }
 

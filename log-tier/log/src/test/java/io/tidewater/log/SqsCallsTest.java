@@ -21,22 +21,20 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard knows the retries of producers that have no serials, as SQS SDKs are. */
 class SqsCallsTest {
   private long gateways;
 
-  @ParameterizedTest(name = "sent in format {0}, and retried in {1}")
-  @CsvSource({"5, 5", "5, 6", "6, 6"})
-  void aRetryOfAFinishedJobIsKnownAfterARestartAndASplit(int format, int laterFormat) {
+  @Test
+  void aRetryOfAFinishedJobIsKnownAfterARestartAndASplit() {
     LogCluster cluster = new LogCluster(1, 64_000_000);
-    cluster.setFormat(format);
+
     IntStream.range(0, 20).forEach(call -> send(cluster, call));
     IntStream.range(0, 20).forEach(call -> cluster.complete("job" + call));
     cluster.world.runFor(5_000);
-    cluster.setFormat(laterFormat);
+
     cluster.hosts.forEach(host -> host.powerLoss());
     cluster.hosts.forEach(host -> host.start());
     cluster.lead(2);

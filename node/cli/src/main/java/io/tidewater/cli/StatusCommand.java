@@ -65,7 +65,7 @@ final class StatusCommand extends ClientCommand {
     sections.add(String.join("\n", unowned));
     sections.add(troubles(stats));
     if (topology.formatDelay() != null) {
-      sections.add("Some fixes are off:  " + topology.formatDelay() + ".");
+      sections.add("The upgrade is unfinished:  " + topology.formatDelay() + ".");
     }
     sections.add(multipliedLimits(topology.map().policies()));
     sections.add(nodes(stats, topology));

@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.Routing;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.security.TokenFile;
 import io.tidewater.transport.Handshake;
+import io.tidewater.transport.ProtocolVersions;
 import io.tidewater.transport.Settings;
 import io.tidewater.transport.Transport;
 import io.tidewater.transport.TransportException;
@@ -280,7 +281,7 @@ class SecureClusterTest {
   }
 
   private static Handshake.Hello asPeer(String token) {
-    return new Handshake.Hello(Handshake.PROTOCOL_VERSION, 0, 9, 0, Message.Traffic.URGENT, token);
+    return new Handshake.Hello(ProtocolVersions.CURRENT, 0, 9, 0, Message.Traffic.URGENT, token);
   }
 
   /** Returns, once the handshake is over, a future of why the connection ends. */

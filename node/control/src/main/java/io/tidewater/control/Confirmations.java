@@ -27,14 +27,7 @@ final class Confirmations {
   }
 
   void note(Heartbeat heartbeat) {
-    if (heartbeat.inForce() != null) {
-      heartbeat.inForce().forEach(this::note);
-    } else {
-      // A node of an earlier release can promise no more than that it has the map.
-      heartbeat
-          .led()
-          .forEach(led -> note(new InForce(led.group(), Long.MAX_VALUE, heartbeat.mapVersion())));
-    }
+    heartbeat.inForce().forEach(this::note);
   }
 
   private void note(InForce report) {

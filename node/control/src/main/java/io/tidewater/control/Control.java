@@ -1,7 +1,6 @@
 package io.tidewater.control;
 
 import io.tidewater.consensus.Consensus;
-import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.ReplacedException;
 import io.tidewater.control.ControlMessage.Beat;
@@ -22,7 +21,6 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +42,7 @@ public final class Control implements Component {
   private final Heartbeats heartbeats;
   private final Reception reception;
   private final MapRecovery mapRecovery;
-  private final UpgradeQuorum upgradeQuorum;
+  private final UpgradeWarning upgradeWarning;
   private final AddressClaims addressClaims;
   private final Founding founding;
   private final Witnesses witnesses;
@@ -66,12 +64,26 @@ public final class Control implements Component {
       boolean holdsFormat,
       Tiers tiers)
       throws IOException {
+    this(platform, consensus, book, self, pacing, ClusterMap.FORMAT_MIN, holdsFormat, tiers);
+  }
+
+  /** With a {@code formatMin} below the newest, it acts as a release that can be rolled to. */
+  Control(
+      Platform platform,
+      Consensus consensus,
+      AddressBook book,
+      ClusterMap.Member self,
+      Pacing pacing,
+      int formatMin,
+      boolean holdsFormat,
+      Tiers tiers)
+      throws IOException {
     this.platform = platform;
     this.consensus = consensus;
     this.book = book;
     this.pacing = pacing;
     boot = platform.random().nextLong(1, Long.MAX_VALUE);
-    cache = new MapCache(platform, book);
+    cache = new MapCache(platform, book, formatMin);
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
     deputies = new HeartbeatProxies(platform, book, cache, pacing.circles());
     arrivals = new Arrivals(platform.clock(), cache);
@@ -82,9 +94,9 @@ public final class Control implements Component {
             platform, book, cache, replicas, tiers, deputies, load, self, holdsFormat, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
     mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
-    upgradeQuorum = new UpgradeQuorum(platform.clock(), cache, heartbeats);
+    upgradeWarning = new UpgradeWarning(platform.clock(), cache);
     addressClaims = new AddressClaims(platform, book, cache, consensus);
-    int format = holdsFormat ? ClusterMap.FORMAT_MIN : ClusterMap.FORMAT_MAX;
+    int format = holdsFormat ? formatMin : ClusterMap.FORMAT_MAX;
     founding = new Founding(platform, book, cache, replicas, self, format, reception::inviteLater);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
@@ -104,15 +116,6 @@ public final class Control implements Component {
   public boolean ready() {
     return cache.topology().member(platform.self()) != null
         && replicas.areCaughtUp(heartbeats.leader() != 0);
-  }
-
-  /** The part of it that this node may heed. */
-  public ConsensusMessage screen(int from, ConsensusMessage message) {
-    if (message.runs() == null) {
-      // No member runs a release that names no run, so this process has been replaced.
-      return new ConsensusMessage.Urgent(List.of(), null);
-    }
-    return upgradeQuorum.includes(from) ? message : message.recoveryOnly();
   }
 
   /**
@@ -149,7 +152,7 @@ public final class Control implements Component {
             group.term(),
             0,
             0,
-            Objects.requireNonNullElseGet(upgradeQuorum.trouble(), group::trouble)));
+            group.trouble()));
   }
 
   /** Asks for this node's queues to be moved, as it is about to stop. */
@@ -227,7 +230,7 @@ public final class Control implements Component {
       case Heartbeat heartbeat -> {
         cache.heard(origin, heartbeat.member().address());
         witnesses.receive(heartbeat);
-        upgradeQuorum.receive(heartbeat);
+
         mapRecovery.heard(origin, heartbeat.mapVersion());
         reception.answer(heartbeat, controller());
       }
@@ -288,7 +291,7 @@ public final class Control implements Component {
       witnesses.tick(control);
       discardIfRolledBack(control);
     }
-    upgradeQuorum.tick();
+    upgradeWarning.tick();
     addressClaims.tick();
     founding.tick();
     Controller leading = controller();

@@ -31,10 +31,10 @@ public sealed interface ControlMessage extends Message {
    * @param boot a random number for this life of the node
    * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
    * @param roomBytes for more jobs, by its quota or its file system, whichever has less
-   * @param shardsKept of how many it has a replica or set-aside files; null from earlier releases
-   * @param inForce at the shards that it led when a version was last awaited; null likewise
-   * @param holdsFormat present if it runs with {@code --hold-format}
-   * @param shardBytes of the jobs in each of its replicas; null from earlier releases
+   * @param shardsKept of how many it has a replica or set-aside files
+   * @param inForce at the shards that it led when a version was last awaited
+   * @param holdsFormat whether it runs with {@code --hold-format}
+   * @param shardBytes of the jobs in each of its replicas
    */
   @Tag(75)
   record Heartbeat(
@@ -52,20 +52,12 @@ public sealed interface ControlMessage extends Message {
       List<Led> led,
       List<Integer> finishedSplits,
       Load load,
-      @Extension(value = 146, advisory = true) @Nullable Integer shardsKept,
+      int shardsKept,
       @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits,
-      @Extension(value = 490, advisory = true) @Nullable List<InForce> inForce,
-      @Extension(value = 401, advisory = true) @Nullable Boolean holdsFormat,
-      @Extension(value = 670, advisory = true) @Nullable Map<Integer, Long> shardBytes)
-      implements Beat {
-    int shardsKeptOrNone() {
-      return shardsKept == null ? 0 : shardsKept;
-    }
-
-    Map<Integer, Long> shardBytesOrNone() {
-      return shardBytes == null ? Map.of() : shardBytes;
-    }
-  }
+      List<InForce> inForce,
+      boolean holdsFormat,
+      Map<Integer, Long> shardBytes)
+      implements Beat {}
 
   /**
    * How much the sender has to do, and how it copes.

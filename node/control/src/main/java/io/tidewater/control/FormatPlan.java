@@ -1,7 +1,6 @@
 package io.tidewater.control;
 
 import static io.tidewater.protocol.ClusterMap.FORMAT_MAX;
-import static io.tidewater.protocol.ClusterMap.FORMAT_MIN;
 
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.FormatWait;
@@ -16,13 +15,13 @@ final class FormatPlan {
   private FormatPlan() {}
 
   /** Returns what the newest format still waits for. */
-  static FormatWait plan(Draft draft, Roster roster, long nowMillis) {
+  static FormatWait plan(Draft draft, Roster roster, int formatMin, long nowMillis) {
     if (draft.formatVersion() == FORMAT_MAX) {
       return FormatWait.NONE;
     }
-    if (draft.formatVersion() < FORMAT_MIN) {
-      // See UpgradeQuorum: a majority runs this release, or this node would not lead.
-      draft.setFormatVersion(FORMAT_MIN);
+    if (draft.formatVersion() < formatMin) {
+      // A release that needs the old format speaks another protocol, so none of its nodes voted.
+      draft.setFormatVersion(formatMin);
     }
     var wait = new FormatWait(awaited(draft, roster, nowMillis), first(draft, roster::holdsFormat));
     if (wait.equals(FormatWait.NONE) && draft.policy(FormatWait.HOLD).equals(Policy.EMPTY)) {

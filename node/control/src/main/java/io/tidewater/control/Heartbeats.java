@@ -4,7 +4,6 @@ import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
@@ -127,7 +126,9 @@ final class Heartbeats {
       everLed = true;
       // The leader's own wish may be later than what it told itself.
       awaited = from == self.id() ? awaited : update.awaited();
-      noteFormatWait(update);
+      if (update.formatWait() != null) {
+        cache.note(update.formatWait());
+      }
       unanswered = 0;
       dueAtMillis = sentAtMillis + intervalMillis(cache.map());
       if (!behind) {
@@ -141,15 +142,6 @@ final class Heartbeats {
       sendTo(route);
     } else if (leader == 0 && update.leader() != 0 && !fromLeader) {
       sendTo(update.leader());
-    }
-  }
-
-  private void noteFormatWait(Update fromLeader) {
-    if (fromLeader.formatWait() != null) {
-      cache.note(fromLeader.formatWait());
-    } else if (cache.formatWait() != null && cache.version() == fromLeader.version()) {
-      // Only a leader of an earlier release sees no reason to wait at this format.
-      cache.note(new FormatWait(List.of(leader), holdsFormat ? List.of(self.id()) : List.of()));
     }
   }
 
@@ -202,8 +194,7 @@ final class Heartbeats {
             cache.version(),
             ClusterMap.FORMAT_MAX,
             stats.ready(),
-            // Others must dispatch its queues for as long as it cannot.
-            stopping || cache.isOutdated(),
+            stopping,
             isDispatching(),
             stats.diskBytes(),
             stats.diskQuotaBytes(),
@@ -214,7 +205,7 @@ final class Heartbeats {
             replicas.shardsKept(),
             calledOff.isEmpty() ? null : calledOff,
             inForce,
-            holdsFormat ? true : null,
+            holdsFormat,
             tiers.shardBytes());
     deputies.send(node, last);
   }

@@ -32,6 +32,7 @@ final class MapCache {
 
   private final Platform platform;
   private final AddressBook book;
+  private final int formatMin;
   private final ArrayDeque<MapDelta> history = new ArrayDeque<>();
   private Topology topology = new Topology(ClusterMap.NONE);
   private ClusterMap durable;
@@ -45,7 +46,8 @@ final class MapCache {
    */
   private boolean chainBroken;
 
-  MapCache(Platform platform, AddressBook book) throws IOException {
+  MapCache(Platform platform, AddressBook book, int formatMin) throws IOException {
+    this.formatMin = formatMin;
     this.platform = platform;
     this.book = book;
     Saved saved = FILE.read(platform.disk());
@@ -131,9 +133,14 @@ final class MapCache {
     return children.isEmpty() ? null : children;
   }
 
+  /** The oldest format at which this node serves jobs. */
+  int formatMin() {
+    return formatMin;
+  }
+
   /** Whether the cluster's format is too old for this node to serve jobs. */
   boolean isOutdated() {
-    return version() > 0 && !map().hasFormat(ClusterMap.FORMAT_MIN);
+    return version() > 0 && !map().hasFormat(formatMin);
   }
 
   /** That node speaks from this address. */

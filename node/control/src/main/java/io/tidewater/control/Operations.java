@@ -277,7 +277,7 @@ final class Operations {
   private Refusal.@Nullable Rejected raiseFormat(ControlRequest.RaiseFormat request, Draft draft) {
     int wanted = request.formatVersion();
     if (wanted < ClusterMap.FORMAT_MAX) {
-      // The last release's upgrade step, which must not end a hold.
+      // An earlier upgrade's step, which must not end a hold on this one.
       return null;
     }
     if (wanted > draft.formatVersion()) {
@@ -325,7 +325,7 @@ final class Operations {
                 responsive,
                 responsive && last.ready(),
                 control,
-                Math.max(held, responsive ? last.shardsKeptOrNone() : 0),
+                Math.max(held, responsive ? last.shardsKept() : 0),
                 (int) led,
                 last.diskBytes(),
                 last.diskQuotaBytes(),

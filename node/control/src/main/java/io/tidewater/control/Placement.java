@@ -136,7 +136,7 @@ final class Placement {
     return draft.crowding(draft.member(node).zone(), others);
   }
 
-  /** What a copy of the shard sends. Nodes of the last release do not say. */
+  /** What a copy of the shard sends. */
   long costOf(Shard shard) {
     return shard.replicas().stream()
         .flatMapToLong(node -> survey.bytesAt(node, shard).stream())

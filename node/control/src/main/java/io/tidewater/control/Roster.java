@@ -98,7 +98,7 @@ final class Roster {
 
   boolean holdsFormat(int node) {
     Heartbeat last = lastHeartbeat(node);
-    return last != null && last.holdsFormat() != null;
+    return last != null && last.holdsFormat();
   }
 
   void record(Heartbeat heartbeat, Topology topology, long nowMillis) {
@@ -115,7 +115,7 @@ final class Roster {
             || before.boot() != heartbeat.boot()
             || before.mapVersion() != heartbeat.mapVersion()
             || !before.led().equals(heartbeat.led())
-            || before.shardsKeptOrNone() != heartbeat.shardsKeptOrNone()
+            || before.shardsKept() != heartbeat.shardsKept()
             || before.dispatching() != heartbeat.dispatching();
     urgent |= heartbeat.stopping() || !heartbeat.finishedSplits().isEmpty();
     urgent |= !heartbeat.load().arriving().isEmpty();
@@ -194,8 +194,8 @@ final class Roster {
               last.roomBytes(),
               last.stopping(),
               last.dispatching(),
-              last.shardsKeptOrNone() > 0,
-              last.shardBytesOrNone()));
+              last.shardsKept() > 0,
+              last.shardBytes()));
       heartbeats.put(node, last);
       finishedSplits.addAll(last.finishedSplits());
       calledOffSplits.addAll(Objects.requireNonNullElse(last.calledOffSplits(), List.of()));

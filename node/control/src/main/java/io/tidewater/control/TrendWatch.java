@@ -96,7 +96,7 @@ final class TrendWatch {
   private static long backlogBytes(Topology topology, Map<Integer, Heartbeat> reports) {
     Map<Integer, Long> most = new HashMap<>();
     for (Heartbeat report : reports.values()) {
-      report.shardBytesOrNone().forEach((shard, bytes) -> most.merge(shard, bytes, Math::max));
+      report.shardBytes().forEach((shard, bytes) -> most.merge(shard, bytes, Math::max));
     }
     return topology.map().shards().stream()
         .map(Shard::id)

@@ -249,8 +249,8 @@ final class CopyingCluster {
             (long) machine.intake, Map.of(), Map.of(), Map.of(), machine.lagMicros, 0, null),
         machine.held.size(),
         null,
-        null,
-        null,
+        List.of(),
+        false,
         shardBytes);
   }
 

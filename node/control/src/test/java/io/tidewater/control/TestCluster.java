@@ -49,6 +49,9 @@ final class TestCluster {
 
   final Set<Integer> holdingFormat = new HashSet<>();
 
+  /** The oldest format that a machine serves, where that is not this release's. */
+  final Map<Integer, Integer> formatMins = new HashMap<>();
+
   /** The machines that pass for an earlier release, with the newest format that it reads. */
   final Map<Integer, Integer> earlierReleases = new HashMap<>();
 

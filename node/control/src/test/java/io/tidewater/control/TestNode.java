@@ -86,6 +86,7 @@ final class TestNode implements Program, Tiers {
             book,
             member,
             cluster.pacing,
+            cluster.formatMins.getOrDefault(machine.self(), ClusterMap.FORMAT_MIN),
             cluster.holdingFormat.contains(machine.self()),
             this);
     control.flush();
@@ -132,7 +133,7 @@ final class TestNode implements Program, Tiers {
       if (message instanceof ControlMessage each) {
         control.receive(from, each);
       } else {
-        consensus.receive(from, control.screen(from, (ConsensusMessage) message));
+        consensus.receive(from, (ConsensusMessage) message);
       }
     });
   }

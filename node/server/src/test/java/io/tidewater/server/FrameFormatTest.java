@@ -20,7 +20,7 @@ class FrameFormatTest {
 
   @Test
   void aHelloOfThisVersionIsWelcomed(@TempDir Path data) throws Exception {
-    assertThat(HEX.formatHex(answerTo("04", data)))
+    assertThat(HEX.formatHex(answerTo("06", data)))
         .startsWith("01" + "04")
         .endsWith("02" + "0d0a0d0a");
   }
@@ -29,7 +29,7 @@ class FrameFormatTest {
   void aHelloOfVersionOneIsToldWhatToDo(@TempDir Path data) throws Exception {
     byte[] denial = answerTo("02", data);
     assertThat(HEX.formatHex(denial)).startsWith("01" + "06");
-    assertThat(denial).asString(UTF_8).contains("version 2, not 1: upgrade the client or node");
+    assertThat(denial).asString(UTF_8).contains("version 3, not 1: upgrade the client");
   }
 
   private static byte[] answerTo(String version, Path data) throws Exception {

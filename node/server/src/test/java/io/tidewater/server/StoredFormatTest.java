@@ -22,7 +22,8 @@ class StoredFormatTest {
     "data-index-2.zip, 2",
     "data-index-3.zip, 3",
     "data-index-4.zip, 4",
-    "data-0.3.0.zip, 4"
+    "data-0.3.0.zip, 4",
+    "data-0.4.0.zip, 4"
   })
   void aReleasesDataDirectoryOpensWhole(String name, int indexVersion) throws Exception {
     checkWhole(Path.of("src/test/resources/formats", name), indexVersion);

@@ -81,9 +81,7 @@ public final class Simulation {
     found();
     Schedule faults = new Schedule(world, cluster, scenario, startLoad());
     faults.start();
-    if (scenario.upgrade() == Scenario.Upgrade.RAISED) {
-      world.afterMillis(scenario.loadMillis() / 3, this::raiseFormat);
-    }
+
     world.runFor(scenario.loadMillis());
     faults.end();
     load.stop();
@@ -120,19 +118,6 @@ public final class Simulation {
     awaitExactStats(dead);
     load.deleteDead();
     await(Check.DISK_FREED, cluster::holdsNoJobs);
-  }
-
-  /** It is refused while a node is down. */
-  private void raiseFormat() {
-    console.send(
-        new ControlRequest.RaiseFormat(1, ClusterMap.FORMAT_MAX),
-        reply -> {
-          if (reply instanceof ControlReply.Done) {
-            world.count("the format was raised");
-          } else {
-            world.afterMillis(3 * POLL_MILLIS, this::raiseFormat);
-          }
-        });
   }
 
   private void found() {

@@ -51,14 +51,7 @@ public sealed interface ControlReply extends Reply {
     public Topology applyTo(Topology known) {
       Topology updated =
           known.updated(applyTo(known.map()), finishedSplits == null ? List.of() : finishedSplits);
-      if (formatWait != null) {
-        return updated.with(formatWait);
-      }
-      // Only a node of an earlier release sees no reason to wait at an earlier format.
-      FormatWait before = updated.formatWait();
-      return updated.map().hasFormat(ClusterMap.FORMAT_MAX) || before.awaited().contains(node)
-          ? updated
-          : updated.with(new FormatWait(List.of(node), before.holding()));
+      return formatWait == null ? updated : updated.with(formatWait);
     }
 
     /** The later of the two maps. Pass {@link ClusterMap#NONE} at first. */

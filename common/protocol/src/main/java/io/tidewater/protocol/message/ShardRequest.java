@@ -1,6 +1,5 @@
 package io.tidewater.protocol.message;
 
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -158,7 +157,6 @@ public sealed interface ShardRequest extends Request {
    * @param lastHash where the caller believes that the shard's range ends, and will go on from. It
    *     is redirected unless that is so, since it would pass over a shard that has been split off.
    * @param attempt once a shard has heard one, it turns away the step's earlier ones
-   * @param clientFormat the newest cluster format that the sender knows, if it is 6 or later
    */
   @Tag(16)
   record Sweep(
@@ -170,31 +168,8 @@ public sealed interface ShardRequest extends Request {
       int limit,
       byte[] cursor,
       long lastHash,
-      @Extension(value = 113, advisory = true) @Nullable Attempt attempt,
-      @Extension(value = 1201, advisory = true) @Nullable Integer clientFormat)
+      @Extension(value = 113, advisory = true) @Nullable Attempt attempt)
       implements ShardRequest {
-    public Sweep(
-        long requestId,
-        int shard,
-        Operation operation,
-        Selection selection,
-        boolean dryRun,
-        int limit,
-        byte[] cursor,
-        long lastHash,
-        @Nullable Attempt attempt) {
-      this(
-          requestId,
-          shard,
-          operation,
-          selection,
-          dryRun,
-          limit,
-          cursor,
-          lastHash,
-          attempt,
-          ClusterMap.FORMAT_MAX);
-    }
 
     public Sweep(
         long requestId,
@@ -220,8 +195,7 @@ public sealed interface ShardRequest extends Request {
               limit,
               cursor,
               lastHash,
-              new Attempt(attempt.call, attempt.number, attempt.first, attempt.isOneSweep, token),
-              clientFormat);
+              new Attempt(attempt.call, attempt.number, attempt.first, attempt.isOneSweep, token));
     }
 
     public Sweep before(long millis) {
@@ -234,8 +208,7 @@ public sealed interface ShardRequest extends Request {
           limit,
           cursor,
           lastHash,
-          attempt,
-          clientFormat);
+          attempt);
     }
   }
 

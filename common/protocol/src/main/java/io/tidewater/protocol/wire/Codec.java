@@ -3,7 +3,6 @@ package io.tidewater.protocol.wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record, or any record of some sealed families, by its declaration alone. Components may
@@ -13,13 +12,6 @@ import org.jspecify.annotations.Nullable;
  * adds an {@link Extension}. Thread-safe.
  */
 public final class Codec<T> {
-  /** Sees each value that is encoded. */
-  public interface Watcher {
-    void encoded(Object value, boolean inMessage);
-  }
-
-  /** Heeded only while assertions are on, as in tests. */
-  public static final ThreadLocal<@Nullable Watcher> WATCHER = new ThreadLocal<>();
 
   private static final ThreadLocal<Output> OUTPUT = ThreadLocal.withInitial(Output::new);
 
@@ -44,21 +36,11 @@ public final class Codec<T> {
   }
 
   public void write(ByteBuf out, T value) {
-    assert show(value);
     OUTPUT.get().writeWhole(layout, Objects.requireNonNull(value), out);
   }
 
   public byte[] encode(T value) {
-    assert show(value);
     return OUTPUT.get().encode(layout, Objects.requireNonNull(value));
-  }
-
-  private boolean show(T value) {
-    Watcher watcher = WATCHER.get();
-    if (watcher != null) {
-      watcher.encoded(Objects.requireNonNull(value), skipsAdvisory);
-    }
-    return true;
   }
 
   /**

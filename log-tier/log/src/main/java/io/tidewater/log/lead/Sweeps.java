@@ -160,12 +160,7 @@ final class Sweeps {
     }
     List<CurrentJob> chosen = new ArrayList<>();
     Cursor next = new Cursor(choose(step, listed, found, chosen), endOf(step.request(), cursor));
-    if (step.request().operation() == Operation.EXPORT && step.request().clientFormat() == null) {
 
-      String reason = "this program's backup would lack some of the cluster's data; upgrade it";
-      step.call().reply(new Refusal.Rejected(step.call().id(), "invalid", reason));
-      return;
-    }
     step.runBetween(cursor, next);
     act(step, chosen);
   }

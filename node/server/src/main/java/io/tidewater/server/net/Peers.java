@@ -13,6 +13,7 @@ import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
+import io.tidewater.transport.ProtocolVersions;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.Settings;
 import io.tidewater.transport.TransportException;
@@ -204,7 +205,7 @@ public final class Peers implements Network {
   Connection connect(int node, String address, Message.Traffic traffic, Receiver receiver) {
     var hello =
         new Handshake.Hello(
-            Handshake.PROTOCOL_VERSION,
+            ProtocolVersions.CURRENT,
             // A seed of another cluster is let through, for the node to stop with a clear error.
             node < 0 ? 0 : book.clusterId(),
             book.self(),

@@ -336,7 +336,7 @@ public final class Node implements Side {
       switch (message) {
         case ConsensusMessage each -> {
           relays.heardFrom(from, each.acknowledges());
-          receiveOnceTimeIsAgreed(from, control.screen(from, each));
+          receiveOnceTimeIsAgreed(from, each);
         }
         case TimeMessage each -> clock.receive(from, each);
         case RelayMessage.ToRelay each -> relays.receive(from, each);

@@ -22,20 +22,9 @@ public record HostedNode(Node node) implements Program {
     return in(zone, quotaBytes, /* log= */ true, /* dispatch= */ true, machine);
   }
 
-  public static HostedNode in(
-      String zone, long quotaBytes, boolean log, boolean dispatch, Platform machine)
-      throws IOException {
-    return in(zone, quotaBytes, log, dispatch, /* holdsFormat= */ false, machine);
-  }
-
   /** Its address is its ID, and its seed is node 1. Each node leads a shard, as under load. */
   public static HostedNode in(
-      String zone,
-      long quotaBytes,
-      boolean log,
-      boolean dispatch,
-      boolean holdsFormat,
-      Platform machine)
+      String zone, long quotaBytes, boolean log, boolean dispatch, Platform machine)
       throws IOException {
     Pacing usual = Pacing.DEFAULT;
     var shardForEachNode =
@@ -62,7 +51,7 @@ public record HostedNode(Node node) implements Program {
             4 << 20,
             8 << 20,
             shardForEachNode,
-            holdsFormat);
+            /* holdsFormat= */ false);
     return with(settings, machine);
   }
 

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.Routing;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import io.tidewater.transport.Handshake;
+import io.tidewater.transport.ProtocolVersions;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -24,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -61,6 +67,9 @@ class RecordFormatTest {
           "protocol.LeaseToken",
           "protocol.MapDelta");
 
+  private static final Pattern EXTENSION =
+      Pattern.compile(", [\\w.\\[\\]]+(<[^?]*>)?\\? \\w+ @\\d+( advisory)?");
+
   sealed interface Family {}
 
   @Tag(100)
@@ -97,6 +106,38 @@ class RecordFormatTest {
     declare(Handshake.class);
     declarations.removeAll(stored);
     assertPinned("messages.txt");
+  }
+
+  /**
+   * The file is as of 0.4.0, and must never change. An extension may be added to what a producer
+   * only sends, and an advisory one to anything.
+   */
+  @Test
+  void anEarlierProducerIsUnderstoodAndCanReadItsReplies() throws IOException {
+    List<String> released = Files.readAllLines(Path.of("src/test/resources/formats/producer.txt"));
+    Stream.of(
+            Handshake.class,
+            Refusal.class,
+            ControlReply.MapUpdate.class,
+            ShardReply.Enqueued.class,
+            Routing.NodeChecked.class)
+        .forEach(this::declare);
+    Set<String> heard = Set.copyOf(declarations);
+    ProtocolVersions.PRODUCER_MESSAGES.forEach(this::declare);
+
+    assertThat(declarations)
+        .map(line -> withoutNewExtensions(line, released, heard.contains(line)))
+        .containsAll(released);
+  }
+
+  private static String withoutNewExtensions(String line, List<String> released, boolean isHeard) {
+    return EXTENSION
+        .matcher(line)
+        .replaceAll(part -> {
+          boolean isNew = released.stream().noneMatch(each -> each.contains(part.group()));
+          boolean isHarmless = !isHeard || part.group().endsWith(" advisory");
+          return isNew && isHarmless ? "" : "$0";
+        });
   }
 
   private void declareStored() throws ClassNotFoundException {

@@ -51,7 +51,7 @@ public final class Cluster {
     audits = Audits.of(world, scenario, this::termOf);
     world.network().setLatencyMicros(scenario.networkMicros());
     world.network().tap(this::watch);
-    if (scenario.encoded() || scenario.upgrade() == Scenario.Upgrade.HELD) {
+    if (scenario.encoded()) {
       world.network().useCodec(Node.codec());
     }
     IntStream.range(0, scenario.logNodes()).forEach(_ -> add(true, scenario.dispatchNodes() == 0));
@@ -104,7 +104,7 @@ public final class Cluster {
             scenario.logMemoryBytes(),
             scenario.dispatchMemoryBytes(),
             scenario.pacing(),
-            scenario.upgrade() != Scenario.Upgrade.DONE);
+            /* holdsFormat= */ false);
     settings.put(id, own);
     Host<WatchedNode> host =
         world.addHost(

@@ -196,11 +196,6 @@ final class Scripts implements Door {
         (_, _) -> world.afterMillis(world.random().nextLong(1_000), () -> ended(played)));
   }
 
-  @Override
-  public boolean marksLetters() {
-    return scenario.upgrade() == Scenario.Upgrade.DONE;
-  }
-
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
   private boolean allows(String feature) {
     return !Grammar.UPSETS.contains(feature)

@@ -34,15 +34,15 @@ final class Nodes {
   private final World world;
   private final int firstId;
   private final int copies;
-  private final boolean holdsFormat;
+
   private final List<String> seeds;
   private final List<Host<HostedNode>> hosts = new ArrayList<>();
   private final Host<Client> client;
   private long readDelayMillis;
 
   /** Its hosts take up to ten IDs from the first. */
-  Nodes(World world, int firstId, int copies, boolean holdsFormat) {
-    this.holdsFormat = holdsFormat;
+  Nodes(World world, int firstId, int copies) {
+
     this.copies = copies;
     this.world = world;
     this.firstId = firstId;
@@ -57,7 +57,7 @@ final class Nodes {
   }
 
   Nodes successor() {
-    return new Nodes(world, firstId + 10, copies, holdsFormat);
+    return new Nodes(world, firstId + 10, copies);
   }
 
   <T> CompletableFuture<T> call(Function<ClientCore, CompletableFuture<T>> call) {
@@ -251,7 +251,7 @@ final class Nodes {
             64 << 10,
             4 << 20,
             hasty,
-            holdsFormat);
+            /* holdsFormat= */ false);
     Host<HostedNode> host =
         world.addHost(id, platform -> new HostedNode(WatchedNode.nodeOn(platform, settings)));
     host.drive().setReadDelayMillis(readDelayMillis);

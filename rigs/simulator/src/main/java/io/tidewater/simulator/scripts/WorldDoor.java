@@ -11,7 +11,6 @@ import io.tidewater.model.script.Step;
 import io.tidewater.model.script.Trial;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.LogTap;
-import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.load.NativeCalls;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
@@ -30,7 +29,7 @@ public final class WorldDoor implements Door {
   private static final long MERGE_MILLIS_MAX = 1_500;
 
   private final World world;
-  private final boolean holdsFormat;
+
   private final boolean salvages;
   private Nodes nodes;
   private CompletableFuture<?> lastUpset;
@@ -40,12 +39,12 @@ public final class WorldDoor implements Door {
 
   private WorldDoor(World world, Script script) {
     this.world = world;
-    holdsFormat = script.seed() >= Scenario.FIRST_HELD_SEED;
-    if (script.seed() % Script.SHAPES == 0 || holdsFormat) {
+
+    if (script.seed() % Script.SHAPES == 0) {
       world.network().useCodec(Node.codec());
     }
     salvages = script.steps().contains(Step.parse("salvage"));
-    nodes = new Nodes(world, 1, salvages ? 1 : copiesOf(script), holdsFormat);
+    nodes = new Nodes(world, 1, salvages ? 1 : copiesOf(script));
     lastUpset = nodes.found().thenCompose(_ -> ageLog());
   }
 
@@ -62,11 +61,6 @@ public final class WorldDoor implements Door {
     }
     return ScopedValue.where(LogTap.WORLD, world)
         .call(() -> new WorldDoor(world, script).play(script));
-  }
-
-  @Override
-  public boolean marksLetters() {
-    return !holdsFormat;
   }
 
   private Trial play(Script script) {

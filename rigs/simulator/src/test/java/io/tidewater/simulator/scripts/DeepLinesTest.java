@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +34,7 @@ class DeepLinesTest {
   private static final Call.Filter ALL = new Call.Filter("q", null, null, null, 0, Long.MAX_VALUE);
 
   private World world = new World(0);
-  private Nodes nodes = new Nodes(world, 1, 1, false);
+  private Nodes nodes = new Nodes(world, 1, 1);
 
   /** Each key's unfinished jobs, in the order in which they were saved. */
   private final Map<String, ArrayDeque<Name>> lines = new TreeMap<>();
@@ -49,7 +48,7 @@ class DeepLinesTest {
 
   private void start(long seed) {
     world = new World(seed);
-    nodes = new Nodes(world, 1, 3, false);
+    nodes = new Nodes(world, 1, 3);
     await(nodes.found());
     enqueue(JOBS);
   }
@@ -147,17 +146,6 @@ class DeepLinesTest {
     nodes.delayReads(0);
     heads().forEach(this::forget);
     assertThat(pollAll()).map(Offer::name).containsExactlyInAnyOrderElementsOf(heads());
-  }
-
-  @Test
-  void aClusterThatHoldsItsFormatTakesKeysAndTheirConcurrency() {
-    world = new World(0);
-    nodes = new Nodes(world, 1, 1, /* holdsFormat= */ true);
-    await(nodes.found());
-    var job = new Call.Enqueue(new Name("q", "a", "k"), "t", "", 0, null, false, Standing.NONE);
-    assertThat(sendAll(List.of(job))).containsExactly(new Answer.Saved());
-    setConcurrency(2);
-    assertThat(pollAll()).hasSize(1);
   }
 
   private void enqueue(int count) {

@@ -98,8 +98,7 @@ final class RemovedJobSlotTest {
   }
 
   private static SmallCluster cluster() {
-    return new SmallCluster(
-        1, 3, machine -> HostedNode.in("", 400 << 20, true, true, false, machine));
+    return new SmallCluster(1, 3, machine -> HostedNode.in("", 400 << 20, machine));
   }
 
   /** A limited job starts once its lease has been extended. */
