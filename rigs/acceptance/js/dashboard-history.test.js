@@ -98,6 +98,60 @@ test('a type that was a little behind before it turned slow dates from then', as
   assert.match(await textOf('#headline h2'), /12:20:00.*culprit.*Slow handlers/);
 });
 
+test('a type that turns slow beside a job behind an order key dates from then', async () => {
+  await open({ episodes: [episode('culprit', 500, spell('order_keys', 1, 19), spell('slow_handlers', 20, 30))] });
+  assert.match(await textOf('#headline h2'), /12:20:00.*culprit.*Slow handlers/);
+  assert.doesNotMatch(await textOf('#headline p'), /order keys/);
+});
+
+test('a type that falls behind again and again counts once', async () => {
+  const relapses = [21, 23, 25, 27].map((at) => episode('casualty', 10, spell('workers_busy', at, at + 1)));
+  await open({ episodes: [episode('culprit', 500, spell('slow_handlers', 20, 30)), ...relapses] });
+  assert.match(await textOf('#headline p'), /At least 1 more type followed/);
+  assert.match(await textOf('#incidents tbody'), /2 types/);
+});
+
+test('momentary readings do not name a long incident', async () => {
+  await open({ episodes: [episode('glimpsed', 1, spell('no_workers', 2, 2), spell('no_workers', 5, 5))] });
+  assert.match(await textOf('#incidents tbody'), /glimpsed.*Unknown/);
+  assert.doesNotMatch(await textOf('#headline'), /no workers/i);
+});
+
+const waitingWith = (type, cause, bytes) => ({ queue, type, cause, bytes, waiting: 500, delayed: 0, oldest_age_ms: 9000 });
+
+test('a full disk leaves the headline to the type that filled it', async () => {
+  await open({
+    episodes: [episode('many.small', 9000, spell('failing', 5, 30)), episode('orphan', 500, spell('no_workers', 10, 30))],
+    types: [waitingWith('many.small', 'failing', 1e6), waitingWith('orphan', 'no_workers', 1e9)],
+    at: (minutes) => ({ refusing: minutes >= 29 }),
+  });
+  assert.match(await textOf('#headline h2'), /12:10:00.*orphan.*No workers/);
+  assert.match(await textOf('#headline p'), /Enqueues refused since 12:29:00/);
+});
+
+test('a full disk takes the headline from a type that did not fill it', async () => {
+  await open({
+    episodes: [episode('orphan', 500, spell('no_workers', 10, 30))],
+    types: [waitingWith('orphan', 'no_workers', 1e6), { ...waitingWith('reminders', 'none', 1e9), waiting: 0 }],
+    at: (minutes) => ({ refusing: minutes >= 29 }),
+  });
+  assert.match(await textOf('#headline'), /12:29:00.*Enqueues refused/);
+});
+
+test("one queue's quota does not take the headline", async () => {
+  await open({
+    episodes: [episode('culprit', 500, spell('slow_handlers', 10, 30))],
+    at: (minutes) => (minutes >= 29 ? { refusing: true, queue_quotas_only: true } : {}),
+  });
+  assert.match(await textOf('#headline'), /12:10:00.*culprit.*Enqueues refused in a full queue since 12:29:00/);
+});
+
+test('a history that may have gaps says so', async () => {
+  await page.route(/v1\/history/, (route) => route.fulfill({ json: { samples: [], episodes: [], partial: true } }));
+  await page.goto(base);
+  await page.locator('#headline', { hasText: /No incident on record.*may have gaps/s }).waitFor();
+});
+
 test('incidents that are over are listed, and no line is drawn through an outage', async () => {
   await open({
     episodes: [episode('mended', 5, spell('failing', 2, 5))],

@@ -219,6 +219,28 @@ test('long jobs on few slots are not stuck, and give a steady forecast', async (
   }
 });
 
+for (const cause of ['slow_handlers', 'workers_busy']) {
+  test(`a growing backlog of long jobs is not clearing beside quick ones that drain (${cause})`, async () => {
+    const at = (second) => ({
+      types: [
+        behind('long', 100 + 10 * second, { cause, completed: 2 * second, mean_run_us: 2e6 }),
+        behind('quick', 4000 - 40 * second, { completed: 40 * second, mean_run_us: 20_000 }),
+      ],
+    });
+    for (const { clears } of await forecasts(at, 12, 60)) assert.equal(clears, 'Not clearing');
+  });
+}
+
+test('counts that lag are said to', async () => {
+  await script(() => ({ types: [behind('t', 5)], counts_lag: true }));
+  assert.match(await textOf('#troubles'), /counts may be out of date/);
+});
+
+test('silent workers are not called busy', async () => {
+  await script(() => ({ types: [behind('t', 5, { cause: 'workers_silent' })] }));
+  assert.equal(await textOf('#types tbody .pill'), 'Workers silent');
+});
+
 test('a drain that stops is soon stuck', async () => {
   const at = (second) => {
     const completed = 10 * Math.min(second, 60);

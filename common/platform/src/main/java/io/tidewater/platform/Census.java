@@ -37,6 +37,7 @@ public final class Census {
     long ageMillis;
     long meanRunMicros;
     Cause cause = Cause.NONE;
+    boolean isBlocked;
     double enqueued;
     double completed;
     double failed;
@@ -51,7 +52,7 @@ public final class Census {
           buffered,
           ageMillis,
           meanRunMicros,
-          cause,
+          cause == Cause.NONE && isBlocked ? Cause.ORDER_KEYS : cause,
           enqueued,
           completed,
           failed);
@@ -112,6 +113,12 @@ public final class Census {
       Row type = ageMillis > Reading.BEHIND_MILLIS ? want(name) : unwanted;
       type.ageMillis = Math.max(type.ageMillis, ageMillis);
     }
+  }
+
+  /** Likewise for a job that waits behind another of its order key. */
+  public void noteBlocked(TypeName name, long dueAtMillis) {
+    noteOldest(name, dueAtMillis);
+    types.getOrDefault(name.whole(), unwanted).isBlocked = true;
   }
 
   public void addJobs(TypeName name, long unfinished, long delayed, long leased) {

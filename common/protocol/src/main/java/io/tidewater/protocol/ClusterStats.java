@@ -2,6 +2,7 @@ package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,15 @@ public record ClusterStats(
         nodes.stream()
             .flatMap(node -> node.replicas().stream())
             .filter(NodeStats.Replica::leading));
+  }
+
+  /** Whether a node that should dispatch the queue is silent, so that its workers are not known. */
+  public boolean lacksDispatcherOf(String queue, Topology topology) {
+    return !silent.isEmpty()
+        && IntStream.range(0, topology.widthOf(queue))
+            .boxed()
+            .flatMap(seat -> topology.dispatchersOf(queue, seat).stream().limit(1))
+            .anyMatch(silent::contains);
   }
 
   /** Cluster time, by which the jobs' times are to be read. */

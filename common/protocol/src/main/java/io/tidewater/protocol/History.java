@@ -28,6 +28,7 @@ public record History(
    *
    * @param partial it may lack some jobs, as when a shard had no leader
    * @param silent the first few of the nodes that did not answer
+   * @param queueQuotasOnly true if it was refusing though the disks had room
    */
   public record Sample(
       long timeMillis,
@@ -35,13 +36,15 @@ public record History(
       boolean partial,
       boolean refusing,
       List<Integer> silent,
-      List<Flow> queues) {
+      List<Flow> queues,
+      @Extension(value = 4700, advisory = true) @Nullable Boolean queueQuotasOnly) {
 
     Sample within(Predicate<String> isVisible) {
       List<Flow> shown = queues.stream().filter(flow -> isVisible.test(flow.queue())).toList();
       boolean amongOthers =
           shown.isEmpty() && queues.stream().anyMatch(flow -> flow.queue().equals(TypeName.ANY));
-      return new Sample(timeMillis, spanMillis, partial || amongOthers, refusing, silent, shown);
+      return new Sample(
+          timeMillis, spanMillis, partial || amongOthers, refusing, silent, shown, queueQuotasOnly);
     }
   }
 
@@ -60,7 +63,8 @@ public record History(
    * A time in which a type was behind, failing or hung, with the worst that was seen of it.
    *
    * @param seenAtMillis of the last sample that found it so
-   * @param causes each once, in the order in which they appeared
+   * @param causes in the order in which they appeared. One that came back after a lull is there
+   *     again
    */
   public record Episode(
       TypeName name,
@@ -71,7 +75,7 @@ public record History(
       long ageMillisMax,
       long meanRunMicrosMax) {}
 
-  /** The times of the first and the last sample that gave this cause. */
+  /** A time in which the samples kept giving this cause. */
   public record Spell(Cause cause, long firstAtMillis, long lastAtMillis) {}
 
   /** What has been added or changed since then. */

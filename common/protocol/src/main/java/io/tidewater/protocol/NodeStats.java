@@ -292,6 +292,17 @@ public record NodeStats(
       this(name, buffered, running, meanRunMicros, oldestDueAtMillis, cause, null);
     }
 
+    public DispatchType withCause(Cause other) {
+      return other == cause
+          ? this
+          : new DispatchType(
+              name, buffered, running, meanRunMicros, oldestDueAtMillis, other, recorded);
+    }
+
+    public Cause.View view() {
+      return new Cause.View(cause, buffered, running);
+    }
+
     public int unrecordedLeases() {
       return recorded == null ? running : running - recorded;
     }
@@ -317,6 +328,40 @@ public record NodeStats(
     /** Fewer at once were found to complete more. */
     BACKED_OFF,
     /** It is healthy, but other types' hung jobs hold the slots. */
-    SLOTS_HUNG
+    SLOTS_HUNG,
+    /** Its jobs wait for earlier ones of their order keys, which no dispatcher sees. */
+    ORDER_KEYS,
+    /** Its only workers hold jobs and are overdue to ask for more. They are full, or have died. */
+    WORKERS_SILENT,
+    /** The node that could tell has not answered, or the queue is changing its dispatcher. */
+    UNKNOWN;
+
+    /** What one node sees of a type. */
+    public record View(Cause cause, long buffered, long running) {
+      /** A dispatcher that a queue is leaving or joining may have its jobs and not its workers. */
+      public Cause combinedWith(View other) {
+        boolean prevails =
+            cause.weight() == other.cause.weight()
+                ? buffered >= other.buffered
+                : cause.weight() > other.cause.weight();
+        View chosen = prevails ? this : other;
+        View overruled = prevails ? other : this;
+        return chosen.cause == NO_WORKERS && overruled.cause == NONE && overruled.running > 0
+            ? UNKNOWN
+            : chosen.cause;
+      }
+    }
+
+    /** A node that sees workers knows better than one that sees none. */
+    private int weight() {
+      return switch (this) {
+        case NONE -> 0;
+        case ORDER_KEYS -> 1;
+        case NO_WORKERS -> 2;
+        case UNKNOWN -> 3;
+        case WORKERS_SILENT -> 4;
+        default -> 5;
+      };
+    }
   }
 }

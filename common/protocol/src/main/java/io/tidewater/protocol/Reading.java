@@ -29,8 +29,6 @@ public record Reading(
   }
 
   public Reading plus(Reading other) {
-    boolean explains =
-        other.cause == Cause.NONE || (cause != Cause.NONE && buffered >= other.buffered);
     return new Reading(
         name,
         unfinished + other.unfinished,
@@ -40,10 +38,18 @@ public record Reading(
         buffered + other.buffered,
         Math.max(oldestAgeMillis, other.oldestAgeMillis),
         Math.max(meanRunMicros, other.meanRunMicros),
-        explains ? cause : other.cause,
+        view().combinedWith(other.view()),
         enqueued + other.enqueued,
         completed + other.completed,
         failed + other.failed);
+  }
+
+  private Cause.View view() {
+    return new Cause.View(cause, buffered, running);
+  }
+
+  public Reading withCause(Cause other) {
+    return other == cause ? this : Records.with(Reading.class, this, "cause", other);
   }
 
   public boolean isOfQueue() {

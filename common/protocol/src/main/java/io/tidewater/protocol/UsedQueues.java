@@ -7,7 +7,7 @@ import java.util.TreeMap;
 
 /** The map's record of the queues that have had a job since SQS last deleted them, if it has. */
 public final class UsedQueues {
-  /** With so many on record no more are added, and any queue may have been used. */
+  /** With so many on record no more are added. */
   public static final int COUNT_MAX = 5_000;
 
   /** In one heartbeat, or one change of the map. */
@@ -20,10 +20,6 @@ public final class UsedQueues {
 
   public static boolean haveRoomIn(ClusterMap map) {
     return map.used().size() < COUNT_MAX;
-  }
-
-  public static boolean mayInclude(String queue, ClusterMap map) {
-    return map.used().containsKey(queue) || !haveRoomIn(map) || !UseMarks.haveRoomIn(map);
   }
 
   /** Whether a use at that time has yet to be recorded. */

@@ -36,12 +36,16 @@ final class TypeStats {
         (long) (runTime / 1_000),
         oldest == null ? 0 : oldest.relayed().dueAtMillis(),
         // A poller that runs an earlier dispatcher's job says nothing here until that ends.
-        cause == Cause.NO_WORKERS && leasedElsewhere.contains(name) ? Cause.WORKERS_BUSY : cause,
+        cause == Cause.NO_WORKERS && leasedElsewhere.contains(name) ? Cause.WORKERS_SILENT : cause,
         recorded);
   }
 
   private static Cause causeOf(JobType type, long now) {
     Cause hold = holdOn(type, now);
+    if (hold == Cause.WORKERS_BUSY
+        && presentClaims(type, now).stream().allMatch(claim -> claim.pool().isSilent(now))) {
+      return Cause.WORKERS_SILENT;
+    }
     return hold == Cause.NONE && type.breaker().onlyFails() ? Cause.FAILING : hold;
   }
 

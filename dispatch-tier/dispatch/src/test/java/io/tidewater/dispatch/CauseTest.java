@@ -172,6 +172,30 @@ class CauseTest {
   }
 
   @Test
+  void aPollerThatHoldsAJobAndIsNoLongerHeardFromIsNotCalledBusy() {
+    enqueue("db", 5);
+    new Probe(rig).link.request(new WorkerRequest.Poll(1, Rig.QUEUE, List.of(), 1, 100, 600_000));
+    rig.runMillis(2_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.WORKERS_BUSY);
+    rig.runMillis(5_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.WORKERS_SILENT);
+  }
+
+  @Test
+  void aPollerIsBusyForAsLongAsItsJobsUsuallyTake() {
+    enqueue("db", 5);
+    var poller = new Probe(rig);
+    poller.link.request(new WorkerRequest.Poll(1, Rig.QUEUE, List.of(), 1, 100, 600_000));
+    rig.runMillis(20_000);
+    poller.report(poller.leases.getLast(), Action.COMPLETE);
+    poller.link.request(new WorkerRequest.Poll(2, Rig.QUEUE, List.of(), 1, 100, 600_000));
+    rig.runMillis(25_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.WORKERS_BUSY);
+    rig.runMillis(25_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.WORKERS_SILENT);
+  }
+
+  @Test
   void aFailingTypesJobStartsWithinASecondIfNoneWaitsAheadOfIt() {
     new FakeWorker(rig, List.of(), 4, false, (_, done) -> done.accept(Action.FAIL));
     FakeShard shard = rig.shards.getFirst();

@@ -4,6 +4,7 @@ import io.tidewater.control.history.Readings;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Reading;
@@ -22,7 +23,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,13 +136,31 @@ public record Figures(
             countsLag);
   }
 
-  Figures correctedBy(UnaryOperator<List<DispatchType>> correction) {
+  /** Gives the cause to report in place of the one that a dispatcher sees. */
+  interface Correction {
+    Cause of(TypeName name, Cause seen, long meanRunMicros);
+  }
+
+  Stream<Cause> causes() {
+    return Stream.concat(
+        dispatchTypes.stream().map(DispatchType::cause),
+        readingsOrNone().stream().map(Reading::cause));
+  }
+
+  Figures withCauses(Correction correction) {
     return new Figures(
         nodes,
         logTypes,
-        correction.apply(dispatchTypes),
+        dispatchTypes.stream()
+            .map(row -> row.withCause(correction.of(row.name(), row.cause(), row.meanRunMicros())))
+            .toList(),
         unlistedFrom,
-        readings,
+        readings == null
+            ? null
+            : readings.stream()
+                .map(row ->
+                    row.withCause(correction.of(row.name(), row.cause(), row.meanRunMicros())))
+                .toList(),
         unreached,
         countsLag);
   }

@@ -8,7 +8,6 @@ import io.tidewater.control.history.EarlierCauses;
 import io.tidewater.control.history.Histories;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats.Cause;
-import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -55,19 +54,23 @@ final class Historian {
     startedAtMillis = platform.clock().monotonicMillis();
   }
 
-  /** This node's dispatcher's types, with the causes that its restart made it forget. */
-  List<DispatchType> recallCauses(List<DispatchType> types) {
-    if (types.stream().noneMatch(type -> type.cause() == Cause.WORKERS_BUSY)) {
-      return types;
+  /** This node's own figures, with the causes that its restart made its dispatcher forget. */
+  Figures recallCauses(Figures own) {
+    if (own.causes().noneMatch(EarlierCauses::mayHideOne)) {
+      return own;
     }
     long now = platform.clock().monotonicMillis();
     if (now - askedAtMillis > SAMPLE_MILLIS && waiting.isEmpty()) {
       // Only a keeper's copy is brought up to date unasked.
       afterNews(() -> {});
     }
+    if (heardThroughMillis.isEmpty() && !cache.map().controlNodes().contains(platform.self())) {
+      return own.withCauses(
+          (_, cause, _) -> EarlierCauses.mayHideOne(cause) ? Cause.UNKNOWN : cause);
+    }
     var earlier =
         new EarlierCauses(copy.history(), platform.clock().wallMillis() - (now - startedAtMillis));
-    return types.stream().map(earlier::correct).toList();
+    return own.withCauses(earlier::correct);
   }
 
   void ask(Link client, ControlRequest.GetHistory request) {

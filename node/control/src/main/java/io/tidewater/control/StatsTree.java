@@ -6,7 +6,6 @@ import io.tidewater.control.ControlMessage.Gathering;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats;
-import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +70,7 @@ final class StatsTree {
   private final Tiers tiers;
   private final MapCache cache;
   private final DiskCheck diskCheck;
-  private UnaryOperator<List<DispatchType>> recall = types -> types;
+  private UnaryOperator<Figures> recall = own -> own;
   private final LinkCheck linkCheck;
   private final Map<Long, Branch> branches = new LinkedHashMap<>();
   private final Set<Long> serving = new HashSet<>();
@@ -125,8 +124,8 @@ final class StatsTree {
         figures -> done.accept(figures.with(others)));
   }
 
-  /** Has this node's dispatcher's types pass through the function. */
-  void correctCausesBy(UnaryOperator<List<DispatchType>> correction) {
+  /** Has this node's own figures pass through the function. */
+  void correctCausesBy(UnaryOperator<Figures> correction) {
     recall = correction;
   }
 
@@ -222,14 +221,14 @@ final class StatsTree {
       });
     } else if (withOwn) {
       sum.parts.add(
-          Figures.of(tiers.stats(wanted.withTypes())).within(wanted.queue()).correctedBy(recall));
+          recall.apply(Figures.of(tiers.stats(wanted.withTypes())).within(wanted.queue())));
     }
     if (withOwn && wanted.watched() != null) {
       sum.branchesOpen++;
       tiers.takeCensus(
           wanted.watched(),
           readings -> {
-            sum.parts.add(Figures.of(readings));
+            sum.parts.add(recall.apply(Figures.of(readings)));
             closeBranch(sum);
           });
     }

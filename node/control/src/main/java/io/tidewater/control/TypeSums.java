@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeList;
@@ -157,16 +156,13 @@ final class TypeSums {
         running == 0
             ? Math.max(a.meanRunMicros(), b.meanRunMicros())
             : (a.meanRunMicros() * a.running() + b.meanRunMicros() * b.running()) / running;
-    boolean firstExplains =
-        b.cause() == NodeStats.Cause.NONE
-            || (a.cause() != NodeStats.Cause.NONE && a.buffered() >= b.buffered());
     return new DispatchType(
         a.name(),
         a.buffered() + b.buffered(),
         running,
         meanRunMicros,
         oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
-        firstExplains ? a.cause() : b.cause());
+        a.view().combinedWith(b.view()));
   }
 
   private static long oldest(long a, long b) {

@@ -257,6 +257,12 @@ public final class SlotController<D extends Demand> {
     return running.medianAge(now);
   }
 
+  /** How long jobs like the running ones have lately taken; 0 if none has come back. */
+  public double typicalRun() {
+    Conduct typical = running.typicalConduct();
+    return typical == null ? 0 : typical.recentRun();
+  }
+
   /** How many jobs would be in the same overload as this one: its type's, or all sluggish ones. */
   public int runsLike(Run<D> run) {
     return run.flow().isSluggish() ? search.held() : run.flow().conduct().running();

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 public final class Pool {
   public static final int BYTES = 1_024;
 
+  private static final long SILENCE_MIN = 5 * Nanos.SECOND;
+
   /** No types means all. Lists are told apart by their digests. */
   public record Key(List<String> types, long digest, boolean polled) {
     public Key(List<String> types, boolean polled) {
@@ -201,6 +203,13 @@ public final class Pool {
   /** A poller that has been away for over a second is gone. */
   public boolean isPolled(long now) {
     return key.polled() && (!takers.isEmpty() || now - usedAt <= Nanos.SECOND);
+  }
+
+  /** Pollers say nothing while they are full, so only a silence beyond their jobs' runs tells. */
+  public boolean isSilent(long now) {
+    return key.polled()
+        && takers.isEmpty()
+        && now - usedAt > SILENCE_MIN + 2 * controller.typicalRun();
   }
 
   public boolean isUnused() {

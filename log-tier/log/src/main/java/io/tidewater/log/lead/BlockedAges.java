@@ -24,6 +24,9 @@ final class BlockedAges {
   private static final int JOBS_PER_STEP = 512;
   private static final long REST_MILLIS_MIN = 500;
 
+  /** Of the types that only the index knows. Those whose blocked jobs came first are found. */
+  private static final int UNLISTED_MAX = 256;
+
   private record Sighting(long sequence, long dueAtMillis, long seenAtMillis) {}
 
   private final ShardStore store;
@@ -34,6 +37,9 @@ final class BlockedAges {
   // The lanes that this pass has yet to settle, and the oldest job so far of each.
   private final Set<TypeName> sought = new HashSet<>();
   private final Map<TypeName, Sighting> candidates = new HashMap<>();
+
+  /** How many more of the types that only the index knows this pass may take up. */
+  private int unlistedLeft;
 
   private long next;
   private long end;
@@ -56,7 +62,7 @@ final class BlockedAges {
   }
 
   void enrol(Census census) {
-    var note = ifDue(census::noteOldest);
+    var note = ifDue(census::noteBlocked);
     store.hot().walkBlocked(census, job -> note.accept(job.name(), job.dueAtMillis()));
     forEachCold(note);
   }
@@ -82,14 +88,22 @@ final class BlockedAges {
     if (reading) {
       return;
     }
-    if (sought.isEmpty() && store.nowMillis() >= restsUntilMillis) {
+    if (!isSeeking() && store.nowMillis() >= restsUntilMillis) {
       beginPass();
     }
-    if (!sought.isEmpty()) {
+    if (isSeeking()) {
       reading = true;
-      new FilteredScan(store, Sequences.Kind.BLOCKED, sought::contains, null, JOBS_PER_STEP)
+      new FilteredScan(store, Sequences.Kind.BLOCKED, this::isSought, null, JOBS_PER_STEP)
           .list(next, end, listed -> examine(listed.sequences(), listed.next()));
     }
+  }
+
+  private boolean isSeeking() {
+    return !sought.isEmpty() || unlistedLeft > 0;
+  }
+
+  private boolean isSought(TypeName name) {
+    return sought.contains(name) || (unlistedLeft > 0 && !candidates.containsKey(name));
   }
 
   private void beginPass() {
@@ -99,8 +113,11 @@ final class BlockedAges {
           sought.add(name);
         }
       });
+      unlistedLeft = store.listsAllColdTypes() ? 0 : UNLISTED_MAX;
     }
-    oldestCold.keySet().retainAll(sought);
+    if (unlistedLeft == 0) {
+      oldestCold.keySet().retainAll(sought);
+    }
     next = 0;
     end = store.durable().coldBelow();
     beganAtMillis = store.nowMillis();
@@ -119,15 +136,18 @@ final class BlockedAges {
                   consider(job);
                 }
               }
-              if (next >= end || sought.isEmpty()) {
+              if (next >= end || !isSeeking()) {
                 endPass();
               }
             });
   }
 
   private void consider(JobRef job) {
-    if (!sought.contains(job.name())) {
+    if (!isSought(job.name())) {
       return;
+    }
+    if (sought.add(job.name())) {
+      unlistedLeft--;
     }
     Sighting oldest =
         candidates.merge(
@@ -146,6 +166,7 @@ final class BlockedAges {
     oldestCold.putAll(candidates);
     candidates.clear();
     sought.clear();
+    unlistedLeft = 0;
     long now = store.nowMillis();
     restsUntilMillis = now + Math.max(REST_MILLIS_MIN, now - beganAtMillis);
   }

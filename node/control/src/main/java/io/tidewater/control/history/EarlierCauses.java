@@ -3,7 +3,6 @@ package io.tidewater.control.history;
 import io.tidewater.protocol.History;
 import io.tidewater.protocol.History.Episode;
 import io.tidewater.protocol.NodeStats.Cause;
-import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,26 +24,21 @@ public final class EarlierCauses {
     }
   }
 
-  public DispatchType correct(DispatchType type) {
-    Episode episode = type.cause() == Cause.WORKERS_BUSY ? open.get(type.name()) : null;
-    return episode == null
-        ? type
-        : new DispatchType(
-            type.name(),
-            type.buffered(),
-            type.running(),
-            type.meanRunMicros(),
-            type.oldestDueAtMillis(),
-            causeOf(type, episode),
-            type.recorded());
+  /** Whether this is what a new dispatcher says of a slow or hung type. */
+  public static boolean mayHideOne(Cause cause) {
+    return cause == Cause.WORKERS_BUSY || cause == Cause.WORKERS_SILENT;
   }
 
-  private Cause causeOf(DispatchType type, Episode episode) {
-    if (type.meanRunMicros() == 0) {
-      return had(episode, Cause.HUNG) ? Cause.HUNG : type.cause();
+  public Cause correct(TypeName name, Cause cause, long meanRunMicros) {
+    Episode episode = open.get(name);
+    if (episode == null || !mayHideOne(cause)) {
+      return cause;
     }
-    boolean isAsSlow = type.meanRunMicros() >= episode.meanRunMicrosMax() / 2;
-    return isAsSlow && had(episode, Cause.SLOW_HANDLERS) ? Cause.SLOW_HANDLERS : type.cause();
+    if (meanRunMicros == 0) {
+      return had(episode, Cause.HUNG) ? Cause.HUNG : cause;
+    }
+    boolean isAsSlow = meanRunMicros >= episode.meanRunMicrosMax() / 2;
+    return isAsSlow && had(episode, Cause.SLOW_HANDLERS) ? Cause.SLOW_HANDLERS : cause;
   }
 
   private boolean had(Episode episode, Cause cause) {

@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -24,9 +23,13 @@ import java.util.stream.Stream;
 /** Finds the types in trouble, joins their sightings, and chooses which to remember. */
 final class Episodes {
   static final int EPISODES_MAX = 200;
+  static final int SPELLS_MAX = 12;
 
   /** A type that is in trouble again so soon has not recovered: one sample may miss it. */
   private static final long LULL_MILLIS = 20_000;
+
+  /** Two sightings of a cause are one spell if at most two samples between them missed it. */
+  private static final long SPELL_GAP_MILLIS = 35_000;
 
   /** By each rank, in one sample. */
   private static final int NEWCOMERS = 8;
@@ -48,7 +51,9 @@ final class Episodes {
         type.name(),
         nowMillis - type.oldestAgeMillis(),
         nowMillis,
-        cause == Cause.NONE ? List.of() : List.of(new Spell(cause, nowMillis, nowMillis)),
+        cause == Cause.NONE || cause == Cause.UNKNOWN
+            ? List.of()
+            : List.of(new Spell(cause, nowMillis, nowMillis)),
         type.waiting(),
         type.oldestAgeMillis(),
         type.meanRunMicros());
@@ -103,21 +108,39 @@ final class Episodes {
     return episode.causes().isEmpty() ? Cause.NONE : episode.causes().getLast().cause();
   }
 
+  /** In order of their beginnings. */
+  private static List<Spell> join(Stream<Spell> spells) {
+    List<Spell> kept = new ArrayList<>();
+    for (Spell next :
+        spells.sorted(comparing(Spell::cause).thenComparingLong(Spell::firstAtMillis)).toList()) {
+      boolean goesOn =
+          !kept.isEmpty()
+              && kept.getLast().cause() == next.cause()
+              && next.firstAtMillis() - kept.getLast().lastAtMillis() <= SPELL_GAP_MILLIS;
+      kept.add(goesOn ? extend(kept.removeLast(), next) : next);
+    }
+    kept.sort(comparingLong(Spell::firstAtMillis));
+    while (kept.size() > SPELLS_MAX) {
+      // The latest is spared, as it may only have begun.
+      kept.remove(
+          Collections.min(
+              kept.subList(0, kept.size() - 1),
+              comparingLong(spell -> spell.lastAtMillis() - spell.firstAtMillis())));
+    }
+    return List.copyOf(kept);
+  }
+
   private static Spell extend(Spell first, Spell next) {
     return new Spell(
         first.cause(), first.firstAtMillis(), Math.max(first.lastAtMillis(), next.lastAtMillis()));
   }
 
   private static Episode join(Episode first, Episode next) {
-    Map<Cause, Spell> causes = new LinkedHashMap<>();
-    Stream.concat(first.causes().stream(), next.causes().stream())
-        .sorted(comparingLong(Spell::firstAtMillis))
-        .forEachOrdered(spell -> causes.merge(spell.cause(), spell, Episodes::extend));
     return new Episode(
         first.name(),
         first.beganAtMillis(),
         Math.max(first.seenAtMillis(), next.seenAtMillis()),
-        List.copyOf(causes.values()),
+        join(Stream.concat(first.causes().stream(), next.causes().stream())),
         Math.max(first.waitingMax(), next.waitingMax()),
         Math.max(first.ageMillisMax(), next.ageMillisMax()),
         Math.max(first.meanRunMicrosMax(), next.meanRunMicrosMax()));

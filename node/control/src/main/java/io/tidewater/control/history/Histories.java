@@ -33,15 +33,12 @@ public final class Histories {
       List<Reading> readings,
       List<TypeName> watched,
       Topology topology) {
-    boolean refusing =
-        stats.nodes().stream()
-            .map(NodeStats::space)
-            .anyMatch(space -> space.exhausted() || !space.fullQueues().isEmpty());
+    List<NodeStats.Space> spaces = stats.nodes().stream().map(NodeStats::space).toList();
     boolean partial = !stats.shardsMissing().isEmpty();
     return new History(
-        List.of(Samples.of(nowMillis, partial, refusing, stats.silent(), readings)),
+        List.of(Samples.of(nowMillis, partial, spaces, stats.silent(), readings)),
         Episodes.notable(readings, Set.copyOf(watched))
-            .map(type -> Episodes.of(type, causeOf(type, topology), nowMillis))
+            .map(type -> Episodes.of(type, causeOf(type, stats, topology), nowMillis))
             .toList());
   }
 
@@ -63,9 +60,13 @@ public final class Histories {
   }
 
   /** A dispatcher knows nothing of a type that it has no job of. */
-  private static Cause causeOf(Reading type, Topology topology) {
-    return topology.policyOf(type.name().queue(), type.name().type()).paused()
-        ? Cause.PAUSED
+  private static Cause causeOf(Reading type, ClusterStats stats, Topology topology) {
+    String queue = type.name().queue();
+    if (topology.policyOf(queue, type.name().type()).paused()) {
+      return Cause.PAUSED;
+    }
+    return type.cause() == Cause.NO_WORKERS && stats.lacksDispatcherOf(queue, topology)
+        ? Cause.UNKNOWN
         : type.cause();
   }
 }

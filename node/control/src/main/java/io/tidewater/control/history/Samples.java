@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tidewater.protocol.History.Flow;
 import io.tidewater.protocol.History.Sample;
+import io.tidewater.protocol.NodeStats.Space;
 import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.TypeName;
 import java.util.Collection;
@@ -43,14 +44,21 @@ final class Samples {
   private Samples() {}
 
   static Sample of(
-      long timeMillis, boolean partial, boolean refusing, List<Integer> silent, List<Reading> all) {
+      long timeMillis,
+      boolean partial,
+      List<Space> spaces,
+      List<Integer> silent,
+      List<Reading> all) {
+    boolean exhausted = spaces.stream().anyMatch(Space::exhausted);
+    boolean atQueueQuota = spaces.stream().anyMatch(space -> !space.fullQueues().isEmpty());
     return new Sample(
         timeMillis,
         SAMPLE_MILLIS,
         partial,
-        refusing,
+        exhausted || atQueueQuota,
         silent.stream().limit(SILENT_MAX).toList(),
-        fewOf(all.stream().filter(Reading::isOfQueue).map(Samples::flowOf).toList(), 1));
+        fewOf(all.stream().filter(Reading::isOfQueue).map(Samples::flowOf).toList(), 1),
+        atQueueQuota && !exhausted ? true : null);
   }
 
   /** One for each span, in order. */
@@ -76,13 +84,16 @@ final class Samples {
     }
     List<Sample> all = distinct(samples).toList();
     List<Sample> whole = all.stream().filter(sample -> !sample.partial()).toList();
+    List<Sample> refusing = all.stream().filter(Sample::refusing).toList();
+    boolean exhausted = refusing.stream().anyMatch(sample -> sample.queueQuotasOnly() == null);
     return new Sample(
         all.getLast().timeMillis(),
         all.size() * SAMPLE_MILLIS,
         whole.isEmpty(),
-        all.stream().anyMatch(Sample::refusing),
+        !refusing.isEmpty(),
         all.stream().flatMap(each -> each.silent().stream()).distinct().limit(SILENT_MAX).toList(),
-        fewOf(whole.stream().flatMap(each -> each.queues().stream()).toList(), whole.size()));
+        fewOf(whole.stream().flatMap(each -> each.queues().stream()).toList(), whole.size()),
+        refusing.isEmpty() || exhausted ? null : true);
   }
 
   /** The means of the leading queues over so many samples, and of the rest as one. */

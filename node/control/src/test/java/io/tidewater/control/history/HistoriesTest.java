@@ -10,6 +10,7 @@ import io.tidewater.protocol.History.Flow;
 import io.tidewater.protocol.History.Sample;
 import io.tidewater.protocol.History.Spell;
 import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.NodeStats.Space;
 import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.TypeName;
 import java.util.List;
@@ -89,7 +90,46 @@ class HistoriesTest {
 
     assertThat(history.episodes().stream().map(HistoriesTest::causesOf))
         .containsExactly(
-            List.of(Cause.ON_TRIAL, Cause.SLOW_HANDLERS, Cause.PAUSED), List.of(Cause.NO_WORKERS));
+            List.of(Cause.ON_TRIAL, Cause.SLOW_HANDLERS, Cause.ON_TRIAL, Cause.PAUSED),
+            List.of(Cause.NO_WORKERS));
+  }
+
+  @Test
+  void sightingsOfACauseMinutesApartAreNotOneSpell() {
+    for (int i = 0; i <= 18; i++) {
+      see(Stream.of(type("a", i % 18 == 0 ? Cause.NO_WORKERS : Cause.ORDER_KEYS, 2_000)));
+    }
+
+    assertThat(history.episodes().getFirst().causes())
+        .containsExactly(
+            new Spell(Cause.NO_WORKERS, START, START),
+            new Spell(Cause.ORDER_KEYS, START + SAMPLE_MILLIS, now - SAMPLE_MILLIS),
+            new Spell(Cause.NO_WORKERS, now, now));
+  }
+
+  @Test
+  void aCauseThatComesAndGoesForHoursCrowdsOutNoLastingOne() {
+    for (int i = 0; i < 1_000; i++) {
+      see(Stream.of(type("a", i % 6 == 5 ? Cause.ON_TRIAL : Cause.SLOW_HANDLERS, 2_000)));
+    }
+
+    assertThat(history.episodes().getFirst().causes())
+        .hasSize(Episodes.SPELLS_MAX)
+        .startsWith(new Spell(Cause.SLOW_HANDLERS, START, now));
+    assertThat(Histories.merge(List.of(history, history), now)).isEqualTo(history);
+  }
+
+  @Test
+  void aQueuesQuotaIsToldFromAFullDisk() {
+    var queueFull = new Space(100, false, List.of("q"));
+    var diskFull = new Space(0, true, List.of());
+
+    assertThat(Samples.of(now, false, List.of(queueFull), List.of(), List.of()))
+        .extracting(Sample::refusing, Sample::queueQuotasOnly)
+        .containsExactly(true, true);
+    assertThat(Samples.of(now, false, List.of(queueFull, diskFull), List.of(), List.of()))
+        .extracting(Sample::refusing, Sample::queueQuotasOnly)
+        .containsExactly(true, null);
   }
 
   @Test
@@ -119,7 +159,7 @@ class HistoriesTest {
     List<Reading> readings = all.toList();
     var moment =
         new History(
-            List.of(Samples.of(now, false, false, List.of(), readings)),
+            List.of(Samples.of(now, false, List.of(), List.of(), readings)),
             Episodes.notable(readings, Set.copyOf(Histories.watched(history)))
                 .map(type -> Episodes.of(type, type.cause(), now))
                 .toList());

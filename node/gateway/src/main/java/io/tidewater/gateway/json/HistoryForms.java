@@ -19,6 +19,9 @@ public final class HistoryForms {
           out.writeNumberProperty("span_ms", sample.spanMillis());
           out.writeBooleanProperty("partial", sample.partial());
           out.writeBooleanProperty("refusing", sample.refusing());
+          if (sample.queueQuotasOnly() != null) {
+            out.writeBooleanProperty("queue_quotas_only", true);
+          }
           out.writeArrayPropertyStart("silent_nodes");
           sample.silent().forEach(out::writeNumber);
           out.writeEndArray();

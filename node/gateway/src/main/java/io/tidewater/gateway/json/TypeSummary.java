@@ -4,13 +4,16 @@ import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
@@ -19,12 +22,9 @@ import java.util.stream.Collectors;
 
 /** One type as both tiers see it. A tier that does not know the type contributes zeros. */
 public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
-  /** Longer than a failover, so no dispatcher that works would have left a job in the log. */
-  private static final long UNCLAIMED_MILLIS = 5_000;
-
   /** In order of name, with no cause inferred, as a node's own figures could not bear that out. */
   public static List<TypeSummary> of(ClusterStats stats) {
-    return of(stats, List.of(), _ -> false, false);
+    return of(stats, List.of(), _ -> false, type -> type.dispatch.cause());
   }
 
   /** In order of name. A type that its own policy pauses is there even with no job. */
@@ -44,14 +44,40 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
             .filter(paused)
             .toList(),
         paused,
-        true);
+        inferring(stats, topology));
+  }
+
+  /** Gives the cause of a type where the dispatchers that answered cannot know it. */
+  private static Function<TypeSummary, Cause> inferring(ClusterStats stats, Topology topology) {
+    Set<String> known =
+        stats.dispatchTypes().stream().map(type -> type.name().queue()).collect(Collectors.toSet());
+    Map<String, Boolean> unheard = new HashMap<>();
+    long nowMillis = stats.timeMillis();
+    return type -> {
+      LogType log = type.log;
+      // A dispatcher keeps no record of most queues that have no worker.
+      boolean unserved =
+          log.unfinished() > log.delayed() + log.blocked() + log.recordedLeases()
+              && !known.contains(log.name().queue())
+              && log.name().compareTo(TypeName.OTHERS) != 0;
+      Cause cause = unserved ? Cause.NO_WORKERS : type.dispatch.cause();
+      boolean unexplained =
+          cause == Cause.NONE
+              && type.waiting() > log.blocked()
+              && type.oldestAgeMillis(nowMillis) > Reading.BEHIND_MILLIS;
+      return (cause == Cause.NO_WORKERS || unexplained)
+              && unheard.computeIfAbsent(
+                  log.name().queue(), queue -> stats.lacksDispatcherOf(queue, topology))
+          ? Cause.UNKNOWN
+          : cause;
+    };
   }
 
   private static List<TypeSummary> of(
-      ClusterStats stats, List<TypeName> more, Predicate<TypeName> paused, boolean ofCluster) {
-    Set<String> known =
-        stats.dispatchTypes().stream().map(type -> type.name().queue()).collect(Collectors.toSet());
-    long nowMillis = stats.timeMillis();
+      ClusterStats stats,
+      List<TypeName> more,
+      Predicate<TypeName> paused,
+      Function<TypeSummary, Cause> causeOf) {
     var logs = inOrder(stats.logTypes(), LogType::name);
     var dispatches = inOrder(stats.dispatchTypes(), DispatchType::name);
     List<TypeName> names = new ArrayList<>(more);
@@ -67,19 +93,12 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
           !logs.isEmpty() && logs.element().name().compareTo(name) == 0
               ? logs.remove()
               : new LogType(name, 0, 0, 0, 0, 0, 0, 0, 0, 0);
-      // A dispatcher keeps no record of most queues that have no worker.
-      boolean unserved =
-          ofCluster
-              && log.unfinished() > log.delayed() + log.blocked() + log.recordedLeases()
-              && (stats.silent().isEmpty()
-                  || age(log.oldestDueAtMillis(), nowMillis) > UNCLAIMED_MILLIS)
-              && !known.contains(name.queue())
-              && name.compareTo(TypeName.OTHERS) != 0;
       DispatchType dispatch =
           !dispatches.isEmpty() && dispatches.element().name().compareTo(name) == 0
               ? dispatches.remove()
-              : new DispatchType(name, 0, 0, 0, 0, unserved ? Cause.NO_WORKERS : Cause.NONE);
-      types.add(new TypeSummary(log, dispatch, paused.test(name)));
+              : new DispatchType(name, 0, 0, 0, 0, Cause.NONE);
+      Cause cause = causeOf.apply(new TypeSummary(log, dispatch, false));
+      types.add(new TypeSummary(log, dispatch.withCause(cause), paused.test(name)));
     }
     return types;
   }
@@ -94,13 +113,16 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
     if (paused) {
       return Cause.PAUSED;
     }
+    if (dispatch.cause() != Cause.NONE) {
+      return dispatch.cause();
+    }
     boolean onlyFails = log.dead() + log.delayed() > 0 && log.failed() > 0 && log.completed() == 0;
-    return onlyFails && dispatch.cause() == Cause.NONE ? Cause.FAILING : dispatch.cause();
+    return onlyFails ? Cause.FAILING : log.blocked() > 0 ? Cause.ORDER_KEYS : Cause.NONE;
   }
 
-  /** As users read it. No dispatcher sees the jobs that wait behind an order key. */
+  /** As users read it. */
   public String causeWord() {
-    return cause() == Cause.NONE && log.blocked() > 0 ? "order_keys" : JobForms.wordFor(cause());
+    return JobForms.wordFor(cause());
   }
 
   public TypeName name() {

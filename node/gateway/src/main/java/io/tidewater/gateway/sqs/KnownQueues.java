@@ -53,7 +53,7 @@ public final class KnownQueues {
     QueueSettings settings = QueueSettings.of(queue, map);
     return Fifo.is(queue)
         ? settings.isCreated()
-        : settings.provesQueue() || (!settings.isDeleted() && UsedQueues.mayInclude(queue, map));
+        : settings.provesQueue() || (!settings.isDeleted() && map.used().containsKey(queue));
   }
 
   /** Nothing waits for the mark, so sends and receives do not need the control group. */
@@ -106,7 +106,7 @@ public final class KnownQueues {
           return call.cluster()
               .admin()
               .presentTopology()
-              .thenApply(now -> !settings.isDeleted() && UsedQueues.mayInclude(queue, now.map()));
+              .thenApply(now -> !settings.isDeleted() && now.map().used().containsKey(queue));
         });
   }
 

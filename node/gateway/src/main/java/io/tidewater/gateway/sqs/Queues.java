@@ -33,7 +33,9 @@ final class Queues {
         .thenApply(exists -> {
           if (!exists) {
             throw SqsError.queueDoesNotExist(
-                "the queue " + queue + " has been deleted, or was never created or used");
+                "the queue "
+                    + queue
+                    + " has no messages, and no creation or use of it is on record; call CreateQueue");
           }
           return urlReply(call, queue);
         });

@@ -25,12 +25,14 @@ export function showCluster(stats) {
     ...(stats.missing_shards.length
       ? [`The types below lack the jobs of ${plural(stats.missing_shards.length, 'shard')} with no leader`]
       : []),
+    ...(stats.counts_lag ? ['The counts may be out of date, as a shard has yet to count its jobs on disk'] : []),
     ...[...Map.groupBy(unwell(shards), (shard) => shard.state)].map(
       ([state, alike]) => `${alike.length > 1 ? plural(alike.length, 'shard') : alike[0].name}: ${state}`,
     ),
   ];
   if (troubles.length === 0) showHealth(`${plural(nodes.length, 'node')}, all well`, 'good', []);
   else if (stats.refusing) showHealth('Refusing enqueues', 'bad', troubles);
+  else if (unwell([...nodes, ...shards]).length === 0 && stats.counts_lag) showHealth('Counts lag', 'warn', troubles);
   else showHealth(`${plural(unwell(nodes).length, 'node')} and ${plural(unwell(shards).length, 'shard')} unwell`, 'bad', troubles);
 }
 

@@ -1,12 +1,12 @@
 // Tells the history as incidents: the types that fell behind together, and the cluster's own faults.
 import { goesOn, SAMPLE_MS } from './past.js';
-import { keyOf } from './trends.js';
+import { keyOf, sum } from './trends.js';
 
 /** Such a type can hold up others. */
 const CULPRITS = new Set(['slow_handlers', 'hung', 'backed_off']);
 
 /** Such a type may have been held up by others. */
-const CASUALTIES = new Set(['workers_busy', 'slots_hung', 'on_trial', 'none']);
+const CASUALTIES = new Set(['workers_busy', 'workers_silent', 'slots_hung', 'on_trial', 'none', 'unknown']);
 
 /** Troubles that begin this close together are one. */
 const TOGETHER_MS = 60_000;
@@ -14,16 +14,24 @@ const TOGETHER_MS = 60_000;
 /** It takes a few of a type's jobs to tell that it is slow. */
 const DIAGNOSIS_MS = 30_000;
 
-/** Adds the one `cause` that best explains it. A type that turned slow long after it fell behind dates from then. */
+/** Jobs wait behind order keys in health too, so that never explains a trouble that comes later. */
+const isOwnFault = ({ cause }) => !CASUALTIES.has(cause) && cause !== 'order_keys';
+
+/** Adds the one `cause` that best explains it. A type whose own fault came long after it fell behind dates from then. */
 function diagnose(episode) {
   const end = episode.last_seen_at_ms;
-  const lasting = episode.causes.filter((each) => each.last_seen_at_ms > each.first_seen_at_ms || each.last_seen_at_ms === end);
+  // A single sighting speaks only for an episode that is hardly longer.
+  const isYoung = end - episode.began_at_ms <= DIAGNOSIS_MS;
+  const lasting = episode.causes.filter(
+    (each) => each.last_seen_at_ms > each.first_seen_at_ms || (isYoung && each.last_seen_at_ms === end),
+  );
   const early = lasting.filter((each) => each.first_seen_at_ms - lasting[0].first_seen_at_ms <= DIAGNOSIS_MS);
-  const own = early.find(({ cause }) => !CASUALTIES.has(cause));
+  const own = early.find(isOwnFault);
   const prevails = (each) => each.last_seen_at_ms - each.first_seen_at_ms > end - each.last_seen_at_ms;
-  const later = lasting.find((each) => CULPRITS.has(each.cause) && prevails(each));
+  const later = lasting.find((each) => isOwnFault(each) && prevails(each));
   if (!own && later) return { ...episode, cause: later.cause, began_at_ms: later.first_seen_at_ms };
-  return { ...episode, cause: (own ?? early.at(-1) ?? episode.causes[0])?.cause ?? 'none' };
+  const glimpsed = episode.causes.length === 0 ? 'none' : isYoung ? episode.causes[0].cause : 'unknown';
+  return { ...episode, cause: (own ?? early.at(-1))?.cause ?? glimpsed };
 }
 
 const isAboutSlots = ({ cause }) => CULPRITS.has(cause) || CASUALTIES.has(cause);
@@ -57,9 +65,18 @@ function splitAtLead(group) {
 const jobsHit = (episode, type) =>
   Math.max(episode.max_waiting, type?.cause === 'failing' ? Math.min(type.failed, type.dead + type.delayed) : 0);
 
-/** Each has its `episodes`, the `lead` with which it began, that type's `presentCause`, and how many `jobs` it still affects. */
+/**
+ * Each has its `episodes`, their `typeCount`, the `lead` with which it began, that type's `presentCause`, and how many `jobs` it
+ * still affects. It `holdsTheDisk` if its types have most of the jobs' bytes.
+ */
 export function typeIncidents(episodes, types) {
   const present = new Map(types.map((type) => [keyOf(type), type]));
+  const bytesOf = (group) =>
+    sum(
+      [...new Set(group.filter(goesOn).map(keyOf))].flatMap((key) => present.get(key) ?? []),
+      'bytes',
+    );
+  const allBytes = sum(types, 'bytes');
   const groups = [];
   for (const episode of episodes.map(diagnose).sort((a, b) => a.began_at_ms - b.began_at_ms)) {
     const group = groups.findLast((each) => belongs(episode, each));
@@ -73,21 +90,27 @@ export function typeIncidents(episodes, types) {
     lead: leadOf(group),
     presentCause: (present.get(keyOf(leadOf(group))) ?? leadOf(group)).cause,
     jobs: group.filter(goesOn).reduce((total, each) => total + jobsHit(each, present.get(keyOf(each))), 0),
+    holdsTheDisk: bytesOf(group) > allBytes / 2,
     episodes: group,
+    typeCount: new Set(group.map(keyOf)).size,
   }));
 }
 
-/** Each has a `fault`, in words, and `isOutage` if work has stopped. */
+/** Each has a `fault`, in words, and a `kind`: a silent `node`, an `outage` of shards, a full `disk`, or a queue's `quota`. */
 export function clusterIncidents(samples) {
   const all = [];
   let open = new Map();
-  for (const { time_ms, refusing, partial, silent_nodes } of samples) {
-    const faults = [...(refusing ? ['Enqueues refused'] : []), ...silent_nodes.map((id) => `Node ${id} not answering`)];
+  for (const { time_ms, refusing, queue_quotas_only, partial, silent_nodes } of samples) {
+    const refusal = queue_quotas_only ? ['Enqueues refused in a full queue', 'quota'] : ['Enqueues refused', 'disk'];
+    const faults = new Map([
+      ...(refusing ? [refusal] : []),
+      ...silent_nodes.map((id) => [`Node ${id} not answering`, partial ? 'outage' : 'node']),
+    ]);
     const before = open;
-    open = new Map(faults.map((fault) => [fault, before.get(fault) ?? { fault, from: time_ms }]));
+    open = new Map(faults.keys().map((fault) => [fault, before.get(fault) ?? { fault, from: time_ms }]));
     for (const [fault, incident] of open) {
       if (!before.has(fault)) all.push(incident);
-      Object.assign(incident, { to: time_ms, isOutage: refusing || partial, goesOn: time_ms === samples.at(-1).time_ms });
+      Object.assign(incident, { to: time_ms, kind: faults.get(fault), goesOn: time_ms === samples.at(-1).time_ms });
     }
   }
   return all;

@@ -106,7 +106,7 @@ export function showEpisodes(episodes, now) {
     row(
       undefined,
       boldName(episode.type),
-      el('span', { className: 'pills' }, ...episode.causes.map(({ cause }) => causePill(cause))),
+      el('span', { className: 'pills' }, ...[...new Set(episode.causes.map(({ cause }) => cause))].map((cause) => causePill(cause))),
       clock(episode.began_at_ms, now),
       clock(episode.last_seen_at_ms, now),
       count(episode.max_waiting),

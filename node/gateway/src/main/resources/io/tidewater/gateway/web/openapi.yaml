@@ -750,7 +750,7 @@ components:
         format_wait: {type: string, description: "While that is not the newest, why not"}
         format_held: {type: boolean, description: "With `format_wait`: an operator holds the format"}
         awaited_nodes: {type: array, items: {type: integer}, description: "With `format_wait`: up to eight nodes that are not known to run this release"}
-        counts_lag: {type: boolean, description: "Present if the types' counts may be over a second old"}
+        counts_lag: {type: boolean, description: "Present if the counts, the totals too, may be over a second old"}
         missing_shards: {type: array, items: {type: integer}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         silent_nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -800,7 +800,7 @@ components:
         bytes: *long
         oldest_age_ms: *long
         mean_run_us: *long
-        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung, order_keys]}
+        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung, order_keys, workers_silent, unknown]}
         enqueued: *long
         completed: *long
         failed: *long
@@ -823,6 +823,7 @@ components:
         span_ms: {type: integer, format: int64, description: "The time that it stands for. A long span has the means, and the greatest age"}
         partial: {type: boolean, description: "It may lack jobs, as when a shard had no leader"}
         refusing: {type: boolean, description: Enqueues were being refused for the disk quota or a queue's}
+        queue_quotas_only: {type: boolean, description: Only queues that were at their own quota were refused}
         silent_nodes: {type: array, items: {type: integer}, description: Up to eight nodes that did not answer}
         queues: {type: array, items: {$ref: "#/components/schemas/QueueSample"}}
     QueueSample:

@@ -10,10 +10,9 @@ const RELOAD_MS = 5 * 60_000;
 /** The page's own samples are finer, so they are drawn for this long. */
 const OWN_MS = 120_000;
 
-export const past = { samples: [], episodes: [], error: undefined, isLoaded: false };
+export const past = { samples: [], episodes: [], error: undefined, isLoaded: false, isPartial: false };
 let askedAt = -Infinity;
 let loadedAt = -Infinity;
-let mayHaveGap = false;
 
 /** Asks for news if some is due, and resolves to whether it did. */
 export async function followPast() {
@@ -26,10 +25,9 @@ export async function followPast() {
     const isReplaced = (old) => episodes.some((each) => isSameType(each, old) && each.began_at_ms <= old.last_seen_at_ms);
     past.samples = [...(after ? past.samples : []), ...samples];
     past.episodes = [...(after ? past.episodes.filter((old) => !isReplaced(old)) : []), ...episodes];
-    Object.assign(past, { error: undefined, isLoaded: true });
     if (!after) loadedAt = now;
-    else if (mayHaveGap && !partial) loadedAt = -Infinity;
-    mayHaveGap = partial;
+    else if (past.isPartial && !partial) loadedAt = -Infinity;
+    Object.assign(past, { error: undefined, isLoaded: true, isPartial: partial });
   } catch ({ message }) {
     past.error = message;
   }

@@ -8,15 +8,15 @@ import { past } from './past.js';
 const PAGE = 6;
 const view = { incidents: [], now: 0, rows: PAGE };
 
-/** An outage comes first. A fault that the cluster rides out comes after the types' troubles, and what a policy holds back last. */
-function rankOf({ fault, isOutage, presentCause }) {
-  if (fault) return isOutage ? 0 : 2;
-  return isPolicy(presentCause) ? 3 : 1;
-}
+/** What stops everyone comes first, and what a policy holds back last. */
+const GRAVEST_FIRST = ['outage', 'disk', 'types', 'node', 'policy', 'quota'];
+const rankOf = ({ kind, presentCause }) => GRAVEST_FIRST.indexOf(kind ?? (isPolicy(presentCause) ? 'policy' : 'types'));
 
-/** Of those that go on, the gravest, and among equals the one that affects the most jobs. */
-export const headlineOf = (incidents) =>
-  incidents.filter((each) => each.goesOn).sort((a, b) => rankOf(a) - rankOf(b) || (b.jobs ?? 0) - (a.jobs ?? 0))[0];
+/** Of those that go on, the gravest, and among equals the one that affects the most jobs. A full disk gives way to what filled it. */
+export function headlineOf(incidents) {
+  const open = incidents.filter((each) => each.goesOn).sort((a, b) => rankOf(a) - rankOf(b) || (b.jobs ?? 0) - (a.jobs ?? 0));
+  return open.find((each) => open[0].kind === 'disk' && each.holdsTheDisk && each.from <= open[0].from) ?? open[0];
+}
 
 export function showTimeline(incidents, now) {
   Object.assign(view, { incidents: incidents.toSorted((a, b) => b.goesOn - a.goesOn || b.from - a.from), now });
@@ -31,25 +31,30 @@ export function showTimeline(incidents, now) {
 function say(tone, title, note) {
   $('#headline').className = tone;
   $('#headline h2').replaceChildren(...title);
-  $('#headline p').textContent = note;
+  $('#headline p').textContent = past.isPartial ? `${note} The history may have gaps, as a node that keeps it is not answering.` : note;
 }
 
 const when = (time) => `${clock(time, view.now)}, ${duration(Math.max(1000, view.now - time))} ago`;
 
+const openFaults = () => view.incidents.filter((each) => each.goesOn && each.fault).slice(0, PAGE);
+
 function sayFaults({ from }) {
-  const faults = view.incidents.filter((each) => each.goesOn && each.fault).map(({ fault }) => `${fault}.`);
-  say('bad', [`Trouble began at ${when(from)}`], faults.slice(0, PAGE).join(' '));
+  const faults = openFaults().map(({ fault }) => `${fault}.`);
+  say('bad', [`Trouble began at ${when(from)}`], faults.join(' '));
 }
 
-function sayHowItBegan({ from, lead, presentCause, episodes }) {
+function sayHowItBegan({ from, lead, presentCause, typeCount }) {
   const [, tone, meaning] = CAUSES[presentCause];
-  const first = [presentCause, 'none'].includes(lead.cause) ? '' : ` The first cause was: ${CAUSES[lead.cause][0].toLowerCase()}.`;
+  const first = [presentCause, 'none', 'unknown'].includes(lead.cause)
+    ? ''
+    : ` The first cause was: ${CAUSES[lead.cause][0].toLowerCase()}.`;
   const runs = lead.cause === 'slow_handlers' ? ` Mean run time reached ${duration(lead.max_mean_run_us / 1000)}.` : '';
-  const others = episodes.length > 1 ? ` At least ${plural(episodes.length - 1, 'more type')} followed.` : '';
+  const others = typeCount > 1 ? ` At least ${plural(typeCount - 1, 'more type')} followed.` : '';
+  const faults = openFaults().map(({ fault, from }) => ` ${fault} since ${clock(from, view.now)}.`);
   say(
-    tone,
+    faults.length > 0 ? 'bad' : tone,
     [`Trouble began at ${when(from)}, with `, el('b', {}, lead.type), ` in ${lead.queue} `, causePill(presentCause)],
-    `${meaning}${first}${runs}${others}`,
+    `${meaning}${first}${runs}${others}${faults.join('')}`,
   );
 }
 
@@ -69,17 +74,17 @@ function draw() {
   offerMore($('#more-incidents'), incidents.length > rows);
 }
 
-function rowOf({ from, to, goesOn, fault, lead, presentCause, episodes }) {
+function rowOf({ from, to, goesOn, fault, lead, presentCause, episodes, typeCount }) {
   const began = clock(from, view.now);
   const lasted = goesOn ? el('b', {}, `${duration(Math.max(1000, view.now - from))} so far`) : to > from ? duration(to - from) : 'briefly';
   if (fault) return row(`${from} ${fault}`, el('b', {}, 'The cluster'), pill(fault, 'bad'), began, lasted, '', '', '');
   return row(
     `${from} ${lead.queue} ${lead.type}`,
     typeName(lead),
-    causePill(goesOn && lead.cause === 'none' ? presentCause : lead.cause),
+    causePill(goesOn && ['none', 'unknown'].includes(lead.cause) ? presentCause : lead.cause),
     began,
     lasted,
-    link(plural(episodes.length, 'type'), () => showEpisodes(episodes, view.now)),
+    link(plural(typeCount, 'type'), () => showEpisodes(episodes, view.now)),
     count(lead.max_waiting),
     duration(Math.max(...episodes.map((each) => each.max_age_ms))),
   );

@@ -11,7 +11,18 @@ const REFUSAL_MS = 60_000;
 const FORECASTS_MAX = 5000;
 
 /** Such a type gains nothing when the others have drained. */
-const HELD = new Set(['no_workers', 'paused', 'rate_limit', 'concurrency_limit', 'failing', 'hung', 'slots_hung']);
+const HELD = new Set([
+  'no_workers',
+  'workers_silent',
+  'paused',
+  'rate_limit',
+  'concurrency_limit',
+  'failing',
+  'hung',
+  'slots_hung',
+  'slow_handlers',
+  'backed_off',
+]);
 
 /** A type is behind once its oldest waiting job is older than the promised second. */
 export const isBehind = (type) => type.waiting > 0 && type.oldest_age_ms > 1000;
@@ -84,14 +95,18 @@ export class Trends {
       const patienceMs = types.reduce((most, type) => Math.max(most, patienceWith(type)), 0);
       const whole = outlookOf(keyOf({ queue }), sum(types, 'waiting'), { patienceMs });
       stats.growthPerSecond += whole.perSecond ?? 0;
-      for (const type of types) {
-        const { endsInMs } =
-          behind.length > FORECASTS_MAX ? whole : outlookOf(keyOf(type), type.waiting, { patienceMs: patienceWith(type) });
+      const outlooks = types.map((type) =>
+        behind.length > FORECASTS_MAX ? whole : outlookOf(keyOf(type), type.waiting, { patienceMs: patienceWith(type) }),
+      );
+      // Many quick jobs may drain while fewer long ones, which are more work, pile up.
+      const gainsWork = types.reduce((total, type, i) => total + (outlooks[i].perSecond ?? 0) * (type.mean_run_us ?? 0), 0) > 0;
+      for (const [i, type] of types.entries()) {
+        const { endsInMs } = outlooks[i];
         // Jobs that fail stop waiting, and are no nearer their end.
         type.clearsInMs = type.onlyFails ? Infinity : endsInMs;
         type.stuck ||= type.clearsInMs === Infinity && (HELD.has(type.cause) || !busy.has(queue));
         // Types need not share workers, so the slowest decides. One that only awaits its turn goes by its queue.
-        const share = type.clearsInMs < Infinity || HELD.has(type.cause) ? type.clearsInMs : whole.endsInMs;
+        const share = type.clearsInMs < Infinity || HELD.has(type.cause) || gainsWork ? type.clearsInMs : whole.endsInMs;
         stats.clearsInMs = [share, stats.clearsInMs].includes(Infinity) ? Infinity : Math.max(share, stats.clearsInMs);
       }
     }

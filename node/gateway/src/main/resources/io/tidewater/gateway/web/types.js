@@ -82,7 +82,7 @@ function draw(holdsStill) {
 
 /** Figures that are old, or lack a shard, cannot show that a type is doing well. */
 function verdictOf(cause) {
-  if (!view.isSure && (!cause || cause === 'none')) return pill('Unknown', 'warn');
+  if (!view.isSure && (!cause || cause === 'none')) return causePill('unknown');
   return cause ? causePill(cause) : pill('Keeping up', 'good');
 }
 

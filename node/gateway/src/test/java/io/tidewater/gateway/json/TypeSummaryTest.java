@@ -7,6 +7,7 @@ import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.List;
@@ -15,7 +16,15 @@ import org.junit.jupiter.api.Test;
 /** The cause of a type that no dispatcher in the statistics knows. */
 class TypeSummaryTest {
   private static final long NOW = 1_000_000;
-  private static final Topology NO_POLICIES = new Topology(ClusterMap.NONE);
+  private static final Topology TWO_NODES =
+      new Topology(
+          Records.with(
+              ClusterMap.class,
+              ClusterMap.NONE,
+              "members",
+              List.of(
+                  new ClusterMap.Member(1, "a:1", "", "", true, true),
+                  new ClusterMap.Member(2, "b:1", "", "", true, true))));
 
   @Test
   void oneNodesFiguresDoNotShowThatWorkersAreMissing() {
@@ -25,9 +34,12 @@ class TypeSummaryTest {
   }
 
   @Test
-  void aSilentNodeExplainsOnlyAShortWait() {
-    assertThat(causeIn(waitingFor(100, List.of(2)))).isEqualTo(Cause.NONE);
-    assertThat(causeIn(waitingFor(60_000, List.of(2)))).isEqualTo(Cause.NO_WORKERS);
+  void aSilentNodeHidesTheCauseOnlyIfItDispatchesTheQueue() {
+    int dispatcher = TWO_NODES.dispatchersOf("q", 0).getFirst();
+
+    assertThat(causeIn(waitingFor(100, List.of(dispatcher)))).isEqualTo(Cause.UNKNOWN);
+    assertThat(causeIn(waitingFor(60_000, List.of(dispatcher)))).isEqualTo(Cause.UNKNOWN);
+    assertThat(causeIn(waitingFor(60_000, List.of(3 - dispatcher)))).isEqualTo(Cause.NO_WORKERS);
   }
 
   @Test
@@ -50,7 +62,7 @@ class TypeSummaryTest {
   }
 
   private static Cause causeIn(ClusterStats stats) {
-    return TypeSummary.of(stats, NO_POLICIES).getFirst().cause();
+    return TypeSummary.of(stats, TWO_NODES).getFirst().cause();
   }
 
   private static ClusterStats waitingFor(long millis, List<Integer> silent) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownQueuesTest {
   @Test
@@ -18,7 +17,6 @@ class KnownQueuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sqs-drained-queue-vanishes", withExceptions = AssertionError.class)
   void norOnceTheRecordIsFull() {
     assertThat(KnownQueues.isOn(withUsed(UsedQueues.COUNT_MAX), "unused")).isFalse();
   }

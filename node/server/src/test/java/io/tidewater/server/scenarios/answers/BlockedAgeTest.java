@@ -4,13 +4,19 @@ import static io.tidewater.server.scenarios.SmallCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tidewater.protocol.History;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.scenarios.SmallCluster;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,12 +38,37 @@ class BlockedAgeTest {
 
     assertThat(oldestDueAt()).isCloseTo(firstAt, within(500L));
     var past = (ControlReply.Past) cluster.ask(1, new ControlRequest.GetHistory(1, 0));
-    assertThat(past.history().episodes()).anyMatch(each -> each.name().type().equals("edit"));
+    assertThat(past.history().episodes())
+        .filteredOn(each -> each.name().type().equals("edit"))
+        .flatExtracting(History.Episode::causes)
+        .extracting(History.Spell::cause)
+        .containsExactly(Cause.ORDER_KEYS);
 
     cancel("first");
     assertThat(oldestDueAt()).isCloseTo(secondAt, within(500L));
     cancel("second");
     assertThat(oldestDueAt()).isZero();
+  }
+
+  @Test
+  void soIsOneOfATypeThatOnlyTheIndexKnows() {
+    List<NewJob> jobs =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> new NewJob("j" + i, QUEUE, "type" + i, 0, 0, Map.of(), new byte[1]))
+            .toList();
+    jobs.stream().gather(Gatherers.windowFixed(1_000)).forEach(cluster::enqueueAtOnce);
+    cluster.spillAll();
+    enqueue("head", "head", 0);
+    long firstAt = enqueue("first", "edit", 0);
+    cluster.spillAll();
+    jobs.stream()
+        .map(job -> new NewJob("later-" + job.id(), QUEUE, job.type(), 0, 0, Map.of(), new byte[1]))
+        .gather(Gatherers.windowFixed(1_000))
+        .forEach(cluster::enqueueAtOnce);
+    cluster.spillAll();
+    cluster.world.runFor(5_000);
+
+    assertThat(oldestDueAt()).isCloseTo(firstAt, within(500L));
   }
 
   private long enqueue(String name, String type, long delayMillis) {

@@ -2,6 +2,7 @@ package io.tidewater.server.scenarios.answers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.History;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.message.ControlReply;
@@ -16,7 +17,7 @@ class CauseAfterRestartTest {
   private final SmallCluster cluster = new SmallCluster(1);
 
   @Test
-  void aPollerThatHoldsALongJobIsStillAWorker() {
+  void aLeaseFromBeforeTheRestartShowsNeitherThatItsWorkerLivesNorThatItIsGone() {
     cluster.enqueue("held");
     cluster.enqueue("waiting");
     assertThat(cluster.lease(600_000)).hasSize(1);
@@ -24,7 +25,7 @@ class CauseAfterRestartTest {
     assertThat(causes()).containsOnly(Cause.WORKERS_BUSY);
 
     restartAll();
-    assertThat(causes()).as("after the restart").containsOnly(Cause.WORKERS_BUSY);
+    assertThat(causes()).as("after the restart").containsOnly(Cause.WORKERS_SILENT);
   }
 
   @Test
@@ -39,6 +40,12 @@ class CauseAfterRestartTest {
 
     restartAll();
     assertThat(causes()).as("after the restart").containsOnly(Cause.SLOW_HANDLERS);
+    cluster.world.runFor(20_000);
+    History past =
+        ((ControlReply.Past) cluster.ask(1, new ControlRequest.GetHistory(1, 0))).history();
+    assertThat(past.episodes().getLast().causes().getLast())
+        .extracting(History.Spell::cause, History.Spell::lastAtMillis)
+        .containsExactly(Cause.SLOW_HANDLERS, past.endMillis());
 
     traffic.runMillis = 100;
     cluster.world.runFor(15_000);

@@ -15,7 +15,6 @@ import io.tidewater.world.Host;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsedQueuesTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -72,14 +71,6 @@ class UsedQueuesTest {
     cluster.world.runFor(5_000);
     assertThat(map().used()).hasSize(UsedQueues.COUNT_MAX);
     assertThat(map().version()).isEqualTo(version);
-  }
-
-  @Test
-  @ExpectedToFail(value = "sqs-drained-queue-vanishes", withExceptions = AssertionError.class)
-  void aFullRecordStillTellsAnUnusedQueue() {
-    fillRecord(UsedQueues.COUNT_MAX);
-
-    assertThat(UsedQueues.mayInclude("unused", map())).isFalse();
   }
 
   private void fillRecord(int queues) {
