@@ -140,7 +140,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `purged-fifo-group-stays-blocked` | Fixed | [A purged FIFO message still blocked its group](bugs/purged-fifo-group-stays-blocked.md) |
 | `purged-record-has-first-payloads-times` | Fixed | [A purged job's record had the times of its first payload](bugs/purged-record-has-first-payloads-times.md) |
 | `python-failure-from-child-breaks-pool` | Fixed | [A Python `JobFailure` from a child process broke the handler's pool](bugs/python-failure-from-child-breaks-pool.md) |
-| `python-native-call-loses-lease` | Open | [Open in Python: handlers that keep the interpreter busy lose their leases](bugs/busy-interpreter-loses-leases.md) |
+| `python-native-call-loses-lease` | Open | [Handlers that kept the interpreter busy lost their leases](bugs/busy-interpreter-loses-leases.md) |
 | `python-stalls-after-a-restart` | Fixed | [After a rolling restart, a Python enqueue took most of a minute](bugs/python-stalls-after-a-restart.md) |
 | `python-worker-stops-renewing` | Fixed | [A Python worker stopped renewing leases for good](bugs/python-worker-stops-renewing.md) |
 | `rate-late-after-hand-back` | Fixed in part | [An unused rate held a job for two seconds when its shard went back to a restarted node](bugs/rate-late-after-hand-back.md) |

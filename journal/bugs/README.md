@@ -39,7 +39,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The BullMQ export dropped jobs when two queues became one](bullmq-export-merges-queues-ids.md)
 - [Behind nginx, a burst of small jobs stalled the client for a minute](burst-stalls-client-behind-nginx.md)
 - [A FIFO queue that is deleted while in use still holds IDs](busy-deleted-queue-still-holds-ids.md)
-- [Open in Python: handlers that keep the interpreter busy lose their leases](busy-interpreter-loses-leases.md)
+- [Handlers that kept the interpreter busy lost their leases](busy-interpreter-loses-leases.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](call-off-drops-serving-child.md)
 - [Behind nginx, `cancel` denied a removal that it had made](cancel-behind-nginx-denies-its-removal.md)
 - [A cancel left an ID held by a dead letter](cancel-leaves-id-held.md)

@@ -15,10 +15,11 @@ from typing import Literal
 from ._batcher import Batcher
 from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
-from ._nodes import Nodes
+from ._nodes import Nodes, url_of
 from ._outcomes import Outcomes
 from ._removals import Removals
 from ._run import Handler, Priority
+from ._standby import Standby
 from ._trace import with_trace
 from ._worker import Worker
 
@@ -42,9 +43,11 @@ def _scope(queue: str | None, order_key: str | None) -> dict[str, str]:
 class _Parts:
     """What a client has in one process. Its threads do not survive a fork, and its sockets must not be shared."""
 
-    def __init__(self, nodes: Nodes, timeout: float) -> None:
+    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None, timeout: float) -> None:
         self.pid = os.getpid()
-        self.nodes = nodes
+        urls = [url_of(server, secure=tls is not None) for server in servers]
+        self.standby = Standby(urls, token)
+        self.nodes = nodes = Nodes(urls, token, tls, self.standby.trust)
         self.jobs = Batcher(nodes, "jobs", timeout)
         self.outcomes = Outcomes(nodes, timeout)
         self.removals = Removals(nodes, timeout)
@@ -71,7 +74,7 @@ class Tidewater:
         if not timeout > 0:
             raise NotDone("invalid", f"timeout must be above 0, got {timeout}")
         addresses = servers.replace(",", " ").split() if isinstance(servers, str) else list(servers)
-        self._new_parts: Callable[[], _Parts] = lambda: _Parts(Nodes(addresses, token, tls), timeout)
+        self._new_parts: Callable[[], _Parts] = lambda: _Parts(addresses, token, tls, timeout)
         self._parts = self._new_parts()
         self._locks_by_pid: dict[int, threading.Lock] = {}
 
@@ -178,7 +181,8 @@ class Tidewater:
         with parts.lock:
             if parts.closing:
                 raise NotDone("closed", "the client is closed")
-            worker = Worker(parts.nodes, parts.outcomes, handlers, demand, slots, grace)
+            parts.standby.start(parts.nodes.probe_all)
+            worker = Worker(parts.nodes, parts.outcomes, parts.standby, handlers, demand, slots, grace)
             parts.workers.append(worker)
         return worker
 
@@ -230,6 +234,7 @@ class Tidewater:
             worker.close()
         parts.jobs.close()
         parts.outcomes.close()
+        parts.standby.close()
         parts.callbacks.close()
         parts.closed = True
         parts.nodes.close()

@@ -1,6 +1,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import math
 import random
@@ -13,6 +14,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from email.message import Message
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import cast
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import BoundRequired, Json, NotDone, Unknown
@@ -54,8 +56,12 @@ class _Exchange:
 class Nodes:
     """Sends each request to one node, and turns to the next node when that one fails."""
 
-    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None) -> None:
-        self._nodes = [_url_of(server, secure=tls is not None) for server in servers]
+    def __init__(
+        self, nodes: Sequence[SplitResult], token: str | None, tls: ssl.SSLContext | None, shown: Callable[[str], None]
+    ) -> None:
+        """`shown` gets the node's name and certificate after each TLS handshake, and may refuse with an `OSError`."""
+        self._nodes = nodes
+        self._shown = shown
         if not self._nodes:
             raise NotDone("invalid", "servers must name a node")
         if token and not (token.isascii() and token.isprintable()):
@@ -138,6 +144,10 @@ class Nodes:
                 threading.Thread(target=self._end_wait, args=[poll], name="tidewater-stop", daemon=True).start()
             except RuntimeError:  # No thread can be had, as when the interpreter is exiting.
                 self._ask_to_end(poll)
+
+    def probe_all(self) -> None:
+        for node in self._nodes:
+            self._probe(node)
 
     def close(self) -> None:
         self._closed.set()
@@ -228,6 +238,13 @@ class Nodes:
             else HTTPConnection(node.netloc, timeout=timeout)
         )
         connection.connect()
+        if isinstance(connection, HTTPSConnection):
+            try:
+                certificate = cast(ssl.SSLSocket, connection.sock).getpeercert(binary_form=True) or b""
+                self._shown(f"{node.netloc} {hashlib.sha256(certificate).hexdigest()}")
+            except OSError:
+                connection.close()
+                raise
         return connection
 
     def _watch(self) -> None:
@@ -272,7 +289,7 @@ def _is_quiet(sock: socket.socket) -> bool:
     return False
 
 
-def _url_of(server: str, secure: bool) -> SplitResult:
+def url_of(server: str, secure: bool) -> SplitResult:
     url = urlsplit(server if "://" in server else f"{'https' if secure else 'http'}://{server}")
     if secure and url.scheme != "https":
         raise NotDone("invalid", f"tls is given, so {url.netloc} must be reached by https")

@@ -16,7 +16,9 @@ from typing import Literal
 
 from ._errors import JobFailure, Json, NotDone, TidewaterError
 from ._freshness import FRESH_S, Freshness
+from ._lease_table import Cover
 from ._outcomes import Outcomes, is_bulky
+from ._standby import Standby
 from ._suspects import end_turn
 
 LOG = logging.getLogger("tidewater")
@@ -86,7 +88,9 @@ class _Cancelled(threading.Event):
 class Run:
     """One attempt at one job. It renews the lease until it has reported its one outcome."""
 
-    def __init__(self, delivery: Json, sent_at: float, outcomes: Outcomes, ended: Callable[[Run], None]) -> None:
+    def __init__(
+        self, delivery: Json, sent_at: float, outcomes: Outcomes, standby: Standby, ended: Callable[[Run], None]
+    ) -> None:
         payload = (
             delivery["payload"].encode() if "payload" in delivery else base64.b64decode(delivery["payload_base64"])
         )
@@ -107,6 +111,9 @@ class Run:
         self._lease: str = delivery["lease"]
         self._extension_ms: int = min(delivery["lease_ms"], EXTENSION_MS_MAX)
         self._outcomes = outcomes
+        self._standby = standby
+        self._cover = Cover()
+        self._is_reported = False
         self._ended = ended
         self._has_outcome = threading.Lock()
         self._renewing = False
@@ -126,6 +133,9 @@ class Run:
             self.release()
             return
         self._overrun_at = time.monotonic() + self._max_run_s
+        self._cover = self._standby.cover(self._lease, self._extension_ms, self._lease_ends_at, self._overrun_at)
+        if self._is_reported:  # It was given back just now.
+            self._cover.end()
         watch(self)
         try:
             result = handler(self.job)
@@ -156,6 +166,7 @@ class Run:
         if now < self.due_at():
             return
         running = not self._has_outcome.locked()
+        self._lease_ends_at = max(self._lease_ends_at, self._cover.standby_ends_at())
         if running and now >= self._overrun_at:
             LOG.error("job %r ran for longer than max_run_ms; its slot is taken until its handler returns", self.job.id)
             self._end({"action": "fail", "error": "it ran for longer than max_run_ms"})
@@ -207,14 +218,16 @@ class Run:
 
     def _renewed(self, ends_at: float, holds: Future[bool], result: Json | TidewaterError) -> None:
         self._renewing = False
-        self._reported(result)
+        self._warn_if_unconfirmed(result)
         status = None if isinstance(result, TidewaterError) else result["status"]
         if status == "stale":
             self._stale = True
+            self._cover.end()
             if not self._has_outcome.locked():
                 self.job.cancelled.set()
         elif status == "ok":
             self._lease_ends_at = max(self._lease_ends_at, ends_at)
+            self._cover.note_renewal(ends_at)
         holds.set_result(status == "ok")
 
     def _end(self, outcome: Json) -> None:
@@ -237,6 +250,12 @@ class Run:
         self._reported(result)
 
     def _reported(self, result: Json | TidewaterError) -> None:
+        """The cover lasts until now, as another handler may take the interpreter's lock before the outcome has left."""
+        self._is_reported = True
+        self._cover.end()
+        self._warn_if_unconfirmed(result)
+
+    def _warn_if_unconfirmed(self, result: Json | TidewaterError) -> None:
         if isinstance(result, TidewaterError):
             LOG.warning("an outcome of job %r was not confirmed: %s", self.job.id, result)
 

@@ -13,6 +13,7 @@ from ._nodes import Nodes, pause_s
 from ._outcomes import Outcomes
 from ._run import LOG, Handler, Run
 from ._signals import on_stop_signals
+from ._standby import Standby
 from ._suspects import admit
 
 WAIT_MS = 15_000
@@ -29,6 +30,7 @@ class Worker:
         self,
         nodes: Nodes,
         outcomes: Outcomes,
+        standby: Standby,
         handlers: Handler | Mapping[str, Handler],
         demand: Json,
         slots: int,
@@ -39,6 +41,7 @@ class Worker:
         _queues.add(demand["queue"])
         self._nodes = nodes
         self._outcomes = outcomes
+        self._standby = standby
         self._handlers = dict(handlers) if isinstance(handlers, Mapping) else handlers
         self._demand = {
             **demand,
@@ -158,7 +161,7 @@ class Worker:
             self._start(delivery, sent_at)
 
     def _start(self, delivery: Json, sent_at: float) -> None:
-        run = Run(delivery, sent_at, self._outcomes, self._forget)
+        run = Run(delivery, sent_at, self._outcomes, self._standby, self._forget)
         with self._freed:
             if self._stopping.is_set() or not admit(delivery):
                 run.release()

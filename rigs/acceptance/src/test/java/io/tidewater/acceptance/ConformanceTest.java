@@ -567,7 +567,6 @@ class ConformanceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "busy-interpreter-loses-leases", withExceptions = AssertionError.class)
   void aPythonHandlerInALongNativeCallKeepsItsLease() throws Exception {
     assertThat(renewsInTime(Client.PYTHON, 1, "native 600000")).isTrue();
   }

@@ -12,15 +12,12 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.server.security.TokenFile;
 import io.tidewater.transport.Addresses;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,7 +27,6 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,16 +112,7 @@ class TokensTest {
                 .memoryBytes(512 << 20)
                 .quotaBytes(300 << 20));
 
-    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-    authorities.load(null, null);
-    try (InputStream pem = Files.newInputStream(requireNonNull(cluster.access().authority()))) {
-      authorities.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-    }
-    TrustManagerFactory factory =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(authorities);
-    trust = factory.getTrustManagers();
+    trust = Api.trustIn(requireNonNull(cluster.access().authority()));
     tls = SSLContext.getInstance("TLS");
     tls.init(null, trust, null);
     anonymous =

@@ -1,0 +1,23 @@
+# Renewals must not wait for the work that they protect
+
+**The problem.** With no fault, a job ran twice when its worker's own work held up its renewal. A Python handler [kept the interpreter's lock](bugs/busy-interpreter-loses-leases.md) for 10 s under a lease of 4 s.
+
+## Python: a child process stands by
+
+No thread of the interpreter gets a turn, so the renewal has to come from another process. The worker still renews by itself. The child renews only a lease that is half over, and so costs the cluster nothing as a rule.
+
+| Question | Chosen | Not chosen, on paper |
+|---|---|---|
+| How does it start? | A new, isolated interpreter | `fork` would bring the TLS context along, and needs no interpreter. But it runs the program's fork hooks, keeps a copy of its memory and sockets, and can inherit a held lock |
+| How does it learn of leases? | A table in shared memory, which also takes its renewals back | A pipe costs each job two system calls, can fill, and may be unread when the worker wakes and judges its lease lost |
+| When does it step in? | By the lease's confirmed end | By a heartbeat. A handler that makes many native calls lets a heartbeat through, but not the dozen turns that a request takes |
+| How does it tell paused from busy? | It reads the worker's `/proc/self/stat`, through a descriptor that the worker opened | The earlier prototype could not, and a paused worker kept its jobs |
+| Whom does it trust? | Exactly the certificates that the worker's own context has accepted. The worker greets each node once a minute for that | Paths of certificates would be a new option, and would not help programs that pass a context. `get_ca_certs` leaves out directories and system stores |
+
+A lease stays in the table until its outcome is confirmed, since another handler may take the lock before that has left.
+
+**Tried** on three real nodes, with a block of 14 s under a lease of 6 s, and a node killed meanwhile. The job ran once with a CA file, a CA directory, an unverified context and no context.
+
+**Cost.** One small process for each client that has workers. Over 30,000 empty jobs, four runs each in turn, a job took the worker 150, 106, 119 and 111 µs of CPU, against 100, 106, 104 and 89 before.
+
+**What is left.** A context's client certificate cannot be read out of it, so behind a proxy that demands one the job above still ran again. A frozen program has no interpreter to start. Both go on as before, and log a warning. Other systems than Linux have no such `/proc`, and start no child.
