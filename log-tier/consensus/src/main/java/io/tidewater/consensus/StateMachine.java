@@ -51,13 +51,6 @@ public interface StateMachine {
   /** This replica leads, and has applied every entry of earlier terms. */
   void startedLeading(long term);
 
-  /**
-   * Whether, as leader, it has work that a successor could not take up. No preference ends that.
-   */
-  default boolean needsTheLead() {
-    return false;
-  }
-
   /** Proposals not yet applied may or may not commit. */
   void stoppedLeading();
 

@@ -10,7 +10,7 @@ import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.quota.QuotaMessage;
-import io.tidewater.log.salvage.Departures;
+import io.tidewater.log.salvage.LeavingReplicas;
 import io.tidewater.log.salvage.Opening;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.ShardStore;
@@ -67,7 +67,7 @@ public final class LogTier implements Component {
   private final FinishedBudget finished = new FinishedBudget();
   private final Storage storage;
   private final Salvage salvage;
-  private final Departures departures;
+  private final LeavingReplicas leavingReplicas;
 
   private final Replica.Context context;
   private final Map<Integer, ShardStore> unopened;
@@ -108,7 +108,7 @@ public final class LogTier implements Component {
     sizes = Sizes.of(quotaBytes, memoryBytes);
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
 
-    departures = new Departures(platform);
+    leavingReplicas = new LeavingReplicas(platform);
     quota =
         new Quota(platform, sizes, this::usage, finished::diskBytes, consensus, ballast, salvage);
     kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
@@ -159,7 +159,7 @@ public final class LogTier implements Component {
     Group group = Objects.requireNonNull(groups.get(shard));
     Changes.Range range = Objects.requireNonNull(provenances.get(shard)).range();
     Opening opening = Opening.of(range, group.applied().index() == group.lastIndex());
-    return departures.isReleased(shard, group, storesJobs, opening);
+    return leavingReplicas.isReleased(shard, group, storesJobs, opening);
   }
 
   /** Deletes a replica that has left its group for good. */
@@ -182,7 +182,7 @@ public final class LogTier implements Component {
     unopened.remove(shard);
     groups.remove(shard);
     provenances.remove(shard);
-    departures.removed(shard);
+    leavingReplicas.removed(shard);
     erasing.merge(shard, 1, Integer::sum);
     storage.names().shareAmong(replicas.size() + unopened.size());
     if (replica == null) {
@@ -293,11 +293,11 @@ public final class LogTier implements Component {
       platform.network().send(from, salvage.answer(query));
     } else if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);
-      departures.receive(answer);
+      leavingReplicas.receive(answer);
       if (answer instanceof LogMessage.Restored restored) {
         replicas.keySet().forEach(id -> rangeLed(id).ifPresent(range -> range.receive(restored)));
       }
-    } else if (replica != null && !wouldSplitTooSoon(message)) {
+    } else if (replica != null) {
       replica.receive(from, message);
     }
   }
@@ -305,13 +305,6 @@ public final class LogTier implements Component {
   private boolean admits(LogMessage.Page page) {
     Provenance provenance = provenances.get(page.shard());
     return provenance != null && provenance.admits(page, policies.topology());
-  }
-
-  /** The child would answer for jobs that are still in this node's set-aside files. */
-  private boolean wouldSplitTooSoon(LogMessage message) {
-    return message instanceof LogMessage.PageRequest request
-        && request.asker() != request.shard()
-        && salvage.holdsUp(request.shard());
   }
 
   public void receive(int from, LimitMessage.ToLeader message) {
@@ -329,8 +322,7 @@ public final class LogTier implements Component {
 
   public void receive(Link client, ShardRequest request) {
     Replica replica = replicas.get(request.shard());
-    if (replica != null
-        && (request instanceof ShardRequest.Settle || !salvage.holdsUp(request.shard()))) {
+    if (replica != null) {
       if (request instanceof ShardRequest.Enqueue enqueue && !enqueue.jobs().isEmpty()) {
         // The first job's queue stands for the batch, which is right on average.
         long count = 0;
@@ -352,7 +344,7 @@ public final class LogTier implements Component {
     quota.tick();
     finished.trimTo(quota.finishedBytesMax());
     salvage.tick(groups, quota.room() == Room.EXHAUSTED);
-    departures.tick(policies.topology());
+    leavingReplicas.tick(policies.topology());
     if (quota.isFull()) {
       replicas.forEach((shard, replica) ->
           salvage.makeRoom(
@@ -385,15 +377,6 @@ public final class LogTier implements Component {
     return replicas.entrySet().stream()
         .map(each -> each.getValue().stats(salvage.describe(each.getKey())))
         .toList();
-  }
-
-  /** Whether a shard takes no requests until the jobs of its only copy have been salvaged. */
-  public boolean awaitsSalvage() {
-    return salvage.holdsUpAny();
-  }
-
-  public boolean awaitsSalvage(int shard) {
-    return salvage.holdsUp(shard);
   }
 
   public Set<Integer> shardsSetAside() {

@@ -184,14 +184,9 @@ final class Replica implements StateMachine {
             context.sizes().senders(),
             context.enqueueTimes(),
             predecessors.take());
-    Provenance.OldHistory ended = provenance.historyJustEnded();
-    lostFinishes = ended == null ? null : new LostFinishes(leader, ended, platform);
+    lostFinishes =
+        LostFinishes.ifDue(leader, group.epoch(), provenance.historyJustEnded(), platform);
     attachIfOpen(leader);
-  }
-
-  @Override
-  public boolean needsTheLead() {
-    return lostFinishes != null;
   }
 
   @Override

@@ -49,6 +49,23 @@ final class Disasters {
     cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(1)));
   }
 
+  /** In a cluster of one node. */
+  static void loseIndexAndSalvage(LogCluster cluster) {
+    loseIndex(cluster.host(1));
+    cluster.host(1).start();
+    salvage(cluster);
+  }
+
+  /** Accepts the loss that the nodes have just met, and waits until their old files are gone. */
+  static void salvage(LogCluster cluster) {
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.world.await(
+        "the salvage ends",
+        () -> cluster.hosts.stream().noneMatch(Disasters::hasSetAside),
+        120_000);
+  }
+
   static void garbleIn(String folder, Host<LogNode> host, String text) throws IOException {
     for (String name : host.drive().list(folder)) {
       int at = textOf(host, folder + "/" + name).indexOf(text);

@@ -52,9 +52,16 @@ class ExportTest {
     only.cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(ShardUser.HOUR));
     for (int i = 0; i < 20; i++) {
       only.enqueue("waits" + i, "x");
-      only.enqueue("done" + i, "x");
-      only.report(Outcome.of(only.lease("done" + i), Action.COMPLETE).withResult(new byte[60_000]));
     }
+    Runnable finishJobs =
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            only.enqueue("done" + i, "x");
+            only.report(
+                Outcome.of(only.lease("done" + i), Action.COMPLETE).withResult(new byte[60_000]));
+          }
+        };
+    finishJobs.run();
 
     // The new numbers may be higher or lower than the old.
     for (int salvages = 0; salvages < 6; salvages++) {
@@ -66,9 +73,9 @@ class ExportTest {
         page.jobs().forEach(view -> ids.add(view.job().id()));
         if (cursor.length == 0) {
           assertThat(page.cursor()).isNotEmpty();
-          Disasters.loseIndex(only.cluster.host(1));
-          only.cluster.host(1).start();
-          only.cluster.world.runFor(20_000);
+          Disasters.loseIndexAndSalvage(only.cluster);
+          // A salvage brings back no finished job, so these take the old numbers.
+          finishJobs.run();
         }
         cursor = page.cursor();
       } while (cursor.length > 0);

@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage.FinishAnswer;
+import io.tidewater.log.copy.LogMessage.FinishQuery;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
@@ -12,6 +13,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 3 survives from an earlier time, and the others' replicas are set aside. */
 class LostFinishesTest {
@@ -129,7 +130,6 @@ class LostFinishesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "handover-abandons-lost-finishes", withExceptions = AssertionError.class)
   void theNextLeaderRemovesWhatTheSurvivorHadLeft() {
     acceptLossOfAFinishThatIsSlowToRead();
     cluster.world.runFor(10_000);
@@ -140,7 +140,7 @@ class LostFinishesTest {
   }
 
   @Test
-  void theSurvivorKeepsTheLeadUntilItHasRemovedThemAll() {
+  void aHandoverToThePreferredNodeAbandonsNoRemoval() {
     acceptLossOfAFinishThatIsSlowToRead();
     awaitSalvage();
 
@@ -148,10 +148,36 @@ class LostFinishesTest {
     cluster.lead(1);
   }
 
-  @ParameterizedTest(name = "logged at format {0}")
-  @ValueSource(ints = {5, 6})
-  void jobsThatASplitTookAreNotTakenForFinished(int format) throws IOException {
-    cluster.setFormat(format);
+  @Test
+  void aRestartOfEveryNodeAbandonsNoRemoval() {
+    acceptLossOfAFinishThatIsSlowToRead();
+    cluster.world.runFor(10_000);
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    awaitSalvage();
+
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
+
+  @Test
+  void onceTheShardServesNoLaterLeaderAsksWhatHadFinished() {
+    acceptLossOfAFinishThatIsSlowToRead();
+    awaitSalvage();
+    user.enqueue("doc", "new work");
+    List<Object> queries = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((_, _, sent) -> !(sent instanceof FinishQuery) || queries.add(sent));
+
+    List.of(1, 2, 3).forEach(cluster::lead);
+
+    assertThat(cluster.lookUp("doc")).hasSize(1);
+    assertThat(queries).isEmpty();
+  }
+
+  @Test
+  void jobsThatASplitTookAreNotTakenForFinished() throws IOException {
     cluster.enqueueBacklog("", 5_000);
     var parent = new Sequences(Objects.requireNonNull(cluster.host(1).program().leader).store());
     cluster.startSplit();
@@ -180,7 +206,6 @@ class LostFinishesTest {
       Disasters.garbleIn("wal", host, "the damage is here");
     }
     cluster.forgetSplit();
-    cluster.setFormat(6);
     loseTwoIndexes();
     cluster.lookUp("once it serves");
 

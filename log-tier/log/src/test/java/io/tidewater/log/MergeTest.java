@@ -480,7 +480,7 @@ class MergeTest {
     var jobs = endFirst ? new JobView[] {end, first, second} : new JobView[] {first, second, end};
 
     if (salvaged) {
-      target.refill(jobs);
+      target.salvage(jobs);
     } else {
       target.restore(List.of(jobs));
     }

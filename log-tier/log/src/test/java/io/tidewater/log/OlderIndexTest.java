@@ -9,10 +9,13 @@ import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An only copy whose index has gone back, and whose log is whole, needs no operator. */
+/**
+ * An only copy whose index has gone back, and whose log is whole, asks for an operator and loses no
+ * job.
+ */
 class OlderIndexTest {
   private static final int JOBS = 16;
   private static final long USUAL_MICROS = 300;
@@ -21,18 +24,10 @@ class OlderIndexTest {
   private final Host<LogNode> host = cluster.host(1);
   private final Drive drive = host.drive();
 
-  @Test
-  void itSalvagesByItself() {
-    checkSalvageAfterLastWriteOf(USUAL_MICROS);
-  }
-
-  @Test
-  @ExpectedToFail(value = "cut-index-waits-for-accept-risk", withExceptions = AssertionError.class)
-  void alsoIfACheckpointOvertookTheLastSegmentsFirstWrite() {
-    checkSalvageAfterLastWriteOf(4_000_000);
-  }
-
-  private void checkSalvageAfterLastWriteOf(long micros) {
+  /** A slow write lets a checkpoint overtake it, and the log then seems to lack its start. */
+  @ParameterizedTest(name = "the last segment's first write takes {0} microseconds")
+  @ValueSource(longs = {USUAL_MICROS, 4_000_000})
+  void itWaitsForAcceptRiskAndThenHasEveryJobAsALetter(long micros) {
     Drive.Snapshot older = drive.snapshot();
     for (int i = 3; i < JOBS; i++) {
       cluster.enqueue(segmentOpener(i));
@@ -55,9 +50,14 @@ class OlderIndexTest {
     host.start();
     cluster.world.runFor(30_000);
 
-    assertThat(Objects.requireNonNull(host.program().groups.get(1)).canPropose())
-        .as("the shard serves again")
-        .isTrue();
+    assertThat(host.program().log.replicas().getFirst().trouble())
+        .contains("accept-risk 1", "damaged/1", "salvaged dead letters");
+    assertThat(Objects.requireNonNull(host.program().groups.get(1)).canPropose()).isFalse();
+
+    Disasters.salvage(cluster);
+
+    assertThat(cluster.unfinishedOn(1)).isZero();
+    assertThat(new ShardUser(cluster).redriveSalvaged()).isZero();
     assertThat(cluster.unfinishedOn(1)).isEqualTo(JOBS);
   }
 

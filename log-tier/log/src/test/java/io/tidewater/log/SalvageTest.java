@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -46,7 +47,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
   /** What a look-up must show again. A job's key does change. */
@@ -153,8 +153,8 @@ class SalvageTest {
     ids.forEach(id -> expected.put(id, lookUp(cluster, id)));
     assertThat(cluster.host(1).drive().list("spill")).anyMatch(name -> name.startsWith("log-"));
 
-    loseIndex(cluster.host(1));
-    cluster.host(1).start();
+    Disasters.loseIndexAndSalvage(cluster);
+    expectLettersFor(".*");
     checkWhole(cluster);
   }
 
@@ -189,14 +189,24 @@ class SalvageTest {
     ids.forEach(id -> expected.put(id, lookUp(cluster, id)));
     assertThat(host.drive().list("spill")).anyMatch(name -> name.startsWith("log-"));
 
+    checkSalvageThroughPowerCuts(cluster, 800);
+  }
+
+  private void checkSalvageThroughPowerCuts(LogCluster cluster, int operationsMax) {
+    Host<LogNode> host = cluster.host(1);
     loseIndex(host);
     host.start();
-    while (hasSetAside(host)) {
-      host.crashAtDiskOperation(cluster.world.random().nextInt(10, 800), true);
+    for (int cuts = 0; hasSetAside(host); cuts++) {
+      assertThat(cuts).as("the salvage gets on").isLessThan(500);
+      host.crashAtDiskOperation(cluster.world.random().nextInt(10, operationsMax), true);
       cluster.world.runFor(1_500);
+      if (troubles(cluster).toString().contains("accept-risk")) {
+        host.execute(node -> node.groups.keySet().forEach(node.consensus::acceptRisk));
+      }
     }
     host.drive().disarm();
 
+    expectLettersFor(".*");
     checkWhole(cluster);
   }
 
@@ -227,6 +237,8 @@ class SalvageTest {
         .write(List.of(new Index.DeleteRange(parent.of(Keys.SHARD), parent.after(Keys.ID_BLOB))));
     loseIndex(cluster.host(1));
     cluster.host(1).start();
+    cluster.world.runFor(3_000);
+    cluster.host(1).execute(node -> node.groups.keySet().forEach(node.consensus::acceptRisk));
     cluster.world.await("the salvage ends", () -> !hasSetAside(cluster.host(1)), 60_000);
 
     assertThat(moved)
@@ -253,9 +265,9 @@ class SalvageTest {
       }
     }
 
-    loseIndex(host);
-    host.start();
+    Disasters.loseIndexAndSalvage(cluster);
 
+    expectLettersFor(".*");
     checkWhole(cluster);
   }
 
@@ -312,24 +324,16 @@ class SalvageTest {
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void theOnlyCopySalvagesItselfThroughPowerCuts(long seed) {
+  void theOnlyCopyIsSalvagedThroughPowerCuts(long seed) {
     LogCluster cluster = cluster(seed, 1);
     load(cluster, "a", 600);
-    Host<LogNode> host = cluster.host(1);
-    loseIndex(host);
-    host.start();
 
-    while (hasSetAside(host)) {
-      host.crashAtDiskOperation(cluster.world.random().nextInt(10, 400), true);
-      cluster.world.runFor(1_500);
-    }
-    host.drive().disarm();
-    checkWhole(cluster);
+    checkSalvageThroughPowerCuts(cluster, 400);
   }
 
   @ParameterizedTest(name = "with kept segments: {0}")
   @ValueSource(booleans = {true, false})
-  void theOnlyCopyOfAFullNodeSalvagesItselfWithinItsQuota(boolean keeps) {
+  void theOnlyCopyOfAFullNodeIsSalvagedWithinItsQuota(boolean keeps) {
     LogCluster cluster = cluster(1, 1);
     Host<LogNode> host = cluster.host(1);
     if (!keeps) {
@@ -340,9 +344,8 @@ class SalvageTest {
     }
     long unfinished = cluster.unfinishedOn(1);
 
-    loseIndex(host);
-    host.start();
-    cluster.world.runUntil(() -> troubles(cluster).isEmpty(), 120_000);
+    Disasters.loseIndexAndSalvage(cluster);
+    assertThat(new ShardUser(cluster).redriveSalvaged()).isZero();
 
     assertThat(troubles(cluster)).isEmpty();
     assertThat(cluster.unfinishedOn(1)).isEqualTo(unfinished);
@@ -476,21 +479,25 @@ class SalvageTest {
   }
 
   @Test
-  void anIndexThatCannotBeReadAtAllLosesNoJobAndMakesNoIdLiveTwice() {
+  void anIndexThatCannotBeReadAtAllLosesNoJobAndRunsNone() {
     LogCluster cluster = cluster(1, 1);
     load(cluster, "a", 600);
     cluster.host(1).drive().index().damage();
     cluster.world.await("it is noticed", () -> hasSetAside(cluster.host(1)), 5_000);
 
-    assertThat(cluster.enqueue("a599")).isEqualTo(EnqueueResult.Status.DUPLICATE);
-    long found = 0;
-    for (Map.Entry<String, List<Seen>> job : expected.entrySet()) {
-      List<Seen> seen = lookUp(cluster, job.getKey());
-      found += seen.size();
-      assertThat(seen.stream().map(Seen::enqueuedAt))
-          .containsAll(job.getValue().stream().map(Seen::enqueuedAt).toList());
-    }
-    assertThat(cluster.unfinishedOn(1)).isEqualTo(found);
+    Disasters.salvage(cluster);
+
+    Map<String, List<Seen>> found =
+        new ShardUser(cluster)
+            .sweep(Operation.LIST_DEAD, ShardUser.ALL).stream()
+                .collect(
+                    Collectors.groupingBy(
+                        view -> view.job().id(),
+                        Collectors.mapping(SalvageTest::seen, Collectors.toList())));
+    expected.forEach((id, before) ->
+        assertThat(found.getOrDefault(id, List.of()).stream().map(Seen::enqueuedAt))
+            .containsAll(before.stream().map(Seen::enqueuedAt).toList()));
+    assertThat(cluster.unfinishedOn(1)).isZero();
   }
 
   @ParameterizedTest(name = "while it runs: {0}")
@@ -517,6 +524,7 @@ class SalvageTest {
 
     acceptRisk(cluster);
     expected.put("a7", List.of());
+    expectLettersFor(".*");
     checkWhole(cluster);
   }
 
@@ -545,7 +553,7 @@ class SalvageTest {
     cluster.world.runFor(3_000);
     acceptRisk(cluster);
     cluster.world.await("the salvage ends", () -> !hasSetAside(host), 120_000);
-    assertThat(cluster.unfinishedOn(1)).isEqualTo(saved - 1);
+    assertThat(cluster.jobsOn(1)).isEqualTo(saved - 1);
   }
 
   @Test
@@ -736,17 +744,17 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "salvage-lacks-every-finish", withExceptions = AssertionError.class)
-  void aFinishedJobStaysSoThoughEveryRecordOfThatIsLost() {
+  void aFinishedJobDoesNotRunAgainThoughEveryRecordOfItsEndIsLost() {
     LogCluster cluster = cluster(1, 1);
     cluster.enqueueBacklog("a-job-of-two-kilobytes-", 1_000);
     cluster.complete("a-job-of-two-kilobytes-50");
     cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
     cluster.host(1).drive().index().damage();
-    loseIndex(cluster.host(1));
-    cluster.host(1).start();
-    cluster.world.runFor(20_000);
-    assertThat(cluster.lookUp("a-job-of-two-kilobytes-50")).as("a finished job").isEmpty();
+    Disasters.loseIndexAndSalvage(cluster);
+
+    assertThat(cluster.lookUp("a-job-of-two-kilobytes-50"))
+        .map(JobView::cause)
+        .containsExactly(JobView.Cause.SALVAGED);
   }
 
   @Test
@@ -776,7 +784,7 @@ class SalvageTest {
 
   @ParameterizedTest(name = "the old index can be read: {0}")
   @ValueSource(booleans = {true, false})
-  void recordsWithNoSealBehindDamageRunOnlyIfTheIndexKnowsThem(boolean readable)
+  void recordsWithNoSealBehindDamageAreMarkedUnlessTheIndexKnowsThem(boolean readable)
       throws IOException {
     LogCluster cluster = cluster(1, 1);
     Host<LogNode> host = cluster.host(1);
@@ -789,14 +797,11 @@ class SalvageTest {
     if (!readable) {
       host.drive().index().damage();
     }
-    loseIndex(host);
-    host.start();
-    cluster.world.await("the salvage ends", () -> !hasSetAside(host), 60_000);
+    Disasters.loseIndexAndSalvage(cluster);
 
-    assertThat(cluster.lookUp("a5")).singleElement().returns("", JobView::lastError);
-    assertThat(cluster.lookUp("a8"))
-        .singleElement()
-        .returns(readable ? JobView.State.WAITING : JobView.State.DEAD, JobView::state);
+    Predicate<JobView> isMarked = letter -> letter.lastError().contains("beside damage");
+    assertThat(cluster.lookUp("a5")).singleElement().returns(false, isMarked::test);
+    assertThat(cluster.lookUp("a8")).singleElement().returns(!readable, isMarked::test);
   }
 
   @Test

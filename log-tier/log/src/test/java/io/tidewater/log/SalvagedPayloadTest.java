@@ -4,12 +4,9 @@ import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.store.index.Keys;
-import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
-import io.tidewater.protocol.Job;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
@@ -17,203 +14,147 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** An only copy with edited jobs loses its index. No payload is lost, and none runs by a guess. */
 class SalvagedPayloadTest {
-  private static final long QUOTA_BYTES = 16_000_000;
   private static final byte STATUS_ROWS = 5;
+
+  private final ShardUser user = new ShardUser(Disasters.cluster(1, 1));
+  private final Host<LogNode> host = user.cluster.host(1);
+
+  @Test
+  void aReadableIndexGivesOneLetterWithTheNewestPayload() {
+    user.enqueue("doc", "v1");
+    editAtOnce("v2", "v3");
+    spill();
+
+    assertThat(afterLosingIndex(true)).containsExactly("v3 SALVAGED");
+    assertThat(afterBulkRedrive()).containsExactly("v3 WAITING");
+  }
+
+  @Test
+  void anEditedDeadLetterWhoseStatusCanBeReadStaysAnOrdinaryLetter() {
+    user.enqueue("doc", "v1");
+    user.edit("doc", "v2", 0);
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    spill();
+
+    assertThat(afterLosingIndex(true)).containsExactly("v2 FAILED");
+  }
 
   @ParameterizedTest(name = "\"{0}\", with the whole index lost: {1}")
   @CsvSource({"new, false", "'', true"})
-  void aLaterPayloadWhoseStatusCannotBeReadStillReplacesTheFirst(String payload, boolean whole)
+  void payloadsWhoseStatusIsLostAreAllKeptAndNoneRunsInBulk(String payload, boolean whole)
       throws IOException {
-    ShardUser user = new ShardUser(new LogCluster(1, QUOTA_BYTES, List.of(1)));
     user.enqueue("doc", "old");
     user.edit("doc", payload, 0);
     user.cluster.enqueueBacklog("other", 6_000);
-    Host<LogNode> host = user.cluster.host(1);
-
     host.crash();
     Keys keys = new Keys(1);
     byte[] from = keys.of(whole ? Keys.SHARD : STATUS_ROWS);
     byte[] to = keys.after(whole ? Keys.ID_BLOB : STATUS_ROWS);
     host.drive().index().write(List.of(new Index.DeleteRange(from, to)));
-    host.drive().setAside(new DamagedIndexException("rows are missing"), QUOTA_BYTES);
-    host.start();
 
-    JobView salvaged = user.show("doc");
-    assertThat(ShardUser.payloadOf(salvaged)).isEqualTo(payload);
-    assertThat(salvaged.state()).isEqualTo(JobView.State.WAITING);
-  }
+    List<String> letters = afterLosingIndex(true);
 
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {5, 6})
-  void anEditThatIsReadBeforeItsJobGoesToNoOther(int format) {
-    ShardUser user = userAt(format);
-    user.enqueue("doc", "failed");
-    JobView letterWithoutItsStatus = user.show("doc");
-    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
-    user.enqueue("doc", "v1");
-    JobView first = user.show("doc");
-    user.edit("doc", "v2", 0);
-
-    ShardUser emptied = userAt(format);
-    emptied.cluster.world.runFor(1_000);
-    emptied.salvage(letterWithoutItsStatus, user.show("doc"), first);
-
-    assertThat(emptied.contents())
-        .containsExactlyInAnyOrderElementsOf(
-            format == 6
-                ? List.of("failed DEAD", "v2 WAITING")
-                : List.of("failed DEAD", "v1 DEAD", "v2 WAITING"));
-  }
-
-  @Test
-  void belowFormatSixTheIndexSaysWhoseAnEditIs() {
-    ShardUser user = userAt(5);
-    user.enqueue("doc", "v1");
-    user.edit("doc", "v2", 0);
-
-    assertThat(afterSalvage(user, true)).containsExactly("v2 WAITING");
-  }
-
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {5, 6})
-  void ofTwoEditsInOneMillisecondTheLaterCarriesOn(int format) {
-    ShardUser user = userAt(format);
-    user.enqueue("doc", "v1");
-    var edits =
-        Stream.of("v2", "v3").map(each -> ShardUser.job("doc", each, 0).withOptions(0, true));
-    var batch = new ShardRequest.Enqueue(1, 1, 8, 1, new long[] {1, 2}, edits.toList());
-    user.cluster.ask("doc", _ -> batch);
-
-    assertThat(afterSalvage(user, false)).contains("v3 WAITING").hasSize(format == 6 ? 1 : 3);
-  }
-
-  @Test
-  void anEditThatGoesBackWithinAMillisecondCarriesOn() {
-    ShardUser user = userAt(6);
-
-    user.salvage(edit("on", 2L), edit("off", 3L), edit("on", 4L), first());
-
-    assertThat(user.contents()).containsExactly("on WAITING");
+    assertThat(letters).containsExactlyInAnyOrder("old SALVAGED", payload + " SALVAGED");
+    assertThat(afterBulkRedrive()).isEqualTo(letters);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anEditThatASalvageMadeAJobsOwnRecordStillNamesItsOwner(boolean isReadFirst) {
-    ShardUser user = userAt(6);
-    List<JobView> records = List.of(edit("newest", null), first());
-
-    (isReadFirst ? records : records.reversed()).forEach(user::salvage);
-
-    assertThat(user.contents()).containsExactly("newest WAITING");
-  }
-
-  @Test
-  void aReplacedEditOfAJobThatHasEndedDoesNotRun() {
-    endAfterTwoEdits(6, Outcome.Action.COMPLETE, "");
-  }
-
-  @Test
-  void norDoesOneOfADeadLetter() {
-    endAfterTwoEdits(6, Outcome.Action.FAIL_PERMANENTLY, "v3 DEAD");
-  }
-
-  @Test
-  void norOneFromFormatFive() {
-    endAfterTwoEdits(5, Outcome.Action.COMPLETE, "v2 DEAD");
-  }
-
-  @Test
-  @ExpectedToFail(value = "salvage-runs-replaced-edit", withExceptions = AssertionError.class)
-  void norOneWhoseSuccessorsRecordIsDamaged() throws IOException {
-    ShardUser user = endedAfterTwoEdits(6, Outcome.Action.COMPLETE, "the last edit");
-    Disasters.garbleIn("spill", user.cluster.host(1), "the last edit");
-
-    assertThat(afterLosingIndex(user, false)).doesNotContain("v2 WAITING");
-  }
-
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {5, 6})
-  void theEndOfALaterJobTakesNoEditFromADeadLetter(int format) {
-    assertThat(salvageALetterAndALaterJob(format)).anyMatch(job -> job.startsWith("failed"));
-  }
-
-  @Test
-  void norDoesItLetThatLettersFirstPayloadRun() {
-    assertThat(salvageALetterAndALaterJob(6)).doesNotContain("v1 WAITING");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "salvage-runs-letters-first-payload",
-      withExceptions = AssertionError.class)
-  void notEvenFromFormatFive() {
-    assertThat(salvageALetterAndALaterJob(5)).doesNotContain("v1 WAITING");
-  }
-
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {5, 6})
-  void aRememberedIdTakesNoLetterThatAMergeDisplaced(int format) throws IOException {
-    ShardUser user = userAt(format);
-    user.cluster.rememberRareIdsFor(HOUR);
+  @ValueSource(strings = {"v2 v3", "on off on"})
+  void editsOfOneMillisecondAreAllKeptAndNoneRunsInBulk(String edits) {
     user.enqueue("doc", "v1");
-    Job own = user.show("doc").job();
-    Job elsewhere = job("elsewhere", own.enqueuedAtMillis() + 500).replacing(own, 2);
-    user.cluster.world.runFor(1_000);
-    user.edit("doc", "the last edit", 0);
-    user.restore(waiting(elsewhere));
-    assertThat(user.contents()).containsExactly("the last edit WAITING", "elsewhere DEAD");
-    user.run("doc", Outcome.Action.COMPLETE);
-    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
-    Disasters.garbleIn("spill", user.cluster.host(1), "the last edit");
+    editAtOnce(edits.split(" ", -1));
+    spill();
 
-    assertThat(afterLosingIndex(user, false)).containsExactly("elsewhere DEAD", " REMEMBERED");
+    List<String> letters = afterLosingIndex(false);
+
+    assertThat(letters)
+        .containsOnly(
+            Stream.of(("v1 " + edits).split(" ", -1))
+                .map(payload -> payload + " SALVAGED")
+                .toArray(String[]::new));
+    assertThat(afterBulkRedrive()).isEqualTo(letters);
+  }
+
+  @ParameterizedTest(name = "{0}, and the last edit is damaged: {1}")
+  @CsvSource({"COMPLETE, false", "COMPLETE, true", "FAIL_PERMANENTLY, false"})
+  void aReplacedEditOfAJobThatHasEndedWaitsAsALetterThatSaysSo(
+      Outcome.Action end, boolean isDamaged) throws IOException {
+    user.enqueue("doc", "v1");
+    user.edit("doc", "v2", 0);
+    user.edit("doc", "the last edit", 0);
+    spill();
+    user.run("doc", end);
+    if (isDamaged) {
+      Disasters.garbleIn("spill", host, "the last edit");
+    }
+
+    assertThat(afterLosingIndex(false)).noneMatch(job -> job.endsWith("WAITING"));
+    assertThat(records())
+        .filteredOn(letter -> ShardUser.payloadOf(letter).equals("v2"))
+        .singleElement()
+        .returns(JobView.Cause.SALVAGED, JobView::cause)
+        .matches(letter -> letter.lastError().contains("a later one may have replaced"));
   }
 
   @Test
-  void norTheEditOfALetterFromWithinItsJobsLife() {
-    ShardUser user = userAt(6);
-    Job own = job("v1", 1);
-    JobView edit = waiting(job("failed", 3).asVersion(2L).withOwner(2L));
+  void aFirstPayloadWhoseEditCannotBeReadWaitsAsALetterThatSaysSo() throws IOException {
+    user.enqueue("doc", "v1");
+    user.edit("doc", "the last edit", 0);
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    spill();
+    Disasters.garbleIn("spill", host, "the last edit");
 
-    user.salvage(waiting(own), waiting(job("v2", 4).asVersion(3L).withOwner(1L)), edit);
+    assertThat(afterLosingIndex(true)).containsExactly("v1 SALVAGED");
+    assertThat(user.show("doc").lastError()).contains("had been replaced");
+  }
 
-    assertThat(user.contents()).containsExactly("v2 WAITING", "failed DEAD");
+  @Test
+  void theEndOfALaterJobNeitherTakesALettersEditNorRunsItsFirstPayload() {
+    user.enqueue("doc", "v1");
+    user.edit("doc", "failed", 0);
+    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
+    user.enqueue("doc", "next");
+    user.edit("doc", "done", 0);
+    spill();
+    user.run("doc", Outcome.Action.COMPLETE);
+
+    List<String> letters = afterLosingIndex(false);
+
+    assertThat(letters).containsExactlyInAnyOrder("v1 SALVAGED", "failed SALVAGED");
+    assertThat(afterBulkRedrive()).isEqualTo(letters);
   }
 
   @ParameterizedTest(name = "its own record is damaged: {0}")
   @ValueSource(booleans = {false, true})
-  void aRememberedIdEndsEveryEditOfItsOwnJob(boolean isDamaged) throws IOException {
-    ShardUser user = userAt(6);
+  void noPayloadOfARememberedJobRunsInBulk(boolean isDamaged) throws IOException {
     user.cluster.rememberRareIdsFor(HOUR);
     user.enqueue("doc", "the first payload");
     user.edit("doc", "v2", 0);
     user.edit("doc", "the last edit", 0);
     user.run("doc", Outcome.Action.COMPLETE);
-    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    spill();
     if (isDamaged) {
-      Disasters.garbleIn("spill", user.cluster.host(1), "the first payload");
-      Disasters.garbleIn("spill", user.cluster.host(1), "the last edit");
+      Disasters.garbleIn("spill", host, "the first payload");
+      Disasters.garbleIn("spill", host, "the last edit");
     }
+    afterLosingIndex(false);
 
-    assertThat(afterLosingIndex(user, false)).containsExactly(" REMEMBERED");
+    assertThat(afterBulkRedrive())
+        .contains(" REMEMBERED")
+        .noneMatch(job -> job.endsWith("WAITING"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "found-disk-deletes-job-by-expired-id",
-      withExceptions = AssertionError.class)
   void anOnlyCopyThatTurnsUpRemovesNoJobThatABackupBroughtBack() throws IOException {
-    ShardUser user = userAt(6);
-    Host<LogNode> host = user.cluster.host(1);
     user.cluster.rememberRareIdsFor(2_000);
     user.enqueue("doc", "restored");
     JobView backup = user.show("doc");
@@ -240,74 +181,42 @@ class SalvagedPayloadTest {
     assertThat(user.contents()).containsExactly("restored WAITING");
   }
 
-  private static List<String> salvageALetterAndALaterJob(int format) {
-    ShardUser user = userAt(format);
-    user.enqueue("doc", "v1");
-    user.edit("doc", "failed", 0);
-    user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
-    user.enqueue("doc", "next");
-    user.edit("doc", "done", 0);
+  private void editAtOnce(String... payloads) {
+    var edits = Stream.of(payloads).map(each -> ShardUser.job("doc", each, 0).withOptions(0, true));
+    long[] serials = LongStream.rangeClosed(1, payloads.length).toArray();
+    var batch = new ShardRequest.Enqueue(1, 1, 8, 1, serials, edits.toList());
+    user.cluster.ask("doc", _ -> batch);
+  }
+
+  private void spill() {
     user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
-    user.run("doc", Outcome.Action.COMPLETE);
-
-    return afterLosingIndex(user, false);
   }
 
-  private static void endAfterTwoEdits(int format, Outcome.Action end, String left) {
-    ShardUser user = endedAfterTwoEdits(format, end, "v3");
-
-    assertThat(String.join(", ", afterLosingIndex(user, false))).isEqualTo(left);
-  }
-
-  private static ShardUser endedAfterTwoEdits(int format, Outcome.Action end, String last) {
-    ShardUser user = userAt(format);
-    user.enqueue("doc", "v1");
-    user.edit("doc", "v2", 0);
-    user.edit("doc", last, 0);
-    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
-    user.run("doc", end);
-    return user;
-  }
-
-  private static JobView first() {
-    return waiting(job("first", 1));
-  }
-
-  private static JobView edit(String payload, @Nullable Long version) {
-    return waiting(job(payload, 2).asVersion(version).withOwner(1L));
-  }
-
-  private static Job job(String payload, long atMillis) {
-    return Job.of(ShardUser.job("doc", payload, 0), atMillis, atMillis);
-  }
-
-  private static JobView waiting(Job job) {
-    var key = new JobKey(JobKey.hashOf(job.id()), 1);
-    return new JobView(key, job, JobView.State.WAITING, 0, job.dueAtMillis(), "");
-  }
-
-  private static ShardUser userAt(int format) {
-    ShardUser user = new ShardUser(Disasters.cluster(1, 1));
-    user.cluster.setFormat(format);
-    return user;
-  }
-
-  private static List<String> afterSalvage(ShardUser user, boolean isIndexReadable) {
-    user.cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
-    return afterLosingIndex(user, isIndexReadable);
-  }
-
-  private static List<String> afterLosingIndex(ShardUser user, boolean isIndexReadable) {
-    Host<LogNode> host = user.cluster.host(1);
-    if (!isIndexReadable) {
+  private List<String> afterLosingIndex(boolean isReadable) {
+    if (!isReadable) {
       host.drive().index().damage();
     }
-    Disasters.loseIndex(host);
-    host.start();
-    user.cluster.world.await("the salvage ends", () -> !Disasters.hasSetAside(host), 60_000);
+    Disasters.loseIndexAndSalvage(user.cluster);
+    return described();
+  }
+
+  private List<String> afterBulkRedrive() {
+    user.redriveSalvaged();
+    return described();
+  }
+
+  private List<String> described() {
+    return records().stream()
+        .map(view ->
+            ShardUser.payloadOf(view)
+                + " "
+                + (view.state() == JobView.State.DEAD ? view.cause() : view.state()))
+        .toList();
+  }
+
+  private List<JobView> records() {
     return user.sweep(Operation.EXPORT, ShardUser.ALL).stream()
         .filter(view -> view.job().id().equals("doc"))
-        .map(view -> ShardUser.payloadOf(view) + " " + view.state())
         .toList();
   }
 }

@@ -8,35 +8,29 @@ import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
 import io.tidewater.log.store.entry.JobViews;
-import io.tidewater.log.store.index.Keys;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
-import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.wire.Codec;
 import io.tidewater.world.Drive;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a shard with one copy still has after it has lost its index. */
+/** What a shard with one copy has once it has lost its index, and its letters are redriven. */
 class SalvagedStateTest {
   private final LogCluster cluster = Disasters.cluster(1, 1);
   private final ShardUser user = new ShardUser(cluster);
@@ -50,9 +44,8 @@ class SalvagedStateTest {
   }
 
   private void loseIndex() {
-    Disasters.loseIndex(cluster.host(1));
-    cluster.host(1).start();
-    cluster.world.runFor(20_000);
+    Disasters.loseIndexAndSalvage(cluster);
+    user.redriveSalvaged();
   }
 
   @Test
@@ -139,108 +132,30 @@ class SalvagedStateTest {
         .isInstanceOf(Refusal.Rejected.class);
   }
 
-  record LastReleasesCursor(long from, long to) {}
-
-  @ParameterizedTest
-  @EnumSource(names = {"LIST_WAITING", "PURGE", "EXPORT"})
-  void theLastReleaseCanReadItsCursors(Operation operation) {
-    cluster.setFormat(5);
-    spillAndLoseIndex(true);
-
-    var first = new ShardRequest.Sweep(2, 1, operation, ALL, false, 1, new byte[0], Long.MAX_VALUE);
-    byte[] cursor = ((ShardReply.Page) cluster.ask("", _ -> first)).cursor();
-
-    assertThat(Codec.of(LastReleasesCursor.class).decode(cursor).from()).isPositive();
-  }
-
-  @Test
-  void aRecordThatALaterJobHidStaysHidden() {
-    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
-    for (int i = 0; i < 100; i++) {
-      user.enqueue("invoice" + i, "old");
-      user.report(new Outcome(user.lease("invoice" + i), Action.FAIL, "x".repeat(2_000), HOUR));
-      cluster.cancel("invoice" + i);
-    }
-    cluster.enqueue(new NewJob("invoice0", "q", "unkept", 0, 0, Map.of(), new byte[1]));
-    cluster.cancel("invoice0");
-
-    spillAndLoseIndex(true);
-
-    assertThat(endsOf("invoice1")).hasSize(1);
-    assertThat(endsOf("invoice0")).isEmpty();
-  }
-
-  @ParameterizedTest(name = "at byte {0}")
-  @ValueSource(ints = {2_000, 4_800, 10_000})
-  void aDamagedRecordLetsNoEarlierOneOfItsIdShow(int position) {
-    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
-    List<String> ids = IntStream.range(0, 100).mapToObj(i -> "invoice" + i).toList();
-    for (String error : List.of("old", "x".repeat(2_000))) {
-      for (String id : ids) {
-        user.enqueue(id, "");
-        user.report(new Outcome(user.lease(id), Action.FAIL, error, HOUR));
-        cluster.cancel(id);
-      }
-    }
-    cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
-    cluster.world.runFor(5_000);
-    Keys keys = new Keys(1);
-    cluster
-        .host(1)
-        .drive()
-        .index()
-        .damageBlobs(keys.of(Keys.FINISHED_BLOB), keys.after(Keys.FINISHED_BLOB), position);
-
-    loseIndex();
-
-    assertThat(ids)
-        .flatMap(this::endsOf)
-        .map(JobView::lastError)
-        .doesNotContain("old")
-        .hasSizeBetween(80, 99);
-  }
-
-  @ParameterizedTest(name = "the log has a later record: {0}")
+  @ParameterizedTest(name = "the old index can be read: {0}")
   @ValueSource(booleans = {false, true})
-  void norDoesOneThatAnOlderIndexHasMissed(boolean isLaterInLog) {
-    endAndSpill("invoice", HOUR);
-    Drive.Snapshot older = cluster.host(1).drive().snapshot();
-    endAndSpill("invoice", HOUR);
-    if (isLaterInLog) {
-      end("later", HOUR);
-    }
-
-    rollBackIndexTo(older);
-
-    assertThat(endsOf("invoice")).isEmpty();
-    assertThat(endsOf("later")).hasSize(isLaterInLog ? 1 : 0);
-  }
-
-  @ParameterizedTest(name = "the log has a later record: {0}")
-  @ValueSource(booleans = {false, true})
-  void anOlderIndexThatHasMissedNoRecordKeepsItsOwn(boolean isLaterInLog) {
-    endAndSpill("invoice", HOUR);
-    endAndSpill("brief", 1);
-    Drive.Snapshot older = cluster.host(1).drive().snapshot();
-    spill("another-job-of-two-kb-");
-    if (isLaterInLog) {
-      end("later", HOUR);
-    }
-
-    rollBackIndexTo(older);
-
+  void noRecordOfAFinishedJobComesBack(boolean isReadable) {
+    end("invoice", HOUR);
     assertThat(endsOf("invoice")).hasSize(1);
+
+    spillAndLoseIndex(isReadable);
+
+    assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).isEmpty();
   }
 
-  @Test
-  void aGapThatExpiryHasLeftCostsNoRecord() {
+  @ParameterizedTest(name = "the log has a later record: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOlderIndexShowsNoOlderJobsRecord(boolean isLaterInLog) {
     endAndSpill("invoice", HOUR);
-    endAndSpill("brief", 1);
-    end("later", HOUR);
+    Drive.Snapshot older = cluster.host(1).drive().snapshot();
+    endAndSpill("invoice", HOUR);
+    if (isLaterInLog) {
+      end("later", HOUR);
+    }
 
-    loseIndex();
+    rollBackIndexTo(older);
 
-    assertThat(List.of("invoice", "later")).flatMap(this::endsOf).hasSize(2);
+    assertThat(endsOf("invoice")).noneMatch(view -> view.end() != null);
   }
 
   private void end(String id, long keptMillis) {
@@ -264,7 +179,7 @@ class SalvagedStateTest {
     cluster.host(1).crash();
     cluster.host(1).drive().rollBackIndexTo(older);
     cluster.host(1).start();
-    cluster.world.runFor(20_000);
+    Disasters.salvage(cluster);
   }
 
   private List<JobView> endsOf(String id) {
@@ -280,12 +195,12 @@ class SalvagedStateTest {
 
     spillAndLoseIndex(false);
 
-    assertThat(cluster.lookUp("invoice")).isEmpty();
+    assertThat(cluster.lookUp("invoice")).allMatch(view -> view.state() == JobView.State.DEAD);
     assertThat(user.enqueue("invoice", "again")).isEqualTo(EnqueueResult.Status.DUPLICATE);
   }
 
   @Test
-  void aJobWithNoPayloadCarriesOn() {
+  void aJobWithNoPayloadIsRedrivenLikeAnyOther() {
     checkThatABlankJobWaits();
   }
 
@@ -298,7 +213,7 @@ class SalvagedStateTest {
   }
 
   @Test
-  void soDoesOneInAQueueThatRemembersIds() {
+  void aJobWithNoPayloadIsRedrivenInAQueueThatRemembersIds() {
     cluster.rememberRareIdsFor(HOUR);
     checkThatABlankJobWaits();
   }
@@ -314,42 +229,19 @@ class SalvagedStateTest {
   }
 
   @Test
-  void norDoesOneFromTheBackupOfAnEarlierRelease() {
+  void anEarlierReleasesRememberedIdWaitsAsALetterThatSaysSo() {
     cluster.rememberRareIdsFor(HOUR);
     long now = cluster.host(1).wallMillis();
     var blank = new Job("tick", "q", "rare", now, now, Map.of(), new byte[0]);
     var key = new JobKey(JobKey.hashOf("tick"), 1);
     user.restore(new JobView(key, blank, JobView.State.REMEMBERED, 0, now + HOUR, ""));
-    spillAndLoseIndex(false);
-    assertThat(cluster.lookUp("tick")).map(JobView::state).containsExactly(JobView.State.DEAD);
-  }
+    spill("a-later-job-of-two-kb-");
+    cluster.host(1).drive().index().damage();
+    Disasters.loseIndexAndSalvage(cluster);
 
-  private NodeStats.Finished recordsAfterSalvage(boolean indexIsReadable) {
-    cluster.setRarePolicy(Policy.EMPTY.withKeepFinished(HOUR));
-    user.enqueue("invoice", "once");
-    user.run("invoice", Action.COMPLETE);
-
-    spillAndLoseIndex(indexIsReadable);
-    return Objects.requireNonNullElse(
-        cluster.host(1).program().log.replicas().getFirst().finished(),
-        new NodeStats.Finished(0, 0, 0));
-  }
-
-  @Test
-  void theRecordOfAFinishedJobStays() {
-    assertThat(recordsAfterSalvage(true).dropped()).isZero();
-    assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(value = "salvage-scrambles-order", withExceptions = AssertionError.class)
-  void soItDoesIfNoneOfTheIndexCanBeRead() {
-    recordsAfterSalvage(false);
-    assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).hasSize(1);
-  }
-
-  @Test
-  void oneThatIsLostWithTheIndexCountsAsDropped() {
-    assertThat(recordsAfterSalvage(false).dropped()).isOne();
+    assertThat(cluster.lookUp("tick"))
+        .singleElement()
+        .returns(JobView.State.DEAD, JobView::state)
+        .matches(letter -> letter.lastError().contains("only the remembered ID"));
   }
 }

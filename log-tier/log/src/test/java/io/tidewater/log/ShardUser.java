@@ -15,7 +15,6 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.world.Host;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +125,13 @@ final class ShardUser {
     return pages(operation, selection).stream().flatMap(page -> page.jobs().stream()).toList();
   }
 
+  /** Returns how many letters it skipped. */
+  int redriveSalvaged() {
+    return pages(Operation.REDRIVE, ALL.onlySalvaged()).stream()
+        .mapToInt(page -> Objects.requireNonNullElse(page.skipped(), 0))
+        .sum();
+  }
+
   /** Each job and dead letter, as its payload and state. */
   List<String> contents() {
     return sweep(Operation.EXPORT, ALL).stream()
@@ -150,18 +156,6 @@ final class ShardUser {
       cluster.host(1).execute(node -> node.log.receive(1, request));
       cluster.world.runFor(200);
     }
-  }
-
-  /** As when an only copy is salvaged. A slow disk keeps the shard held up until all are sent. */
-  void refill(JobView... jobs) {
-    Host<LogNode> host = cluster.host(1);
-    Disasters.loseIndex(host);
-    host.drive().setMaintenanceQueueMillis(3_000);
-    host.start();
-    cluster.world.runFor(1_000);
-    salvage(jobs);
-    host.drive().setMaintenanceQueueMillis(0);
-    cluster.world.await("the salvage ends", () -> !Disasters.hasSetAside(host), 60_000);
   }
 
   private ShardRequest.Restore restoring(JobView job) {

@@ -25,7 +25,9 @@ final class DeadCommands {
   @Command(
       name = "redrive",
       header = "Run dead letters again, from attempt 1.",
-      description = "One whose ID is in use, or whose payload was replaced, stays dead.")
+      description =
+          "One whose ID is in use, or whose payload was replaced, stays dead. If an ID has several"
+              + " salvaged letters, or is remembered, only the letter that --key names runs.")
   static final class Redrive extends BulkCommand {
     Redrive() {
       super(Operation.REDRIVE, "redriven");

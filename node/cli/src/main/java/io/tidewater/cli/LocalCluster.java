@@ -96,6 +96,7 @@ public final class LocalCluster implements AutoCloseable {
       int id, long pid, String address, String http, String data, List<String> command) {}
 
   private static final String FOUNDED = "founded";
+  private static final Duration TELL_EVERY = Duration.ofSeconds(15);
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
 
   private final Path directory;
@@ -189,6 +190,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void await(int id, List<Integer> needed, Instant deadline, Obstacle obstacle)
       throws IOException, InterruptedException {
+    Instant tellAt = Instant.now().plus(TELL_EVERY);
     for (String problem = obstacle.describe();
         problem != null && !hasLeft(id);
         problem = obstacle.describe()) {
@@ -199,6 +201,11 @@ public final class LocalCluster implements AutoCloseable {
       }
       if (Instant.now().isAfter(deadline)) {
         throw new UserError("node " + id + " is not ready: " + problem + "; see " + logOf(id));
+      }
+      // The node may be waiting for a command, which can be given only while it runs.
+      if (Instant.now().isAfter(tellAt)) {
+        System.err.printf("waiting for node %d at %s: %s%n", id, layout.addressOf(id), problem);
+        tellAt = Instant.now().plus(TELL_EVERY);
       }
       Thread.sleep(50);
     }

@@ -213,10 +213,15 @@ final class NodeCommands {
 
   @Command(
       name = "accept-risk",
-      header = "Let a shard stop waiting for a replica that will not return.",
-      description =
-          "Saved jobs that only that replica has are lost, and finished ones may run again.")
+      header = "Let a shard stop waiting for copies that are lost or damaged.",
+      description = AcceptRisk.RISKS)
   static final class AcceptRisk extends ClientCommand {
+    static final String RISKS =
+        "Jobs that only a lost copy had are gone, and finished ones may run again. Jobs in damaged"
+            + " copies come back as dead letters, and wait for `tidewater dead redrive --salvaged`."
+            + " A shard with no whole copy also loses its kept results and the last starts of its"
+            + " rates, and may skip ticks of schedules.";
+
     private static final long ELECTION_NANOS = 3_000_000_000L;
 
     @Parameters(
@@ -242,6 +247,7 @@ final class NodeCommands {
                     ? " no longer waits."
                     : " has no leader yet. Most of its nodes must run, if need be on empty disks; see `tidewater status`."));
       }
+      output.note(RISKS);
       return true;
     }
 

@@ -138,12 +138,7 @@ final class Replicas {
     if (confirmed) {
       confirmed = false;
       // A leader on an old map would undo a move, and make a voter of a node that has left.
-      open.forEach((id, group) -> {
-        // Only this node knows to hold the shard's requests, so it must not move meanwhile.
-        if (!tiers.awaitsSalvage(id)) {
-          group.trustAimThrough(group.term());
-        }
-      });
+      open.values().forEach(group -> group.trustAimThrough(group.term()));
     }
   }
 

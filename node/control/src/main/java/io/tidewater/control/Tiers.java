@@ -30,9 +30,6 @@ public interface Tiers {
   /** The shards with set-aside files here, whose jobs may have yet to be salvaged. */
   Set<Integer> shardsSetAside();
 
-  /** Whether the shard's only copy is here, and still lacks jobs that are on their way back. */
-  boolean awaitsSalvage(int shard);
-
   Group openShard(int shard);
 
   Group foundShard(int shard);

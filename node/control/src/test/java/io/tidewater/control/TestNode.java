@@ -201,11 +201,6 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
-  public boolean awaitsSalvage(int shard) {
-    return false;
-  }
-
-  @Override
   public Group openShard(int shard) {
     shards.put(shard, consensus.open(shard, group -> new EmptyShard(shard, group)));
     return shard(shard);

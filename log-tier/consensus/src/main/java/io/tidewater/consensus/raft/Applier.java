@@ -50,10 +50,6 @@ final class Applier {
     return announcedTerm;
   }
 
-  boolean needsTheLead() {
-    return machine().needsTheLead();
-  }
-
   Room room() {
     return machine().room();
   }

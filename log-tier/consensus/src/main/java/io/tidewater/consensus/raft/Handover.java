@@ -114,8 +114,6 @@ final class Handover {
         && !membership.to().contains(host.self())) {
       start(
           "it is being removed", peer -> isWilling(peer) && membership.to().contains(peer.node()));
-    } else if (replica.applier().needsTheLead()) {
-      retryAtMillis = host.now() + STEADY_MILLIS;
     } else if (stable
         && !aim.isEmpty()
         && !aim.contains(host.self())

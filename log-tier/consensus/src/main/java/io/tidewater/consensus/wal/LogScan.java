@@ -271,7 +271,7 @@ final class LogScan {
 
   private void replayRemains(Segment segment, BatchHeader header, ByteBuffer bytes) {
     long start = Segment.startOf(segment.sequence());
-    for (BatchRemains.Part part : BatchRemains.of(header, bytes)) {
+    for (BatchParts.Part part : BatchParts.of(header, bytes)) {
       WalRecord record = part.whole();
       Replay replay = record == null ? null : replays.get(record.group());
       if (record == null) {

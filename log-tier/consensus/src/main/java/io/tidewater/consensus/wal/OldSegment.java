@@ -42,7 +42,7 @@ public final class OldSegment {
         if (end < offset) {
           damaged.add(new Stretch(name, end, offset));
         }
-        BatchRemains.of(header, bytes).forEach(this::note);
+        BatchParts.of(header, bytes).forEach(this::note);
         end = Segment.offsetOf(header.end());
       }
     }
@@ -52,7 +52,7 @@ public final class OldSegment {
     }
   }
 
-  private void note(BatchRemains.Part part) {
+  private void note(BatchParts.Part part) {
     WalRecord record = part.whole();
     Stretch data = new Stretch(name, part.dataFrom(), part.to());
     if (record == null) {

@@ -6,6 +6,7 @@ import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Changes.OldHistory;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.index.Rows.Lead;
@@ -36,13 +37,6 @@ public final class Provenance {
       return epoch == 0 ? BEFORE_ANY_LOSS : new Origin(epoch, range.seal());
     }
   }
-
-  /**
-   * Where a replica's history ended at a loss.
-   *
-   * @param committedBelow the jobs with lower numbers had been committed by then
-   */
-  public record OldHistory(long lastTerm, long committedBelow) {}
 
   private final ShardStore store;
   private final Group group;

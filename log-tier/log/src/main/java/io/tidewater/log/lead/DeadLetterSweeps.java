@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
@@ -150,8 +151,33 @@ final class DeadLetterSweeps {
   private static boolean canRedrive(SweepStep step, JobRef dead, ScopedId id, List<JobRef> sameId) {
     return sameId.stream().noneMatch(JobRef::isUnfinished)
         && !isReplaced(dead, sameId)
+        && !needsChoice(step, dead, sameId)
         && !(step.isDryRun()
             && (step.countedIds().contains(id) || followsAnother(step, dead, sameId)));
+  }
+
+  /**
+   * Whether only the operator can tell that this letter should run, by naming its key. Of an ID's
+   * salvaged letters any may have been replaced by another, and a remembered ID shows that a job
+   * has completed.
+   */
+  private static boolean needsChoice(SweepStep step, JobRef dead, List<JobRef> sameId) {
+    List<JobKey> keys = step.request().selection().keys();
+    long salvaged =
+        sameId.stream()
+            .filter(job -> job.statusOrInitial().isSalvaged())
+            .filter(job -> keys.isEmpty() || keys.contains(job.key()))
+            .count();
+    return salvaged > 1
+        || (keys.isEmpty()
+            && dead.statusOrInitial().isSalvaged()
+            && sameId.stream().anyMatch(job -> remembersCompletion(job, step.nowMillis())));
+  }
+
+  private static boolean remembersCompletion(JobRef record, long nowMillis) {
+    return record.state() instanceof Remembered(long untilMillis, Remembered.After after)
+        && after != Remembered.After.DELETION
+        && untilMillis > nowMillis;
   }
 
   /** An enqueue marks only the last of very many letters, which then speaks for those before. */
@@ -171,7 +197,8 @@ final class DeadLetterSweeps {
         .anyMatch(job ->
             job.sequence() < dead.sequence()
                 && (keys.isEmpty() || keys.contains(job.key()))
-                && !isReplaced(job, sameId));
+                && !isReplaced(job, sameId)
+                && !needsChoice(step, job, sameId));
   }
 
   private static boolean isAnyInDoubt(Map<Long, ScopedId> ids, IdMatches found) {

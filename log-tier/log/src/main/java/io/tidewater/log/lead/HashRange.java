@@ -2,8 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.store.Refill;
-import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.log.store.PastTicks;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
@@ -170,7 +169,8 @@ public final class HashRange {
     }
     if (!range.hasResumedIn(group.epoch())) {
       range =
-          range.resuming(new Changes.Resumption(group.epoch(), firstOfTerm), clock.wallMillis());
+          range.resuming(
+              new Changes.Resumption(group.epoch(), firstOfTerm, null), clock.wallMillis());
       proposals.setRange(range);
     }
     followMap();
@@ -281,43 +281,28 @@ public final class HashRange {
       proposals.setRange(range);
       return;
     }
-    Refill refill = store.storage().refill();
-    PastTicks sure = refill.pastTicksOf(store.shard());
-    if (sure != null && map.version() < sure.mapVersion()) {
-      // An edit was confirmed before this node had saved its map.
-      return;
+    if (!map.defined().schedules().isEmpty()) {
+      PastTicks past = store.storage().oldFiles().pastTicksOf(store.shard());
+      if (past == null) {
+        return;
+      }
+      range = range.with(notesOf(past, map));
     }
-    boolean inDoubt = sure != null && sure.isUnknown() && !map.defined().schedules().isEmpty();
-
-    PastTicks past = inDoubt ? refill.ticksInOldFilesOf(store.shard()) : sure;
-    if (past != null) {
-      Ticked notes = notesOf(past, inDoubt, map);
-      long first = Sequences.firstOfNewLife(store.storage().platform().random());
-      var opening =
-          new Changes(
-              List.of(),
-              new long[0],
-              List.of(),
-              List.of(),
-              notes == null ? range : range.with(notes),
-              first);
-      proposals.proposeImport(
-          List.of(), opening.withFences(refill.fencesInOldFilesOf(store.shard())), () -> {});
-    }
+    long first = Sequences.firstOfNewLife(store.storage().platform().random());
+    var opening = new Changes(List.of(), new long[0], List.of(), List.of(), range, first);
+    proposals.proposeImport(List.of(), opening, () -> {});
   }
 
   /** With no notes, a shard that starts again empty would make every tick of the past once more. */
-  private @Nullable Ticked notesOf(PastTicks past, boolean inDoubt, ClusterMap map) {
+  private Ticked notesOf(PastTicks past, ClusterMap map) {
     long now = clock.wallMillis();
     // With no old files, the outage is known only since this empty replica opened.
-    long latest = inDoubt && past.isUnknown() ? now - store.ageMillis() : now;
+    long latest = past.isUnknown() ? now - store.ageMillis() : now;
     Map<String, Long> last = new TreeMap<>();
     for (String name : map.defined().schedules().keySet()) {
       last.put(name, Math.min(past.lastOf(name), latest));
     }
-    return last.isEmpty() && past.mapVersion() == 0
-        ? null
-        : new Ticked(map.version(), last, inDoubt ? now : null);
+    return new Ticked(map.version(), last, now);
   }
 
   private void sealIfQuiet(Range range) {

@@ -1,7 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.salvage.Delivery;
+import io.tidewater.log.salvage.SalvageSender;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
@@ -37,7 +37,7 @@ final class Leftovers {
   private final Clock clock;
   private final LongPredicate hashes;
   private final long firstSinceLoss;
-  private final Delivery delivery;
+  private final SalvageSender sender;
   private final List<JobRef> sent = new ArrayList<>();
   private long from;
   private boolean busy = true;
@@ -67,14 +67,14 @@ final class Leftovers {
     this.clock = clock;
     reads = new StoreReads(store);
     this.hashes = hashes;
-    delivery = new Delivery(store.storage().platform());
+    sender = new SalvageSender(store.storage().platform());
     proposals.afterCommit(() -> busy = false);
   }
 
   /** Takes the next step, and returns whether none is left. */
   boolean tick() {
-    delivery.sendIfDue(policies.get().topology());
-    if (busy || !delivery.isDone()) {
+    sender.sendIfDue(policies.get().topology());
+    if (busy || !sender.isDone()) {
       return false;
     }
     sent.forEach(transitions::discard);
@@ -90,7 +90,7 @@ final class Leftovers {
   }
 
   void receive(LogMessage.Restored answer) {
-    delivery.receive(answer);
+    sender.receive(answer);
   }
 
   private void choose(long[] listed, Map<Long, JobRef> found) {
@@ -137,7 +137,7 @@ final class Leftovers {
       Job record = loaded.get(job.sequence());
       if (record != null) {
         JobView view = JobViews.exported(job.key(), record, job.statusOrInitial());
-        delivery.add(
+        sender.add(
             List.of(
                 job.sequence() >= firstSinceLoss
                     ? view

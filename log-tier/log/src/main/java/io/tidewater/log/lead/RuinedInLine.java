@@ -28,8 +28,7 @@ final class RuinedInLine {
   }
 
   void tick() {
-    // A salvage may yet bring a whole copy.
-    if (reading || !store.hasDamage() || store.storage().refill().holdsJobsOf(store.shard())) {
+    if (reading || !store.hasDamage()) {
       return;
     }
     reading = true;

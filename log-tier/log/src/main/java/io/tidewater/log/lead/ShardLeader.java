@@ -629,7 +629,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   private Restores newRestores(boolean salvaged) {
-    boolean isLate = salvaged && !store.storage().refill().holdsUp(store.shard());
+    boolean isLate = salvaged;
     var merger =
         new Merger(proposals, transitions, turns, clock, idHolders, this::relay, salvaged, isLate);
     return new Restores(

@@ -1,8 +1,7 @@
 package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
-import io.tidewater.log.store.Refill.PastTicks;
-import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.PastTicks;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
@@ -10,7 +9,6 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,7 +30,6 @@ final class OldFiles {
   private final Set<Integer> movingAtStart;
   private final Map<Integer, ReplacedFiles> replaced = new HashMap<>();
   private final Map<Integer, PastTicks> pastTicks = new ConcurrentHashMap<>();
-  private final Map<Integer, List<Fence>> fences = new ConcurrentHashMap<>();
   private final boolean lacksFirstEntries;
   private @Nullable Index index;
   private boolean triedIndex;
@@ -42,7 +39,7 @@ final class OldFiles {
     log = new OldLog(aside.disk(), aside.folder());
     logOnly = aside.isLogOnly();
     movingAtStart = aside.moving();
-    shards.addAll(Remains.shardsIn(aside, log));
+    shards.addAll(OldJobs.shardsIn(aside, log));
     shards.removeAll(aside.done());
     lacksFirstEntries = anyLacksFirstEntries();
     if (shards.isEmpty()) {
@@ -52,7 +49,7 @@ final class OldFiles {
 
   private boolean anyLacksFirstEntries() throws IOException {
     for (int shard : shards) {
-      if (log.neededCheckpoint(shard) > 0 && Remains.lacksFirstEntries(log, index(), shard)) {
+      if (log.neededCheckpoint(shard) > 0 && OldJobs.lacksFirstEntries(log, index(), shard)) {
         return true;
       }
     }
@@ -71,7 +68,7 @@ final class OldFiles {
     return log.lastTerm(shard);
   }
 
-  boolean hasEveryJob() {
+  private boolean hasEveryJob() {
     return !logOnly && log.damaged().isEmpty() && !log.groups().isEmpty() && !lacksFirstEntries;
   }
 
@@ -85,15 +82,10 @@ final class OldFiles {
     return pastTicks;
   }
 
-  /** Likewise. A shard is here before its ticks are known, as it opens then. */
-  Map<Integer, List<Fence>> fences() {
-    return fences;
-  }
-
-  Remains read(int shard, Topology topology) throws IOException {
+  OldJobs read(int shard, Topology topology) throws IOException {
     aside.noteEmptied(shard);
-    Remains remains =
-        new Remains(
+    OldJobs jobs =
+        new OldJobs(
             aside,
             log,
             index(),
@@ -101,9 +93,8 @@ final class OldFiles {
             topology,
             hashesOf(shard, topology),
             segment -> doneWith(segment, shard));
-    fences.put(shard, remains.fences());
-    pastTicks.put(shard, remains.pastTicks());
-    return remains;
+    pastTicks.put(shard, jobs.pastTicks());
+    return jobs;
   }
 
   OldFinishes readFinishes(int shard, Topology topology) throws IOException {
@@ -158,7 +149,8 @@ final class OldFiles {
       aside.delete();
     } else {
       aside.noteEmptied(shard);
-      Remains.delete(aside, Remains.filesOf(aside, shard));
+      OldSpills spills = new OldSpills(aside);
+      spills.delete(spills.filesOf(shard));
       aside.noteDone(shard);
     }
     shards.remove(shard);

@@ -25,7 +25,7 @@ record OldFinishes(LongPredicate hasFinished, long lastHash) {
       states = new OldStates(null, shard, topology);
     }
     for (OldLog.Stretch proposal : log.lastProposals(shard)) {
-      states.apply(Remains.read(aside, proposal));
+      states.apply(OldJobs.read(aside, proposal));
     }
     Long lastHash = states.lastOwnHash();
     if (lastHash == null) {

@@ -5,10 +5,9 @@ import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
-import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.log.store.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
@@ -49,27 +48,18 @@ final class OldStates {
   private static final String UNPROVEN =
       "salvaged: this was found beside damage, and may be only part of another job's payload";
 
-  private static final String EDITED_SINCE =
-      "salvaged: this edit had been replaced, or its job had ended";
-
-  /** A tick that was due this long before a job was added had been made by then. */
-  private static final long TICK_LAG_MILLIS = 1_000;
-
-  /** The job that has a later payload. */
-  private record Owner(long enqueuedAtMillis, Status status) {}
+  private static final String LONE_EDIT =
+      "salvaged: this is an edit, which a later one may have replaced, or whose job may have ended";
 
   private final Authenticity authenticity = new Authenticity();
-  private final EndedEdits endedEdits = new EndedEdits();
-  private final OldFences fences = new OldFences();
   private final @Nullable ShardIndex index;
   private final Topology topology;
-  private final Map<String, Boolean> remembersByQueue = new HashMap<>();
   private final TreeMap<Long, SpillFile> filesByFirst = new TreeMap<>();
   private final Roaring64Bitmap addedInLog = new Roaring64Bitmap();
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
   private final Map<Long, JobRef> changedInLog = new HashMap<>();
   private final Roaring64Bitmap takenPayloads = new Roaring64Bitmap();
-  private @Nullable Map<Long, Owner> ownersByPayload;
+  private @Nullable Map<Long, Status> statusesByPayload;
 
   /** The index is known to list every unfinished job below this number. */
   private long listedBelow;
@@ -78,7 +68,6 @@ final class OldStates {
   private boolean knowsPlaces;
   private Changes.@Nullable Range loggedRange;
   private @Nullable Long notedLastHash;
-  private long lastEnqueuedAtMillis;
 
   OldStates(@Nullable Index oldIndex, int shard, Topology topology) throws IOException {
     this.topology = topology;
@@ -87,7 +76,6 @@ final class OldStates {
       if (index != null) {
         index.forEachFile(row -> filesByFirst.put(row.first(), new SpillFile(row, 0)));
         shardRow = index.readShard();
-        fences.add(shardRow == null ? null : shardRow.fences());
         if (shardRow != null && shardRow.range() != null) {
           authenticity.know(shardRow.range().seal());
         }
@@ -110,11 +98,8 @@ final class OldStates {
     for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
       addedInLog.addLong(JobRecords.sequenceAt(entry, at));
       authenticity.know(JobRecords.sealAt(entry, at));
-      lastEnqueuedAtMillis =
-          Math.max(lastEnqueuedAtMillis, JobRecords.headAt(entry, at).enqueuedAtMillis());
     }
     Changes changes = EntryBuilder.changesOf(entry);
-    fences.add(changes.fences());
     if (changes.range() != null) {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());
@@ -185,30 +170,27 @@ final class OldStates {
     return found;
   }
 
-  List<Fence> fences() {
-    return fences.all();
-  }
-
   Authenticity authenticity() {
     return authenticity;
   }
 
-  /** Every entry that makes a tick notes them all, so the last one in the log tells everything. */
-  PastTicks pastTicks(long logBase) {
-    PastTicks indexed = ticksIn(shardRow == null ? null : shardRow.range());
-    if (loggedRange != null || (shardRow != null && shardRow.checkpoint().index() >= logBase)) {
-      return indexed.with(ticksIn(loggedRange));
-    }
-    return lastEnqueuedAtMillis == 0
-        ? PastTicks.UNKNOWN
-        : new PastTicks(
-            indexed.lastMillis(), lastEnqueuedAtMillis - TICK_LAG_MILLIS, indexed.mapVersion());
+  /**
+   * Every entry that makes a tick notes them all, so the last one in the log tells everything. Null
+   * if the log has none, and the index does not reach the log's start.
+   */
+  @Nullable PastTicks notedTicks(long logBase) {
+    return loggedRange != null || (shardRow != null && shardRow.checkpoint().index() >= logBase)
+        ? indexedTicks().with(ticksIn(loggedRange))
+        : null;
+  }
+
+  PastTicks indexedTicks() {
+    return ticksIn(shardRow == null ? null : shardRow.range());
   }
 
   private static PastTicks ticksIn(Changes.@Nullable Range range) {
-    return range == null || range.ticked() == null
-        ? new PastTicks(Map.of(), 0, 0)
-        : new PastTicks(range.ticked().lastMillis(), 0, range.ticked().mapVersion());
+    return new PastTicks(
+        range == null || range.ticked() == null ? Map.of() : range.ticked().lastMillis(), 0);
   }
 
   /** Like {@link #take}, for a record that may be only part of a payload. */
@@ -219,7 +201,7 @@ final class OldStates {
     }
     Rows.Stored place = placeOf(sequence);
     if (place == null) {
-      return dead(record.job(), UNPROVEN);
+      return letter(record.job(), UNPROVEN);
     }
     return place.slot().offset() == record.position() && place.slot().hash() == record.hash()
         ? take(record)
@@ -270,60 +252,29 @@ final class OldStates {
       return status;
     }
     takenPayloads.addLong(record.sequence());
-    Owner owner = ownersByPayload().get(record.sequence());
-    if (owner != null) {
-      return owner.status();
-    }
-    if (!endedEdits.hasOneAfter(record)) {
-      return Status.of(Waiting.of(record.job()));
-    }
-    // One that names no job may be the newest payload of an earlier dead letter.
-    return record.job().ownerMillis() == null ? dead(record.job(), EDITED_SINCE) : null;
+    Status ofJob = statusesByPayload().get(record.sequence());
+    return ofJob != null ? ofJob : letter(record.job(), LONE_EDIT);
   }
 
-  /** If so, {@link #noteIfEndedEdit} must see every record before this one is taken. */
-  boolean mayPrecedeEndedEdit(RecordScan.Found record) {
-    return record.job().version() != null
-        && !hasFinished(record.sequence())
-        && !ownersByPayload().containsKey(record.sequence());
-  }
-
-  void noteIfEndedEdit(RecordScan.Found record) {
-    if (record.job().version() != null && authenticity.of(record) == Authenticity.Verdict.REAL) {
-      Owner owner = ownersByPayload().get(record.sequence());
-      if (finishedInLog.contains(record.sequence())
-          || (owner != null && owner.status().state() instanceof Dead)) {
-        endedEdits.add(record);
-      }
-    }
-  }
-
-  /** A later payload from before cluster format 6 does not itself say whose it is. */
-  Job jobOf(RecordScan.Found record) {
-    Job job = record.job();
-    Owner owner = job.version() == null ? null : ownersByPayload().get(record.sequence());
-    return owner == null ? job : job.withOwner(owner.enqueuedAtMillis());
-  }
-
-  private Map<Long, Owner> ownersByPayload() {
-    if (ownersByPayload == null) {
-      Map<Long, Owner> found = new HashMap<>();
+  /** The status of each job that names a later payload, by that payload's number. */
+  private Map<Long, Status> statusesByPayload() {
+    if (statusesByPayload == null) {
+      Map<Long, Status> found = new HashMap<>();
       for (SpillFile file : filesByFirst.values()) {
         RoaringBitmap.andNot(file.withStatus(), file.remembered()).stream()
             .mapToObj(bit -> statusRowOf(file.first() + bit))
             .filter(Objects::nonNull)
-            .forEach(row -> noteOwner(found, row.slot().enqueuedAtMillis(), row.status()));
+            .forEach(row -> notePayload(found, row.status()));
       }
-      changedInLog.values().forEach(job -> noteOwner(found, job.enqueuedAtMillis(), job.status()));
-      ownersByPayload = found;
+      changedInLog.values().forEach(job -> notePayload(found, job.status()));
+      statusesByPayload = found;
     }
-    return ownersByPayload;
+    return statusesByPayload;
   }
 
-  private static void noteOwner(
-      Map<Long, Owner> owners, long enqueuedAtMillis, @Nullable Status status) {
+  private static void notePayload(Map<Long, Status> byPayload, @Nullable Status status) {
     if (status != null && status.versionSequence() != null) {
-      owners.put(status.versionSequence(), new Owner(enqueuedAtMillis, status));
+      byPayload.put(status.versionSequence(), status);
     }
   }
 
@@ -354,7 +305,7 @@ final class OldStates {
       return null;
     }
     if (file != null && file.dead().contains(bit)) {
-      return dead(job, ERROR_LOST);
+      return letter(job, ERROR_LOST);
     }
     return file == null && !isInLog(sequence) ? statusByRecord(record) : Status.of(Waiting.of(job));
   }
@@ -363,7 +314,7 @@ final class OldStates {
     Job job = record.job();
     return switch (record.kind()) {
       case JOB -> Status.of(Waiting.of(job));
-      case BLANK -> remembersIdsOf(job.queue()) ? dead(job, IN_DOUBT) : Status.of(Waiting.of(job));
+      case BLANK -> letter(job, IN_DOUBT);
       case OF_REMOVAL -> null;
       case OF_COMPLETION -> {
         // It completed no earlier. An ID that was held for too long would swallow a new job.
@@ -374,17 +325,7 @@ final class OldStates {
     };
   }
 
-  private boolean remembersIdsOf(String queue) {
-    return remembersByQueue.computeIfAbsent(
-        queue,
-        _ ->
-            topology.map().policies().entrySet().stream()
-                .anyMatch(each ->
-                    each.getKey().queue().equals(queue)
-                        && each.getValue().rememberMillis() != null));
-  }
-
-  private static Status dead(Job job, String error) {
+  static Status letter(Job job, String error) {
     return Status.of(Dead.of(Waiting.of(job), Cause.SALVAGED, error, job.enqueuedAtMillis()));
   }
 

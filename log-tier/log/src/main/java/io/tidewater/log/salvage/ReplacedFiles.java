@@ -20,12 +20,12 @@ final class ReplacedFiles {
 
   private final SetAside aside;
   private final int shard;
-  private final Remains.SegmentListener segments;
+  private final OldJobs.SegmentListener segments;
 
   /** A file is not read again until the new replica has got past this job of it. */
   private final Map<String, Long> highestSeen = new HashMap<>();
 
-  ReplacedFiles(SetAside aside, int shard, Remains.SegmentListener segments) {
+  ReplacedFiles(SetAside aside, int shard, OldJobs.SegmentListener segments) {
     this.aside = aside;
     this.shard = shard;
     this.segments = segments;
@@ -34,14 +34,15 @@ final class ReplacedFiles {
   /** {@code ownsHash} picks the shard's jobs out of damaged batches, which name no shard. */
   void deleteBelow(long below, LongPredicate ownsHash) throws IOException {
     aside.noteMoving(shard);
-    for (String name : Remains.filesOf(aside, shard)) {
+    OldSpills spills = new OldSpills(aside);
+    for (String name : spills.filesOf(shard)) {
       if (mayBeBelow(name, below) && isBelow(name, List.of(whole(name)), _ -> true, below)) {
         aside.disk().delete(name);
         highestSeen.remove(name);
       }
     }
-    aside.disk().syncFolder(Remains.spillFolderOf(aside));
-    for (String name : Remains.keptSegments(aside)) {
+    aside.disk().syncFolder(spills.folder());
+    for (String name : spills.keptSegments()) {
       if (mayBeBelow(name, below)) {
         OldSegment segment = new OldSegment(aside.disk(), name);
         if (isBelow(name, segment.proposals(shard), _ -> true, below)

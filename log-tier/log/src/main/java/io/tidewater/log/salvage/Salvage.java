@@ -5,9 +5,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.store.Refill;
-import io.tidewater.log.store.Refill.PastTicks;
-import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.PastTicks;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Looks after a node's set-aside replicas. Their state never votes or leads. Their jobs go back in
  * through each shard's leader, and only if the shard went on without them.
  */
-public final class Salvage implements Refill {
+public final class Salvage implements PastTicks.Source {
   /** Many elections. A shard that has not answered by then probably needs this node's replica. */
   private static final long ANSWER_MILLIS = 5_000;
 
@@ -46,14 +44,10 @@ public final class Salvage implements Refill {
   private final Set<Integer> aboutToBeCut = new TreeSet<>();
   private final Map<Integer, Long> neededCheckpoints = new TreeMap<>();
   private final Map<Integer, Long> lastTerms = new TreeMap<>();
-  private final Map<Integer, Long> lostEnds = new TreeMap<>();
   private boolean outOfRoom;
 
   /** What is remembered of a set-aside folder, also once it is gone. */
-  private record Folder(
-      Map<Integer, PastTicks> ticks,
-      Map<Integer, List<Fence>> fences,
-      Map<Integer, ShardSalvage> unfinished) {}
+  private record Folder(Map<Integer, PastTicks> ticks, Map<Integer, ShardSalvage> unfinished) {}
 
   /** Reads what is set aside, and empties the replicas that had diverged. Blocks. */
   public Salvage(
@@ -70,7 +64,7 @@ public final class Salvage implements Refill {
       aside.diverged().forEach(consensus::remove);
       aboutToBeCut.addAll(aside.aboutToBeCut());
       OldFiles files = new OldFiles(aside);
-      Folder folder = new Folder(files.pastTicks(), files.fences(), new TreeMap<>());
+      Folder folder = new Folder(files.pastTicks(), new TreeMap<>());
       folders.add(folder);
       for (int shard : files.shards()) {
         pending.add(new ShardSalvage(platform, files, shard, batchBytes));
@@ -112,23 +106,7 @@ public final class Salvage implements Refill {
   }
 
   @Override
-  public boolean holdsJobsOf(int shard) {
-    // With no room, the salvage goes on only as jobs finish.
-    return holdsUp(shard) && !outOfRoom;
-  }
-
-  @Override
-  public long lostEndsOf(int shard) {
-    return lostEnds.getOrDefault(shard, 0L);
-  }
-
-  @Override
   public @Nullable PastTicks pastTicksOf(int shard) {
-    return isOnlyCopy(shard) ? ticksInOldFilesOf(shard) : PastTicks.UNKNOWN;
-  }
-
-  @Override
-  public @Nullable PastTicks ticksInOldFilesOf(int shard) {
     PastTicks known = null;
     for (Folder folder : folders) {
       PastTicks read = folder.ticks.get(shard);
@@ -140,13 +118,6 @@ public final class Salvage implements Refill {
       }
     }
     return known != null ? known : PastTicks.UNKNOWN;
-  }
-
-  @Override
-  public List<Fence> fencesInOldFilesOf(int shard) {
-    return folders.stream()
-        .flatMap(folder -> folder.fences.getOrDefault(shard, List.of()).stream())
-        .toList();
   }
 
   /**
@@ -162,7 +133,7 @@ public final class Salvage implements Refill {
     ballast.makeRoom(ballast.heldBytes());
     if (SetAside.tookLog(disk)) {
       for (SetAside aside : SetAside.on(disk)) {
-        if (Remains.holdsNoJob(aside)) {
+        if (OldJobs.holdsNoJob(aside)) {
           aside.delete();
         }
       }
@@ -198,9 +169,6 @@ public final class Salvage implements Refill {
     aboutToBeCut.clear();
     setAsideIfDiverged(groups);
     folders.forEach(folder -> folder.unfinished.values().removeIf(ShardSalvage::isDone));
-    pending.stream()
-        .filter(ShardSalvage::isDone)
-        .forEach(each -> lostEnds.merge(each.shard(), each.lostEnds(), Long::sum));
     size.tick(pending.removeIf(ShardSalvage::isDone) || isRunning());
     for (ShardSalvage each : pending) {
       Group group = groups.get(each.shard());
@@ -208,14 +176,6 @@ public final class Salvage implements Refill {
         each.protect(group);
         // A shard that starts again empty would otherwise count its accepted losses from none.
         consensus.recallTerm(each.shard(), lastTerms.getOrDefault(each.shard(), 0L));
-      }
-      if (group != null
-          && each.awaitsEmptyShard()
-          && isOnlyCopy(each.shard())
-          && !isMoving(each.shard())
-          && group.voters().isEmpty()) {
-        // There is no peer to wait for, and no job is at risk.
-        consensus.acceptRisk(each.shard());
       }
     }
   }
@@ -234,7 +194,7 @@ public final class Salvage implements Refill {
 
   public void flush() {
     for (ShardSalvage each : pending) {
-      each.step(topology.get(), isOnlyCopy(each.shard()));
+      each.step(topology.get());
     }
   }
 
@@ -266,22 +226,8 @@ public final class Salvage implements Refill {
     pending.forEach(each -> each.receive(answer));
   }
 
-  /**
-   * Whether the shard's only copy may still lack jobs that are on their way back. Until they are,
-   * no answer about an ID could be trusted.
-   */
-  @Override
-  public boolean holdsUp(int shard) {
-    return !pending.isEmpty()
-        && pending.stream().anyMatch(each -> each.shard() == shard && isOnlyCopy(shard));
-  }
-
   public Set<Integer> shards() {
     return pending.stream().map(ShardSalvage::shard).collect(Collectors.toSet());
-  }
-
-  public boolean holdsUpAny() {
-    return pending.stream().anyMatch(each -> isOnlyCopy(each.shard()));
   }
 
   /** Empty unless files of the shard are set aside here. */
@@ -297,12 +243,6 @@ public final class Salvage implements Refill {
     return listed != null
         && listed.replicas().contains(platform.self())
         && topology.get().map().copies() == 1;
-  }
-
-  /** Another node may then have the shard already. */
-  private boolean isMoving(int shard) {
-    ClusterMap.Shard listed = topology.get().shard(shard);
-    return listed != null && listed.replicas().size() > 1;
   }
 
   /**

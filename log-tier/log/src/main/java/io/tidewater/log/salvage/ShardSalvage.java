@@ -35,13 +35,12 @@ final class ShardSalvage {
   private final int shard;
   private final int batchBytes;
   private final long queryId;
-  private final Delivery delivery;
+  private final SalvageSender sender;
   private Stage stage = Stage.ASKING;
-  private @Nullable Remains remains;
+  private @Nullable OldJobs jobs;
   private @Nullable OldFinishes finishes;
   private boolean busy;
   private boolean moving;
-  private long lostEnds;
   private long replacedBelow = 1;
   private long notBeforeMillis = Long.MIN_VALUE;
 
@@ -51,7 +50,7 @@ final class ShardSalvage {
     this.shard = shard;
     this.batchBytes = batchBytes;
     queryId = platform.random().nextLong();
-    delivery = new Delivery(platform);
+    sender = new SalvageSender(platform);
     moving = files.wasMoving(shard);
   }
 
@@ -63,18 +62,8 @@ final class ShardSalvage {
     return stage == Stage.DONE;
   }
 
-  /** The records of finished jobs that the only copy had, and that did not come back. */
-  long lostEnds() {
-    return lostEnds;
-  }
-
   boolean isReleased() {
     return stage == Stage.DELETING || stage == Stage.DONE;
-  }
-
-  /** Nothing but the index was lost, so every job of the shard can come back from here. */
-  boolean awaitsEmptyShard() {
-    return stage == Stage.ASKING && files.hasEveryJob();
   }
 
   boolean isSalvaging() {
@@ -86,11 +75,11 @@ final class ShardSalvage {
         ? "salvaging jobs from %s: %d so far%s"
             .formatted(
                 files.name(),
-                delivery.savedCount(),
+                sender.savedCount(),
                 outOfRoom
                     ? "; the rest wait for jobs to finish or be deleted, or for a larger disk quota"
                     : "")
-        : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted%s"
+        : "this node could not use its files, and keeps them in %s. If a loss is accepted, their jobs come back as salvaged dead letters%s"
             .formatted(
                 files.name(),
                 outOfRoom
@@ -137,13 +126,13 @@ final class ShardSalvage {
     return busy ? null : finishes;
   }
 
-  void step(Topology topology, boolean onlyCopy) {
+  void step(Topology topology) {
     if (busy || platform.clock().monotonicMillis() < notBeforeMillis) {
       return;
     }
     switch (stage) {
       case ASKING -> ask(topology);
-      case SALVAGING -> salvage(topology, onlyCopy);
+      case SALVAGING -> salvage(topology);
       case DELETING -> inBackground(() -> files.letGo(shard), _ -> stage = Stage.DONE);
       case DONE -> {}
     }
@@ -163,7 +152,7 @@ final class ShardSalvage {
 
   void receive(LogMessage.ToSalvage answer) {
     switch (answer) {
-      case LogMessage.Restored restored -> delivery.receive(restored);
+      case LogMessage.Restored restored -> sender.receive(restored);
       case LogMessage.LossAnswer loss when stage == Stage.ASKING && loss.id() == queryId -> {
         stage = loss.lossAccepted() ? Stage.SALVAGING : Stage.DELETING;
         LOG.info(
@@ -177,25 +166,24 @@ final class ShardSalvage {
     }
   }
 
-  private void salvage(Topology topology, boolean onlyCopy) {
-    Remains reading = remains;
+  private void salvage(Topology topology) {
+    OldJobs reading = jobs;
     if (reading == null) {
       finishes = null;
-      inBackground(() -> files.read(shard, topology), opened -> remains = opened);
+      inBackground(() -> files.read(shard, topology), opened -> jobs = opened);
     } else if (reading.opening().isDiscarded(shard, topology)) {
       // It never had a job, but would claim those of every shard in a damaged batch.
       LOG.info("Shard {} failed to form, so its files in {} are deleted", shard, files.name());
-      remains = null;
+      jobs = null;
       stage = Stage.DELETING;
-    } else if (!delivery.isDone()) {
-      delivery.sendIfDue(topology);
+    } else if (!sender.isDone()) {
+      sender.sendIfDue(topology);
     } else if (reading.hasNext()) {
       long nowMillis = platform.clock().wallMillis();
-      inBackground(() -> reading.next(batchBytes, onlyCopy, nowMillis), delivery::add);
+      inBackground(() -> reading.next(batchBytes, nowMillis), sender::add);
     } else {
-      LOG.warn("Salvaged {} jobs of shard {} from {}", delivery.savedCount(), shard, files.name());
-      lostEnds = onlyCopy ? reading.lostEnds() : 0;
-      remains = null;
+      LOG.warn("Salvaged {} jobs of shard {} from {}", sender.savedCount(), shard, files.name());
+      jobs = null;
       stage = Stage.DELETING;
     }
   }

@@ -175,17 +175,23 @@ public final class Namesakes {
     for (Holder holder : seats.values()) {
       long sequence = holder.match.sequence();
       seated.add(sequence);
-      SpillFile file = store.cold().fileOf(sequence);
       if (holder.standsForOthers
-          && (file == null
-              || !isSettledLetter(sequence, store)
-              || file.salvaged().contains(file.bit(sequence)) != salvaged.contains(sequence))) {
+          && !(isSettledLetter(sequence, store) && isOfPresumedKind(sequence, store))) {
         return false;
       }
     }
     return presumed.stream()
-        .allMatch(
-            each -> seated.contains(each) || !store.contains(each) || isColdLetter(each, store));
+        .allMatch(each ->
+            seated.contains(each)
+                || !store.contains(each)
+                || (isColdLetter(each, store) && isOfPresumedKind(each, store)));
+  }
+
+  /** An ordinary letter cannot stand for a salvaged one, nor the other way round. */
+  private boolean isOfPresumedKind(long sequence, ShardStore store) {
+    SpillFile file = store.cold().fileOf(sequence);
+    return file != null
+        && file.salvaged().contains(file.bit(sequence)) == salvaged.contains(sequence);
   }
 
   private boolean isSettledLetter(long sequence, ShardStore store) {

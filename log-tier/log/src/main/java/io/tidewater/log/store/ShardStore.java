@@ -151,7 +151,6 @@ public final class ShardStore {
             shard,
             storage.finished(),
             storage.names()::shareBytes,
-            () -> storage.refill().lostEndsOf(shard),
             storage.fileBytesMax());
     fences = new FenceTable(platform.clock());
     due = new DueCounts(index, cold, platform.clock());

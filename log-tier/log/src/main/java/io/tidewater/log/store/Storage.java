@@ -6,7 +6,6 @@ import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.files.ScrubPace;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.finished.FinishedBudget;
-import io.tidewater.log.store.finished.KeptCount;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.index.ShardIndex;
@@ -42,7 +41,7 @@ public record Storage(
     CheckpointPace pace,
     ScrubPace scrubPace,
     FinishedBudget finished,
-    Refill refill) {
+    PastTicks.Source oldFiles) {
 
   /** The memory that a shard's unwritten statuses take when they are worth a checkpoint. */
   public int statusBytesPerWrite() {
@@ -90,7 +89,6 @@ public record Storage(
         measure(store, file);
         kept.add(store.shard(), file);
       }
-      store.finished().storeCount();
     }
     for (String name : unlisted) {
       platform.disk().delete(name);
@@ -132,7 +130,6 @@ public record Storage(
   /** Removes all that the disk holds of a shard. Blocks. */
   public void erase(int shard) throws IOException {
     platform.index().write(new ShardIndex(platform.index(), shard).deleteAll());
-    KeptCount.NONE.store(platform.disk(), shard);
     for (String name : platform.disk().list(SpillNames.FOLDER)) {
       if (name.startsWith(shard + "-")) {
         platform.disk().delete(SpillNames.FOLDER + "/" + name);

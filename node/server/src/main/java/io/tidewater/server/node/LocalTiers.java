@@ -59,11 +59,6 @@ record LocalTiers(
   }
 
   @Override
-  public boolean awaitsSalvage(int shard) {
-    return log.awaitsSalvage(shard);
-  }
-
-  @Override
   public Group openShard(int shard) {
     return log.open(shard);
   }

@@ -219,7 +219,7 @@ public final class Node implements Side {
 
   /** Caught up and serving. */
   public boolean ready() {
-    return !stop.hasBegun() && control.ready() && !log.awaitsSalvage() && !isCutOff();
+    return !stop.hasBegun() && control.ready() && !isCutOff();
   }
 
   /** Whether it has for a while reached a majority of no shard, and so can serve no job. */

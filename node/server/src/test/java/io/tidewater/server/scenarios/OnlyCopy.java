@@ -9,8 +9,12 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.rehearsal.HostedNode;
@@ -24,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** A simulated cluster of one copy, whose first node is started again whenever it stops. */
@@ -120,10 +126,32 @@ public final class OnlyCopy {
 
   public void acceptRisk() {
     world.runFor(3_000);
-    for (int group : List.of(0, 1)) {
-      host.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group));
+    Set<Integer> groups = new TreeSet<>(List.of(0, 1));
+    if (host.isUp()) {
+      cluster.node(1).topology().map().shards().forEach(shard -> groups.add(shard.id()));
     }
+    groups.forEach(group -> host.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group)));
     world.runFor(100);
+  }
+
+  /** As an operator does. */
+  public void salvageAndRedrive() {
+    acceptRisk();
+    awaitRecovery();
+    redriveSalvaged();
+  }
+
+  public void redriveSalvaged() {
+    Selection letters = new Selection("", "", 0, Long.MAX_VALUE, List.of()).onlySalvaged();
+    for (ClusterMap.Shard shard : cluster.node(1).topology().map().shards()) {
+      byte[] cursor = {};
+      do {
+        var step =
+            new ShardRequest.Sweep(
+                1, shard.id(), Operation.REDRIVE, letters, false, 1_000, cursor, shard.lastHash());
+        cursor = cluster.askShard(shard.firstHash(), _ -> step, ShardReply.Page.class).cursor();
+      } while (cursor.length > 0);
+    }
   }
 
   public void growUntilSplit() {

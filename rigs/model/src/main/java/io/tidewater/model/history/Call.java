@@ -152,7 +152,7 @@ public sealed interface Call {
     BACKUP,
     /** As a restore, which then merges the kept backup's copies of the jobs that it knows. */
     MERGE,
-    /** In a cluster of one copy, every node gives up its index and salvages its files. */
+    /** In a cluster of one copy, every node gives up its index, and that loss is accepted. */
     SALVAGE,
     /** Most copies are lost once the last has caught up, and that is accepted. One may turn up. */
     ACCEPT_LOSS,

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Life {
   private static final String EXPIRED = "expired";
   private static final String LEASE_EXPIRED = "the lease expired";
+  private static final String SALVAGED = "salvaged: it may have finished elsewhere since";
   private static final int LOSSES_SPARED_MAX = 8;
 
   private final String queue;
@@ -327,7 +328,9 @@ final class Life {
 
   private Stream<State> bury(State state, Job job, Span now) {
     return Stream.of(
-        state.with(null).withDead(State.plus(state.dead(), job.in(new Dead(now, false, false)))));
+        state
+            .with(null)
+            .withDead(State.plus(state.dead(), job.in(new Dead(now, false, false, null)))));
   }
 
   private Stream<State> finish(State rest, Job job, Call.Report call, Span now) {
@@ -362,7 +365,11 @@ final class Life {
 
   /** As a deletion does, it leaves the ID held. */
   private Stream<State> ageOut(State state, Job letter, Span now) {
-    Span died = ((Dead) letter.phase()).since();
+    Dead dead = (Dead) letter.phase();
+    if (dead.isSalvaged()) {
+      return Stream.of(state);
+    }
+    Span died = dead.since();
     Stream<State> next = Stream.of();
     boolean mayStay = true;
     for (Policies.Period period :
@@ -501,9 +508,30 @@ final class Life {
                 : waiting.with(job.tries().charged(job.tries().error()))));
   }
 
-  /** A shard so young that its log has all its entries is rebuilt from those. */
+  /**
+   * Its job becomes a salvaged letter, and the records of its finished jobs are lost. But a shard
+   * so young that its log has all its entries is rebuilt from those.
+   */
   Stream<State> salvage(State state, Span now) {
-    return Stream.concat(Stream.of(state), restore(state, now));
+    Stream<State> salvaged =
+        restore(state, now)
+            .map(back ->
+                new State(null, lettersAfterSalvage(back, now), back.heldUntil(), List.of()));
+    return Stream.concat(Stream.of(state), salvaged);
+  }
+
+  private static List<Job> lettersAfterSalvage(State state, Span now) {
+    return state.live() == null
+        ? state.dead()
+        : State.plus(state.dead(), inDoubt(state.live(), now));
+  }
+
+  /** The salvaged letter of a waiting job. */
+  static Job inDoubt(Job job, Span now) {
+    Tries tries = job.tries();
+    String error = SALVAGED + (tries.error().isEmpty() ? "" : "; " + tries.error());
+    return job.with(new Tries(tries.used(), tries.losses(), error, null))
+        .in(new Dead(now, false, false, due(job, (Waiting) job.phase())));
   }
 
   // Terms.
@@ -517,7 +545,7 @@ final class Life {
       var millis =
           policies
               .during(queue, letter.type(), Field.REMEMBER, now)
-              .mapToLong(period -> dead.isFollowed() ? 0 : period.number())
+              .mapToLong(period -> dead.isFollowed() || dead.isSalvaged() ? 0 : period.number())
               .summaryStatistics();
       long least = millis.getMin();
       until =

@@ -9,6 +9,7 @@ import io.tidewater.model.rules.State.Hold;
 import io.tidewater.model.rules.State.Job;
 import io.tidewater.model.rules.State.Payload;
 import io.tidewater.model.rules.State.Waiting;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,9 @@ final class Operations {
                           : cancel(life, state, null, now));
           case RETRY_NOW ->
               choices(state.unfinished(), scan).flatMap(jobs -> retryNow(state, jobs, now));
-          case REDRIVE -> choices(state.dead(), scan).flatMap(jobs -> redrive(state, jobs, now));
+          case REDRIVE ->
+              choices(state.dead(), scan)
+                  .flatMap(jobs -> redrive(state, jobs, call.filter().keys(), now));
           case DELETE_DEAD ->
               choices(state.dead(), scan).map(jobs -> delete(life, state, jobs, now));
         };
@@ -72,21 +75,49 @@ final class Operations {
             new Counted(state.with(Life.hold(job, Hold.NONE, now, now)), 1)));
   }
 
-  /** Any one of the letters that are not replaced may go first, and its ID is then live. */
-  private static Stream<Counted> redrive(State state, List<Job> selected, Span now) {
+  /**
+   * Any one of the letters that are not replaced may go first, and its ID is then live. But only a
+   * key chooses among several salvaged letters, or runs one whose ID a completed job holds.
+   */
+  private static Stream<Counted> redrive(
+      State state, List<Job> selected, @Nullable Collection<String> keys, Span now) {
     List<Job> letters =
         selected.stream().filter(job -> !((Dead) job.phase()).isReplaced()).toList();
-    if (letters.isEmpty() || state.live() != null) {
-      return Stream.of(new Counted(state, 0));
+    long salvaged =
+        state.dead().stream()
+            .filter(job ->
+                isSalvaged(job)
+                    && (keys == null || (job.key() != null && keys.contains(job.key()))))
+            .count();
+    Counted none = new Counted(state, 0);
+    if (letters.isEmpty() || state.live() != null || salvaged > 1) {
+      return Stream.of(none);
     }
-    return letters.stream()
-        .map(letter -> {
-          Payload old = letter.payload();
+    boolean mayBeHeld =
+        keys == null
+            && letters.stream().allMatch(Operations::isSalvaged)
+            && state.heldUntil().mayBeAfter(now);
+    return Stream.concat(
+        when(mayBeHeld, none),
+        letters.stream()
+            .map(letter ->
+                new Counted(
+                    state.without(letter).takenBy(redriven(letter, now)).followingLetters(false),
+                    1)));
+  }
 
-          Job job =
-              Job.dueAtOnce(letter.type(), letter.standing(), old.text(), old.expiresIn(), now);
-          return new Counted(state.without(letter).takenBy(job).followingLetters(false), 1);
-        });
+  private static boolean isSalvaged(Job letter) {
+    return ((Dead) letter.phase()).isSalvaged();
+  }
+
+  /** A salvaged job keeps its due time. */
+  private static Job redriven(Job letter, Span now) {
+    Payload old = letter.payload();
+    Job job = Job.dueAtOnce(letter.type(), letter.standing(), old.text(), old.expiresIn(), now);
+    Span wasDue = ((Dead) letter.phase()).salvagedDue();
+    Span due = wasDue == null ? now : wasDue.orLater(now);
+    return job.with(new Payload(old.text(), now, due, old.expiresIn(), List.of()))
+        .with(State.Tries.none(due));
   }
 
   static Counted delete(Life life, State before, List<Job> letters, Span now) {

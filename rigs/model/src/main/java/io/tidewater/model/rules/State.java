@@ -117,8 +117,15 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> end
 
   /**
    * It is followed once a later job has had its ID, and replaced by any later {@code run_again}.
+   *
+   * @param salvagedDue only for a salvaged letter: when its job was due
    */
-  record Dead(Span since, boolean isFollowed, boolean isReplaced) implements Phase {}
+  record Dead(Span since, boolean isFollowed, boolean isReplaced, @Nullable Span salvagedDue)
+      implements Phase {
+    boolean isSalvaged() {
+      return salvagedDue != null;
+    }
+  }
 
   record Lease(String token, Span since, long millis, Call.Taker taker, Tries before) {}
 
@@ -135,7 +142,8 @@ record State(@Nullable Job live, List<Job> dead, Span heldUntil, List<Ended> end
         dead.stream()
             .map(letter -> {
               Dead was = (Dead) letter.phase;
-              return letter.in(new Dead(was.since, true, was.isReplaced || replaces));
+              return letter.in(
+                  new Dead(was.since, true, was.isReplaced || replaces, was.salvagedDue));
             })
             .toList());
   }

@@ -18,6 +18,9 @@ final class Disasters {
       int at = random.nextInt(steps.size() / 3, steps.size());
       if (random.nextBoolean()) {
         steps.add(at, Step.parse(loss));
+        if (loss.equals("salvage") && random.nextBoolean()) {
+          steps.add(at + 1, Step.parse("redrive"));
+        }
       } else {
         steps.add(at, Step.parse("merge"));
         steps.add(random.nextInt(at / 2, at), Step.parse("backup"));

@@ -114,14 +114,23 @@ final class Nodes {
 
   /** They can still be read, as when one block has failed its checksum. */
   CompletableFuture<?> loseIndexes() {
-    // Until then the jobs of a shard that has just moved are no only copies.
+    // The old replica of a shard that has just moved would bring back jobs that have ended since.
     if (hasLeftoverReplica()) {
       return until(() -> !hasLeftoverReplica()).thenCompose(_ -> loseIndexes());
     }
+    List<ClusterMap.Shard> shards = map().shards();
     for (Host<HostedNode> host : hosts) {
       host.crash();
       host.drive().setAside(new DamagedIndexException("a block failed its checksum"), QUOTA_BYTES);
     }
+    world.afterMillis(
+        2_000,
+        () ->
+            shards.forEach(shard ->
+                hosts
+                    .getFirst()
+                    .connect(_ -> {})
+                    .send(new ControlRequest.AcceptRisk(1, shard.id()))));
     return startAfter(0).thenCompose(_ -> until(this::hasSalvaged));
   }
 

@@ -148,8 +148,20 @@ public record Changes(
 
   public record Holder(int node, long epoch) {}
 
-  /** The jobs from this number on were saved after the loss that began this epoch. */
-  public record Resumption(long epoch, long sequence) {}
+  /**
+   * The jobs from this number on were saved after the loss that began this epoch.
+   *
+   * @param unchecked set until the jobs that had finished in that history have been removed
+   */
+  public record Resumption(
+      long epoch, long sequence, @Extension(4500) @Nullable OldHistory unchecked) {}
+
+  /**
+   * Where the surviving replica's history ended at a loss.
+   *
+   * @param committedBelow the jobs with lower numbers had been committed by then
+   */
+  public record OldHistory(long lastTerm, long committedBelow) {}
 
   /**
    * The hashes that a shard serves.

@@ -5,7 +5,6 @@ import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.Background.Pool;
-import io.tidewater.platform.Disk;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -46,13 +45,11 @@ public final class FinishedJobs {
 
   private record Waiter(long below, Runnable action) {}
 
-  private final Disk disk;
   private final Index index;
   private final Keys keys;
   private final Clock clock;
   private final FinishedBudget budget;
   private final LongSupplier memoryBytes;
-  private final LongSupplier lostInSalvage;
   private final Rewrites rewrites;
   private final ReadGate gate;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -110,12 +107,9 @@ public final class FinishedJobs {
       int shard,
       FinishedBudget budget,
       LongSupplier memoryBytes,
-      LongSupplier lostInSalvage,
       int fileBytesMax) {
-    this.lostInSalvage = lostInSalvage;
     this.budget = budget;
     this.memoryBytes = memoryBytes;
-    disk = platform.disk();
     index = platform.index();
     keys = new Keys(shard);
     clock = platform.clock();
@@ -140,11 +134,6 @@ public final class FinishedJobs {
       nextNumber = Math.max(nextNumber, tables.getLast().lastNumber() + 1);
       budget.join(this);
     }
-  }
-
-  /** Once the index is known to be the latest. Blocks. */
-  public void storeCount() throws IOException {
-    KeptCount.of(tables).store(disk, keys.shard());
   }
 
   /** A blind write: records that it has had already are passed over. */
@@ -188,12 +177,9 @@ public final class FinishedJobs {
 
   /** Null if it has never had any. */
   public NodeStats.@Nullable Finished stats() {
-    long lost = lostInSalvage.getAsLong();
     long records =
         tables.stream().mapToLong(table -> table.row().records()).sum() + countOf(unwritten);
-    return nextNumber == 0 && lost == 0
-        ? null
-        : new NodeStats.Finished(records, tableBytes, dropped + lost);
+    return nextNumber == 0 ? null : new NodeStats.Finished(records, tableBytes, dropped);
   }
 
   private static long countOf(Collection<List<Finished>> batches) {
@@ -613,7 +599,6 @@ public final class FinishedJobs {
     List<FinishedTable> deleted = List.copyOf(garbage);
     var write =
         new TableWrite(
-            disk,
             index,
             keys,
             nextTable++,

@@ -2,7 +2,6 @@ package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.index.Keys;
-import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.JobKey;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param dropsThroughMillis it leaves out the records of jobs that had finished by then
  */
 record TableWrite(
-    Disk disk,
     Index index,
     Keys keys,
     long id,
@@ -70,8 +67,6 @@ record TableWrite(
       if (!changes.isEmpty()) {
         index.write(changes);
       }
-      KeptCount.of(Stream.concat(others.stream(), Stream.ofNullable(table)).toList())
-          .store(disk, keys.shard());
       return new Result(true, false, table, dropped);
     } catch (DiskFullException _) {
       return NO_ROOM;

@@ -3,6 +3,7 @@ package io.tidewater.server.scenarios.damage;
 import static io.tidewater.server.scenarios.OnlyCopy.ids;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
@@ -11,6 +12,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ControlRequest;
@@ -33,12 +35,32 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With one copy, a damaged index costs no job, and makes none. */
 class DamagedIndexTest {
   private final OnlyCopy node = new OnlyCopy(1);
   private final List<String> ids = new ArrayList<>(ids("job", 600));
+
+  @Test
+  void theShardWaitsAndSaysWhyAndNoJobRunsUntilItIsRedriven() {
+    node.save(ids);
+    node.turnTheLogOver();
+    node.loseIndex(true);
+    node.world.runFor(60_000);
+    assertThat(node.cluster.node(1).ready()).isFalse();
+    assertThat(node.cluster.node(1).stats(false).replicas())
+        .filteredOn(replica -> replica.shard() == 1)
+        .singleElement()
+        .extracting(NodeStats.Replica::trouble, STRING)
+        .contains("node accept-risk 1 --yes", "damaged/1", "salvaged dead letters");
+
+    node.acceptRisk();
+    node.awaitRecovery();
+    assertThat(node.drain()).isEmpty();
+
+    node.redriveSalvaged();
+    assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
+  }
 
   @ParameterizedTest(name = "to when there were {0} jobs")
   @ValueSource(ints = {0, 300})
@@ -73,8 +95,7 @@ class DamagedIndexTest {
     node.host.crash();
     node.drive.rollBackIndexTo(index);
     node.host.start();
-    node.acceptRisk();
-    node.awaitRecovery();
+    node.salvageAndRedrive();
   }
 
   @ParameterizedTest(name = "every {0} ms, and the old index can be read: {1}")
@@ -88,7 +109,9 @@ class DamagedIndexTest {
     node.host.crash();
     node.world.runFor(2 * everyMillis);
     node.loseIndex(readable);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
+    node.world.runFor(1_000);
+    node.redriveSalvaged();
     done.addAll(workFor(2 * everyMillis + 2_000));
 
     long first = Instant.parse(done.getFirst().substring("bill@".length())).toEpochMilli();
@@ -121,19 +144,20 @@ class DamagedIndexTest {
     node.host.crash();
     node.world.runFor(everyMillis);
     node.loseIndex(false);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
+    node.world.runFor(1_000);
+    node.redriveSalvaged();
 
     assertThat(node.drain()).containsOnlyOnce(Schedule.jobIdOf("bill", tickMillis));
   }
 
   @Test
-  void soIsOneOfAShardThatSharesItsLog() {
+  void aTickOfTheOutageIsKeptByAShardThatSharesItsLog() {
     assertThat(jobsOfAMissedTick(/* ownShardWrites= */ true)).hasSize(1);
   }
 
   @Test
-  @ExpectedToFail(value = "lost-index-skips-ticks", withExceptions = AssertionError.class)
-  void evenIfOtherShardsHaveFilledThatLog() {
+  void aTickOfTheOutageIsKeptThoughOtherShardsHaveFilledTheLog() {
     assertThat(jobsOfAMissedTick(/* ownShardWrites= */ false)).hasSize(1);
   }
 
@@ -164,7 +188,7 @@ class DamagedIndexTest {
     node.host.crash();
     node.world.runFor(everyMillis);
     node.loseIndex(false);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     node.world.runFor(5_000);
     return node.cluster.lookUp(tick);
   }
@@ -183,18 +207,24 @@ class DamagedIndexTest {
   }
 
   @Test
-  void aSalvageThatIsInterruptedRunsNoCompletedJobAgain() {
+  void aSalvageThatIsInterruptedBringsBackEachJobOnce() {
     node.save(ids.subList(0, 300));
     node.turnTheLogOver();
     node.drive.setMaintenanceQueueMillis(500);
     node.loseIndex(true);
-    node.world.await("jobs are back", () -> node.cluster.node(1).unfinishedLed() > 0, 20_000);
+    node.acceptRisk();
+    node.world.await(
+        "jobs are back",
+        () ->
+            node.cluster.node(1).stats(false).replicas().stream().anyMatch(each -> each.dead() > 0),
+        20_000);
     List<String> done = new ArrayList<>(node.work(5, 400));
     assertThat(node.hasSetAside()).isTrue();
     node.host.crash();
     node.drive.setMaintenanceQueueMillis(0);
     node.host.start();
     node.awaitRecovery();
+    node.redriveSalvaged();
     done.addAll(node.drain());
     assertThat(done).containsExactlyInAnyOrderElementsOf(ids.subList(0, 300));
   }
@@ -206,7 +236,7 @@ class DamagedIndexTest {
     LeaseToken lease = node.cluster.lease(60_000).getFirst();
     node.turnTheLogOver();
     node.loseIndex(true);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     assertThat(node.drain()).isNotEmpty();
     assertThat(node.cluster.tellShard(Outcome.of(lease, Outcome.Action.COMPLETE)))
         .isEqualTo(Outcome.Status.STALE);
@@ -216,7 +246,7 @@ class DamagedIndexTest {
   void aSalvagedShardCanSplitAndMove() {
     node.save(ids);
     node.loseIndex(true);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     node.growUntilSplit();
     node.moveEverythingAway();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
@@ -242,9 +272,8 @@ class DamagedIndexTest {
       node.loseIndex(readable);
     } else {
       node.host.start();
-      node.acceptRisk();
     }
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     assertThat(node.cluster.lookUp("planted")).isEmpty();
     assertThat(node.cluster.lookUp("planted-too")).isEmpty();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(others);

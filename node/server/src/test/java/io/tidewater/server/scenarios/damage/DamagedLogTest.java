@@ -30,8 +30,7 @@ class DamagedLogTest {
       node.host.crash();
       node.garble("wal", victim);
       node.host.start();
-      node.acceptRisk();
-      node.awaitRecovery();
+      node.salvageAndRedrive();
     }
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(waiting);
   }
@@ -50,8 +49,7 @@ class DamagedLogTest {
     node.host.start();
     node.world.runFor(3_000);
     node.drive.setCapacityBytes(Long.MAX_VALUE);
-    node.acceptRisk();
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(node.stops.getFirst()).hasMessageContaining("no room to copy it");
   }
@@ -77,8 +75,7 @@ class DamagedLogTest {
     node.host.crash();
     node.drive.garble(node.find("wal", OnlyCopy.payloadOf("job0")).file(), 20);
     node.host.start();
-    node.acceptRisk();
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
   }
 }

@@ -41,7 +41,7 @@ class FailingReadsTest {
     saveToSpillFiles();
     node.loseIndex(true);
     node.drive.failReads("damaged/1/spill", failures);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     assertThat(node.drive.readsToFail()).isZero();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
   }
@@ -60,7 +60,7 @@ class FailingReadsTest {
 
     node.drive.failReadsAfter("damaged/1/index", passing, 1);
     node.loseIndex(true);
-    node.awaitRecovery();
+    node.salvageAndRedrive();
 
     assertThat(node.drive.readsToFail()).isZero();
     done.add(waiting);
@@ -101,8 +101,7 @@ class FailingReadsTest {
     node.host.start();
     node.world.runUntil(node.host::isUp, 1_000);
     assertThat(node.host.isUp()).isTrue();
-    node.acceptRisk();
-    node.awaitRecovery();
+    node.salvageAndRedrive();
     assertThat(node.drain()).doesNotContain(victim).hasSizeGreaterThanOrEqualTo(ids.size() - 3);
   }
 

@@ -56,8 +56,7 @@ class RandomDamageTest {
         node.acceptRisk();
       }
       node.drive.disarm();
-      node.acceptRisk();
-      node.awaitRecovery();
+      node.salvageAndRedrive();
     }
     done.addAll(node.drain());
     assertThat(done).containsExactlyInAnyOrderElementsOf(saved);

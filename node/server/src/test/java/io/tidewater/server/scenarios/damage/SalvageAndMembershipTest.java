@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.CannotServeException;
 import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.scenarios.OnlyCopy;
 import io.tidewater.server.scenarios.SmallCluster;
-import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,18 +18,15 @@ class SalvageAndMembershipTest {
   private final OnlyCopy only = new OnlyCopy(1);
   private final SmallCluster cluster = only.cluster;
 
-  /** A split's child is asked first, before a wait at its parent lets the salvage end. */
-  private final List<String> ids =
-      OnlyCopy.ids("job", 600).stream()
-          .sorted(Comparator.<String>comparingLong(JobKey::hashOf).reversed())
-          .toList();
+  private final List<String> ids = OnlyCopy.ids("job", 600);
 
   @BeforeEach
   void startSalvage() {
-    only.save(OnlyCopy.ids("job", ids.size()));
+    only.save(ids);
     only.turnTheLogOver();
     only.drive.setMaintenanceQueueMillis(500);
     only.loseIndex(true);
+    only.acceptRisk();
     cluster.start(2);
     only.world.await("node 2 joins", () -> map().members().size() == 2, 5_000);
   }
@@ -44,25 +40,30 @@ class SalvageAndMembershipTest {
         .isInstanceOf(ControlReply.Done.class);
   }
 
-  private void assertEveryJobIsFoundAfter(long millis) {
-    only.world.runFor(millis);
+  private void assertEachJobEndsAsOneLetter() {
     assertThat(only.hasSetAside()).isTrue();
-    only.world.afterMillis(2_000, () -> only.drive.setMaintenanceQueueMillis(0));
-    assertThat(ids).allSatisfy(id -> assertThat(cluster.lookUp(id)).as(id).hasSize(1));
+    only.drive.setMaintenanceQueueMillis(0);
+    only.world.await("the salvage ends", () -> !only.hasSetAside(), 60_000);
+    assertThat(ids)
+        .allSatisfy(id ->
+            assertThat(cluster.lookUp(id))
+                .as(id)
+                .map(JobView::cause)
+                .containsExactly(JobView.Cause.SALVAGED));
   }
 
   @Test
-  void theShardDoesNotSplitMeanwhile() {
-    assertEveryJobIsFoundAfter(8_000);
+  void aSplitMeanwhileLosesNoJob() {
     only.world.await("it splits", () -> map().shards().size() > 1, 30_000);
+    assertEachJobEndsAsOneLetter();
   }
 
   @Test
-  void theShardDoesNotMoveMeanwhile() {
+  void aMoveMeanwhileLosesNoJob() {
     assign(ClusterMap.Duty.DRAINING);
-    assertEveryJobIsFoundAfter(8_000);
     only.world.await(
         "it moves", () -> map().shards().getFirst().replicas().equals(List.of(2)), 30_000);
+    assertEachJobEndsAsOneLetter();
   }
 
   @Test

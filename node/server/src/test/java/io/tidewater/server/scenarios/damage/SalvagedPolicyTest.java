@@ -32,6 +32,7 @@ class SalvagedPolicyTest {
 
     node.drive.setReadDelayMillis(0);
     node.loseIndex(readable);
+    node.salvageAndRedrive();
 
     for (long end = node.world.nowMillis() + 3_000; node.world.nowMillis() < end; ) {
       assertThat(node.work(1, 100)).isEmpty();

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gets salvaged jobs saved by the shards that own their IDs now, one request at a time. */
-public final class Delivery {
+public final class SalvageSender {
   private static final long RETRY_MILLIS = 50;
   private static final long SILENCE_MILLIS = 2_000;
 
@@ -30,7 +30,7 @@ public final class Delivery {
   private long sendAtMillis = Long.MIN_VALUE;
   private int leader;
 
-  public Delivery(Platform platform) {
+  public SalvageSender(Platform platform) {
     this.platform = platform;
     sender = platform.random().nextLong();
     requestId = sender >>> 2;

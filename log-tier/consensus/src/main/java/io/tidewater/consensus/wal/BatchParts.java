@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The records that can be told apart in a batch that may be damaged. They are never searched for,
  * since a payload can look like one.
  */
-final class BatchRemains {
+final class BatchParts {
   /** Where a record lies in its segment. {@code whole} is null if it is damaged. */
   record Part(@Nullable WalRecord whole, int from, int to) {
     int dataFrom() {
@@ -17,7 +17,7 @@ final class BatchRemains {
     }
   }
 
-  private BatchRemains() {}
+  private BatchParts() {}
 
   static List<Part> of(BatchHeader header, ByteBuffer segment) {
     int from = Segment.offsetOf(header.position()) + BatchHeader.BYTES;

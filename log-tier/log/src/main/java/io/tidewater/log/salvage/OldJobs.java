@@ -5,15 +5,12 @@ import static io.tidewater.platform.SetAside.CONTROL_GROUP;
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
-import io.tidewater.log.life.JobState.Waiting;
-import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.log.store.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.log.store.finished.OldEnds;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
@@ -31,20 +28,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one shard's unfinished and dead jobs out of set-aside files. Blocking. */
-public final class Remains {
-
+/**
+ * Reads one shard's jobs out of set-aside files. Each record that may be of an unfinished job comes
+ * as a salvaged dead letter, since the files cannot prove that it should run. Blocking.
+ */
+final class OldJobs {
   private static final int LISTING_BYTES = 2 << 20;
+  private static final String REPLACED =
+      "salvaged: this payload had been replaced by one that could not be read";
+
+  /** A tick that was due this long before a job was added had been made by then. */
+  private static final long TICK_LAG_MILLIS = 1_000;
 
   private enum Source {
     KEPT_SEGMENT,
@@ -68,7 +70,7 @@ public final class Remains {
   /**
    * Hears of each kept segment whose jobs of this shard are saved. Other shards may still need it.
    */
-  public interface SegmentListener {
+  interface SegmentListener {
     void doneWith(String name) throws IOException;
   }
 
@@ -78,14 +80,13 @@ public final class Remains {
   private final SegmentListener segments;
   private final List<String> readSegments = new ArrayList<>();
   private final SetAside aside;
+  private final OldSpills spills;
   private final LongPredicate ownsHash;
-  private final LongPredicate isInNoOtherShard;
   private final OldStates states;
   private final PastTicks pastTicks;
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
   private final Set<String> files = new HashSet<>();
   private final List<String> readFiles = new ArrayList<>();
-  private final OldEnds ends;
 
   /** Files are grouped by type, and jobs join their keys' lines as they arrive. */
   private final InOrder<Spot> ordered = new InOrder<>(Spot::sequence);
@@ -93,10 +94,8 @@ public final class Remains {
   /** The highest number of such a job in the parts that have been read, or 0. */
   private long lastOrdered;
 
-  private boolean knowsEndedEdits;
-
   /** {@code ownsHash} picks the shard's jobs out of damaged batches, which name no shard. */
-  public Remains(
+  OldJobs(
       SetAside aside,
       OldLog log,
       @Nullable Index index,
@@ -109,16 +108,14 @@ public final class Remains {
     disk = aside.disk();
     this.aside = aside;
     states = new OldStates(index, shard, topology);
-    ends = new OldEnds(aside, index, shard, log.base(shard));
-
+    spills = new OldSpills(aside);
     this.segments = segments;
     this.shard = shard;
-    addWhole(Source.KEPT_SEGMENT, keptSegments(aside), 0);
-    addWhole(Source.SPILL_FILE, filesOf(aside, shard), SpillFile.HEADER_BYTES);
+    addWhole(Source.KEPT_SEGMENT, spills.keptSegments(), 0);
+    addWhole(Source.SPILL_FILE, spills.filesOf(shard), SpillFile.HEADER_BYTES);
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = read(aside, proposal);
       states.apply(entry);
-      ends.add(entry, () -> read(aside, proposal));
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
         long to = proposal.from() + EntryBuilder.recordsEnd(entry);
@@ -132,12 +129,11 @@ public final class Remains {
     if (lacksFirstEntries(log, index, shard)) {
       log.headless().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch, false)));
     }
-    pastTicks = states.pastTicks(log.base(shard));
+    PastTicks noted = states.notedTicks(log.base(shard));
+    pastTicks = noted != null ? noted : ticksBeforeLastJob();
     // A split may have taken hashes since.
     Changes.Range range = states.range();
     this.ownsHash = range == null ? ownsHash : ownsHash.or(range::contains);
-    boolean opened = opening() != Opening.NOT_SEEN;
-    isInNoOtherShard = ownsHash.and(range == null ? _ -> opened : range::contains);
   }
 
   Opening opening() {
@@ -156,16 +152,32 @@ public final class Remains {
     }
   }
 
-  long lostEnds() {
-    return ends.lostCount();
-  }
-
-  List<Fence> fences() {
-    return states.fences();
-  }
-
   PastTicks pastTicks() {
     return pastTicks;
+  }
+
+  /** The node was still running when it logged its last job, whichever shard that was for. */
+  private PastTicks ticksBeforeLastJob() throws IOException {
+    long lastMillis = 0;
+    for (int group : log.groups()) {
+      lastMillis = Math.max(lastMillis, lastEnqueuedAtMillis(aside, log, group));
+    }
+    return lastMillis == 0
+        ? PastTicks.UNKNOWN
+        : new PastTicks(states.indexedTicks().lastMillis(), lastMillis - TICK_LAG_MILLIS);
+  }
+
+  /** Of the last entry in which the group added jobs, or 0 if the log has none. */
+  private static long lastEnqueuedAtMillis(SetAside aside, OldLog log, int group)
+      throws IOException {
+    List<Stretch> proposals = group == CONTROL_GROUP ? List.of() : log.proposals(group);
+    for (Stretch proposal : proposals.reversed()) {
+      byte[] entry = read(aside, proposal);
+      if (JobRecords.anyIn(entry)) {
+        return JobRecords.headAt(entry, EntryBuilder.RECORDS_AT).enqueuedAtMillis();
+      }
+    }
+    return 0;
   }
 
   /** Leaves out the entry's changes, whose errors are text that a worker chose. */
@@ -193,14 +205,10 @@ public final class Remains {
    * The shards that have entries or spill files there, and if the log is gone those of its newest
    * kept segment.
    */
-  public static Set<Integer> shardsIn(SetAside aside, OldLog log) throws IOException {
-    Set<Integer> shards = new TreeSet<>();
-    for (String name : aside.disk().list(spillFolderOf(aside))) {
-      if (name.matches("[0-9]{1,9}-[0-9]+")) {
-        shards.add(Integer.parseInt(name, 0, name.indexOf('-'), 10));
-      }
-    }
-    List<String> kept = keptSegments(aside);
+  static Set<Integer> shardsIn(SetAside aside, OldLog log) throws IOException {
+    OldSpills spills = new OldSpills(aside);
+    Set<Integer> shards = spills.shards();
+    List<String> kept = spills.keptSegments();
     if (log.groups().isEmpty() && !kept.isEmpty()) {
       shards.addAll(new OldSegment(aside.disk(), kept.getLast()).groups());
     }
@@ -210,8 +218,8 @@ public final class Remains {
   }
 
   /** Whether there is no spill file, and a whole log in which no shard added a job. */
-  public static boolean holdsNoJob(SetAside aside) throws IOException {
-    if (!aside.disk().list(spillFolderOf(aside)).isEmpty()) {
+  static boolean holdsNoJob(SetAside aside) throws IOException {
+    if (!new OldSpills(aside).isEmpty()) {
       return false;
     }
     OldLog log = new OldLog(aside.disk(), aside.folder());
@@ -231,48 +239,15 @@ public final class Remains {
         .array();
   }
 
-  /** A shard's spill files there, oldest first. */
-  public static List<String> filesOf(SetAside aside, int shard) throws IOException {
-    return filesStarting(aside, shard + "-");
-  }
-
-  static List<String> keptSegments(SetAside aside) throws IOException {
-    return filesStarting(aside, SpillNames.KEPT_PREFIX);
-  }
-
-  /** Durably, as their room is used again at once. */
-  static void delete(SetAside aside, List<String> spillFiles) throws IOException {
-    for (String name : spillFiles) {
-      aside.disk().delete(name);
-    }
-    if (!spillFiles.isEmpty()) {
-      aside.disk().syncFolder(spillFolderOf(aside));
-    }
-  }
-
-  private static List<String> filesStarting(SetAside aside, String prefix) throws IOException {
-    return aside.disk().list(spillFolderOf(aside)).stream()
-        .filter(name -> name.startsWith(prefix))
-        .sorted(Comparator.comparingInt(String::length))
-        .map(name -> spillFolderOf(aside) + "/" + name)
-        .toList();
-  }
-
-  static String spillFolderOf(SetAside aside) {
-    return aside.folder() + "/" + SpillNames.FOLDER;
-  }
-
-  public boolean hasNext() {
-    return !unread.isEmpty() || ordered.hasAnyThrough(lastOrdered) || ends.hasNext();
+  boolean hasNext() {
+    return !unread.isEmpty() || ordered.hasAnyThrough(lastOrdered);
   }
 
   /**
    * The jobs of about so many more bytes. Those of earlier calls must be saved by now: the files
    * that they came from are deleted, which makes room for these.
-   *
-   * @param onlyCopy the map gives the shard to no other node
    */
-  List<JobView> next(int bytes, boolean onlyCopy, long nowMillis) throws IOException {
+  List<JobView> next(int bytes, long nowMillis) throws IOException {
     if (!ordered.hasAnyThrough(lastOrdered)) {
       deleteWhatIsRead();
     }
@@ -285,21 +260,8 @@ public final class Remains {
                 aside.read(spot.file(), spot.position(), RecordScan.HEADER_BYTES).array(), 0);
         new RecordScan(
                 new Stretch(spot.file(), spot.position(), spot.position() + length), spot.framed())
-            .next(
-                aside,
-                1,
-                record -> take(spot.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add));
+            .next(aside, 1, record -> take(spot.source(), record, nowMillis).ifPresent(jobs::add));
         left -= length;
-        continue;
-      }
-      if (unread.isEmpty()) {
-        // Another copy may have had later ends of the same IDs, and have dropped those since.
-        left -=
-            ends.next(end -> {
-              if (onlyCopy && isInNoOtherShard.test(end.key().hash())) {
-                jobs.add(end);
-              }
-            });
         continue;
       }
       boolean hadOrdered = lastOrdered > 0;
@@ -317,11 +279,10 @@ public final class Remains {
                   (int) left,
                   record -> {
                     learnSeal(part.source(), record);
-                    states.noteIfEndedEdit(record);
                     if (OrderedId.isOne(record.job().id())) {
                       lastOrdered = Math.max(lastOrdered, record.sequence());
                     } else {
-                      take(part.source(), record, onlyCopy, nowMillis).ifPresent(jobs::add);
+                      take(part.source(), record, nowMillis).ifPresent(jobs::add);
                     }
                   });
       unread.remove();
@@ -348,43 +309,27 @@ public final class Remains {
       segments.doneWith(name);
     }
     readSegments.clear();
-    delete(aside, readFiles);
+    spills.delete(readFiles);
     readFiles.clear();
   }
 
   private List<Spot> orderedIn(Part whole) throws IOException {
     String file = whole.scan().stretch().file();
     List<Spot> spots = new ArrayList<>();
-    readAhead(
-        whole,
-        (source, record) -> {
-          if (OrderedId.isOne(record.job().id())) {
-            spots.add(
-                new Spot(record.sequence(), source, file, record.position(), record.framed()));
-          }
-        });
-    return spots;
-  }
-
-  private void readAhead(Part whole, BiConsumer<Source, RecordScan.Found> visitor)
-      throws IOException {
-    String file = whole.scan().stretch().file();
     for (Part part : whole.source() == Source.KEPT_SEGMENT ? partsOf(file) : List.of(whole)) {
+      Consumer<RecordScan.Found> note =
+          record -> {
+            if (OrderedId.isOne(record.job().id())) {
+              spots.add(
+                  new Spot(
+                      record.sequence(), part.source(), file, record.position(), record.framed()));
+            }
+          };
       for (RecordScan scan = part.scan(); !scan.isDone(); ) {
-        scan = scan.next(aside, LISTING_BYTES, record -> visitor.accept(part.source(), record));
+        scan = scan.next(aside, LISTING_BYTES, note);
       }
     }
-  }
-
-  private void findEndedEdits() {
-    try {
-      for (Part part : unread) {
-        readAhead(part, (_, record) -> states.noteIfEndedEdit(record));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    knowsEndedEdits = true;
+    return spots;
   }
 
   private void learnSeal(Source source, RecordScan.Found record) {
@@ -395,14 +340,10 @@ public final class Remains {
     }
   }
 
-  private Optional<JobView> take(
-      Source source, RecordScan.Found record, boolean onlyCopy, long nowMillis) {
+  private Optional<JobView> take(Source source, RecordScan.Found record, long nowMillis) {
     JobKey key = new JobKey(record.hash(), record.sequence());
     if (!isTakenFrom(source, key)) {
       return Optional.empty();
-    }
-    if (!knowsEndedEdits && states.mayPrecedeEndedEdit(record)) {
-      findEndedEdits();
     }
     Status status =
         switch (states.authenticity().of(record)) {
@@ -413,38 +354,20 @@ public final class Remains {
     if (status == null) {
       return Optional.empty();
     }
-    JobView view = JobViews.exported(key, states.jobOf(record), withHoldStated(record, status));
-    if (onlyCopy && isInNoOtherShard.test(key.hash())) {
-      return Optional.of(view);
+    Long newest = status.versionSequence();
+    if (newest != null && newest != record.sequence()) {
+      if (canRead(newest)) {
+        return Optional.empty();
+      }
+      status = OldStates.letter(record.job(), REPLACED);
     }
-    return givesNewerPayload(record, status)
-        ? Optional.empty()
-        : Optional.of(JobViews.inDoubt(view, nowMillis));
+    return Optional.of(JobViews.inDoubt(JobViews.exported(key, record.job(), status), nowMillis));
   }
 
-  /** Beside a job's first payload, the delay of a later one would be taken for a hold. */
-  private static Status withHoldStated(RecordScan.Found record, Status status) {
-    Waiting job = status.state().asWaiting();
-    Long newer = status.versionSequence();
-    return job == null
-            || job.hold() != null
-            || job.past().attempts() > 0
-            || newer == null
-            || newer == record.sequence()
-        ? status
-        : Status.of(
-            new Waiting(job.dueAtMillis(), new Waiting.Hold(0, false), job.past(), job.payload()));
-  }
-
-  /** Otherwise a replaced job would make a dead letter of each payload. */
-  private boolean givesNewerPayload(RecordScan.Found record, Status status) {
-    Long newer = status.versionSequence();
-    if (newer == null || newer == record.sequence()) {
-      return false;
-    }
-    Rows.Stored place = states.placeOf(newer);
+  private boolean canRead(long sequence) {
+    Rows.Stored place = states.placeOf(sequence);
     try {
-      return states.isInLog(newer) || (place != null && isWhole(place));
+      return states.isInLog(sequence) || (place != null && isWhole(place));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,10 +13,10 @@ import java.util.TreeMap;
  * proves nothing: after an accepted loss such a replica may have the last copy of saved jobs. It
  * then diverges, and is salvaged.
  */
-public final class Departures {
+public final class LeavingReplicas {
   private static final long ASK_MILLIS = 100;
 
-  private static final class Departure {
+  private static final class Leaving {
     final Group group;
     final long queryId;
     long askAtMillis = Long.MIN_VALUE;
@@ -24,79 +24,79 @@ public final class Departures {
     Opening opening = Opening.UNKNOWN;
     boolean released;
 
-    Departure(Group group, long queryId) {
+    Leaving(Group group, long queryId) {
       this.group = group;
       this.queryId = queryId;
     }
   }
 
   private final Platform platform;
-  private final Map<Integer, Departure> departures = new TreeMap<>();
+  private final Map<Integer, Leaving> byShard = new TreeMap<>();
 
-  public Departures(Platform platform) {
+  public LeavingReplicas(Platform platform) {
     this.platform = platform;
   }
 
   /** The first call for a replica starts the inquiry, which ends if the map lists it again. */
   public boolean isReleased(int shard, Group group, boolean storesJobs, Opening opening) {
-    Departure departure =
-        departures.computeIfAbsent(shard, _ -> new Departure(group, platform.random().nextLong()));
-    departure.storesJobs = storesJobs;
-    departure.opening = opening;
-    return departure.released && !group.hasDiverged();
+    Leaving replica =
+        byShard.computeIfAbsent(shard, _ -> new Leaving(group, platform.random().nextLong()));
+    replica.storesJobs = storesJobs;
+    replica.opening = opening;
+    return replica.released && !group.hasDiverged();
   }
 
   public void removed(int shard) {
-    departures.remove(shard);
+    byShard.remove(shard);
   }
 
   public void tick(Topology topology) {
-    departures.entrySet().removeIf(each -> !pursue(each.getKey(), each.getValue(), topology));
+    byShard.entrySet().removeIf(each -> !pursue(each.getKey(), each.getValue(), topology));
   }
 
   /** Returns whether the replica is still to leave. */
-  private boolean pursue(int shard, Departure departure, Topology topology) {
+  private boolean pursue(int shard, Leaving replica, Topology topology) {
     ClusterMap.Shard listed = topology.shard(shard);
     if (listed != null && listed.replicas().contains(platform.self())) {
       return false;
     }
-    if (departure.group.heldTerm() == Group.HOLDS_NOTHING
-        || departure.opening.isDiscarded(shard, topology)) {
-      departure.released = true;
+    if (replica.group.heldTerm() == Group.HOLDS_NOTHING
+        || replica.opening.isDiscarded(shard, topology)) {
+      replica.released = true;
     } else if (listed != null) {
-      ask(listed, departure);
+      ask(listed, replica);
     } else if (topology.map().coversAllHashes()) {
       // Nobody can vouch for a shard that the map has lost.
-      if (departure.storesJobs || departure.group.logHasProposal()) {
-        departure.group.diverge();
+      if (replica.storesJobs || replica.group.logHasProposal()) {
+        replica.group.diverge();
       } else {
-        departure.released = true;
+        replica.released = true;
       }
     }
     return true;
   }
 
-  private void ask(ClusterMap.Shard listed, Departure departure) {
+  private void ask(ClusterMap.Shard listed, Leaving replica) {
     long now = platform.clock().monotonicMillis();
-    if (!departure.released && !departure.group.hasDiverged() && now >= departure.askAtMillis) {
-      departure.askAtMillis = now + ASK_MILLIS;
+    if (!replica.released && !replica.group.hasDiverged() && now >= replica.askAtMillis) {
+      replica.askAtMillis = now + ASK_MILLIS;
       var query =
           new LogMessage.LossQuery(
-              listed.id(), departure.queryId, departure.group.heldTerm(), /* leaving= */ true);
+              listed.id(), replica.queryId, replica.group.heldTerm(), /* leaving= */ true);
       listed.replicas().forEach(node -> platform.network().send(node, query));
     }
   }
 
   public void receive(LogMessage.ToSalvage answer) {
     if (answer instanceof LogMessage.LossAnswer loss) {
-      Departure departure = departures.get(loss.shard());
-      if (departure == null || departure.queryId != loss.id()) {
+      Leaving replica = byShard.get(loss.shard());
+      if (replica == null || replica.queryId != loss.id()) {
         return;
       }
       if (loss.lossAccepted()) {
-        departure.group.diverge();
+        replica.group.diverge();
       } else {
-        departure.released = true;
+        replica.released = true;
       }
     }
   }
