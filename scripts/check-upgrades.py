@@ -193,7 +193,7 @@ class Cluster:
             assert not left, f"{len(left)} of the {client.name} client's jobs never ran"
         # A job that ran just before the stop may come again when its lease ends.
         for client in self.clients:
-            self.must("purge", "--queue", client.name, "--yes")
+            self.must("purge", "--queue", client.name)
 
     def send(self, path: str, items: list[Any], expected: str) -> None:
         for first in range(0, len(items), 100):

@@ -1,4 +1,4 @@
-// Asks about one job, in a form that proxies leave alone, or else in the one that a node of 0.3.0 takes.
+// Asks about one job, in a form that proxies leave alone.
 import { NotDone } from './errors.js';
 import type { Extras, Nodes, Reply } from './nodes.js';
 
@@ -12,17 +12,9 @@ const hasCode = (error: unknown, code: string): error is NotDone => error instan
 export async function tryJob(nodes: Nodes, method: string, id: string, query: Record<string, string>, deadline: number): Promise<Reply> {
   if (id === undefined || id === null) throw new NotDone('invalid', 'id is required');
   const post: Post = (path, extras) => nodes.post(path, '', undefined, { ...extras, deadline, isAnswer: (reply) => 'key' in reply });
-  if (!PLAIN_ID.test(id)) {
-    try {
-      // Unlike URLSearchParams, this refuses half a surrogate pair.
-      return await send(post, method, `/v1/jobs/-?id=${encodeURIComponent(id)}&${new URLSearchParams(query)}`);
-    } catch (error) {
-      if (!(hasCode(error, 'invalid') && error.message === 'unknown parameter id')) throw error;
-    }
-    if (/\/|^=\.\.?$/.test(id)) await requireIntactPaths(post);
-  }
-  const segment = /^\.\.?$/.test(id) ? `=${id}` : encodeURIComponent(id);
-  return await send(post, method, `/v1/jobs/${segment}?${new URLSearchParams(query)}`);
+  // Unlike URLSearchParams, encodeURIComponent refuses half a surrogate pair.
+  const job = PLAIN_ID.test(id) ? `${id}?` : `-?id=${encodeURIComponent(id)}&`;
+  return await send(post, method, `/v1/jobs/${job}${new URLSearchParams(query)}`);
 }
 
 /** An address with a wrong path gets the same code, and says nothing of the job. */
@@ -31,16 +23,7 @@ export function ifNoSuchJob(error: unknown): undefined {
   throw error;
 }
 
-async function requireIntactPaths(post: Post): Promise<void> {
-  try {
-    await post('/v1/jobs/-%2F-', { method: 'PUT' });
-  } catch (error) {
-    if (hasCode(error, 'not_found')) throw new NotDone('unsupported', 'behind a proxy that decodes paths, this ID needs a node of 0.4.0');
-    if (!hasCode(error, 'method_not_allowed')) throw error;
-  }
-}
-
-/** A proxy repeats a DELETE unseen, and the copy finds nothing. So it goes as a POST. */
+/** A proxy repeats a DELETE unseen, and the copy finds nothing. So it goes as a POST, unless the proxy drops the header. */
 async function send(post: Post, method: string, path: string): Promise<Reply> {
   if (method === 'DELETE') {
     try {

@@ -141,7 +141,7 @@ export class Nodes {
       if (Math.floor((reply?.[0].statusCode ?? 0) / 100) === 4) break;
       await sleep(Math.min(pauseMs(tries), END_PAUSE_MS_MAX), undefined, { ref: false });
     }
-    // A node of 0.3.0 knows only a half-close, at which a proxy may drop a reply. So one gets time to arrive.
+    // If that is refused, a half-close ends the wait. A proxy may drop a reply at it, so one gets time to arrive.
     await sleep(PROBE_MS, undefined, { ref: false });
     if (isOpen()) poll.end(() => poll.socket?.end());
   }

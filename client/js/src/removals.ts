@@ -102,7 +102,7 @@ export class Removals {
       if (error instanceof BoundRequired) return error.toMs;
       throw error;
     }
-    throw new NotDone('unsupported', 'the node runs a release before 0.3.0');
+    throw new NotDone('unsupported', 'the node gave no bound for the removal');
   }
 
   #deadline(): number {

@@ -73,7 +73,7 @@ class Removals:
             self._ask(path, no_jobs, counted, self._deadline(), changes=False)
         except BoundRequired as refusal:
             return refusal.to_ms
-        raise NotDone("unsupported", "the node runs a release before 0.3.0")
+        raise NotDone("unsupported", "the node gave no bound for the removal")
 
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout
