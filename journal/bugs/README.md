@@ -4,6 +4,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 
 - [A purge that was hung up on ran later, and deleted newer jobs](abandoned-purge-deletes-later-jobs.md)
 - [The guards against abandoned requests refused too much](abandoned-request-guards-refuse-too-much.md)
+- [After `accept-risk`, a survivor lacked a job that had been moved twice](abridged-move-loses-job.md)
 - [A request with a whole URL got 404](absolute-url-is-not-found.md)
 - [`accept-risk` said "no longer waits" of a shard that still did](accept-risk-claims-too-much.md)
 - [After `accept-risk` on damaged logs, edited jobs had other jobs' records](accept-risk-gives-edited-jobs-others-records.md)

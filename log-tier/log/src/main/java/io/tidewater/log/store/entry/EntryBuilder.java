@@ -62,14 +62,15 @@ public final class EntryBuilder {
       return entry;
     }
     Changes whole = changesOf(entry);
-    if (whole.notesOrNone().stream().anyMatch(Note.BulkCall.class::isInstance)) {
-      // A redrive's new jobs take the places of its dead letters.
-      return entry;
-    }
-    LongHashSet payloads = new LongHashSet();
+    LongHashSet needed = new LongHashSet();
     whole.statuses().stream()
         .filter(JobRef::isLaterPayload)
-        .forEach(each -> payloads.add(each.sequence()));
+        .forEach(each -> needed.add(each.sequence()));
+    for (Note note : whole.notesOrNone()) {
+      if (note instanceof Note.Successor(long sequence)) {
+        needed.add(sequence);
+      }
+    }
     IntArrayList kept = new IntArrayList();
     int keptEnd = RECORDS_AT;
     int end = recordsEnd(entry);
@@ -77,7 +78,7 @@ public final class EntryBuilder {
     for (int offset = RECORDS_AT, length; offset < end; offset += length) {
       length = JobRecords.lengthAt(entry, offset);
       nextSequence = JobRecords.sequenceAt(entry, offset) + 1;
-      if (isKept.test(nextSequence - 1) || payloads.contains(nextSequence - 1)) {
+      if (isKept.test(nextSequence - 1) || needed.contains(nextSequence - 1)) {
         kept.addInt(offset);
         keptEnd += length;
       }

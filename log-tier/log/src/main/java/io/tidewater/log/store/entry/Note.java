@@ -15,6 +15,7 @@ public sealed interface Note
         Note.BulkCall,
         Note.TimePassed,
         Note.RangeEnd,
+ Note.Successor,
         Note.Reach,
         Note.Cancelled,
         Note.CancelsDropped,
@@ -75,6 +76,13 @@ public sealed interface Note
    */
   @Tag(1604)
   record RangeEnd(long lastHash) implements Note {}
+
+  /**
+   * This record of the entry carries on for a job that the entry ends, as after a redrive or a move.
+   * So {@link EntryBuilder#abridge} must keep it.
+   */
+  @Tag(4000)
+  record Successor(long sequence) implements Note {}
 
   /** A dispatcher may still start the cancelled job whose hash has these low bits. */
   @Tag(474)

@@ -69,7 +69,7 @@ public final class Notes {
           reaches.pollFirstEntry();
         }
       }
-      case Note.SqsSend _, Note.RangeEnd _ -> {}
+      case Note.SqsSend _, Note.RangeEnd _, Note.Successor _ -> {}
       case Note.Used use ->
           uses.compute(use.queue(), (_, _) -> use.atMillis() == 0 ? null : use.atMillis());
       case Note.RestoredPart part -> restoredParts.apply(part);
