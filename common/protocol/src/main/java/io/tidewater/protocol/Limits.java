@@ -17,9 +17,6 @@ public final class Limits {
   /** What headers may take beside any payload. They may also take what a payload leaves. */
   public static final int HEADER_BYTES_MAX = 8 << 10;
 
-  /** The name of that feature, which needs cluster format 5. */
-  public static final String LARGE_HEADERS = "a job with over 8 KiB of headers";
-
   public static final int ERROR_CHARS_MAX = 2_000;
   public static final long DELAY_MILLIS_MAX = 10 * 366 * 86_400_000L;
   public static final long LEASE_MILLIS_MAX = 12 * 3_600_000L;

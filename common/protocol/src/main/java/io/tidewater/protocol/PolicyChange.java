@@ -127,19 +127,6 @@ public record PolicyChange(
     return clear.contains(field) || clear.containsAll(DELETE.clear);
   }
 
-  /** A setting that it names and that needs cluster format 5, if there is one. */
-  public @Nullable String newSetting() {
-    if (set.keepFinishedMillis() != null || clear.contains(Field.KEEP_FINISHED_MS)) {
-      return "keep_finished_ms";
-    }
-    if (set.keepDeadMillis() != null || clear.contains(Field.KEEP_DEAD_MS)) {
-      return "keep_dead_ms";
-    }
-    return set.keyConcurrency() != null || clear.contains(Field.KEY_CONCURRENCY)
-        ? "key_concurrency"
-        : null;
-  }
-
   /** What is wrong with making this change to the named policy, naming the field, or null. */
   public @Nullable String check(TypeName name) {
     boolean wholeQueue = name.type().equals(TypeName.ANY);

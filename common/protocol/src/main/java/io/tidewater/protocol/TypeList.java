@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record TypeList(List<NodeStats.LogType> rows, byte @Nullable [] unlistedFrom, boolean lags) {
   /**
    * In place of a queue's name, asks for each queue's sum as its type {@code *}, however many types
-   * it has. It needs cluster format 5, and gives no dispatchers' rows.
+   * it has. It gives no dispatchers' rows.
    */
   public static final String BY_QUEUE = "*";
 

@@ -7,7 +7,6 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
-
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -38,15 +37,17 @@ class AbridgedSurvivorTest {
 
   @Test
   void aJobThatWasMovedTwiceIsStillThere() {
- assertThat(survivorsJobsAfterTwice(AbridgedSurvivorTest::move)).containsOnlyOnce("moved WAITING");
-}
+    assertThat(survivorsJobsAfterTwice(AbridgedSurvivorTest::move))
+        .containsOnlyOnce("moved WAITING");
+  }
 
-@Test
- void aLetterThatWasRedrivenTwiceIsStillThere() {
- assertThat(survivorsJobsAfterTwice(AbridgedSurvivorTest::buryAndRedrive)).containsOnlyOnce("moved WAITING");
-}
+  @Test
+  void aLetterThatWasRedrivenTwiceIsStillThere() {
+    assertThat(survivorsJobsAfterTwice(AbridgedSurvivorTest::buryAndRedrive))
+        .containsOnlyOnce("moved WAITING");
+  }
 
- private static List<String> survivorsJobsAfterTwice(BiConsumer<ShardUser, String> step) {
+  private static List<String> survivorsJobsAfterTwice(BiConsumer<ShardUser, String> step) {
     LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
     ShardUser user = new ShardUser(cluster);
     user.enqueue("doc", "moved");
@@ -61,7 +62,8 @@ class AbridgedSurvivorTest {
     loseTheOthersAsNodeThreeCatchesUp(cluster);
 
     assertThat(cluster.unfinishedOn(3)).isLessThan(EDITS);
-    return user.contents(); }
+    return user.contents();
+  }
 
   private static void buryAndRedrive(ShardUser user, String id) {
     user.run(id, Outcome.Action.FAIL_PERMANENTLY);

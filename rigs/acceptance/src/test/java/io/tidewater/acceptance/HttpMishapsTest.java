@@ -139,7 +139,7 @@ class HttpMishapsTest {
 
   @ParameterizedTest
   @EnumSource
-  void aCancelWorksAtANodeThatTakesItOnlyAsADelete(Client client) throws Exception {
+  void aCancelWorksBehindAProxyThatDropsItsHeader(Client client) throws Exception {
     try (var proxy = new ReverseProxy(node)) {
       proxy.droppedHeader = "Tidewater-Method";
       assertThat(resultsOf(start(client, "nulls", proxy.atRoot()))).endsWith("true");
@@ -161,10 +161,6 @@ class HttpMishapsTest {
     try (var proxy = new ReverseProxy(node)) {
       String tidying = proxy.underAPath();
       assertThat(resultsOf(start(client, "twins", tidying))).containsOnly("true");
-      proxy.playsOldNode = true;
-      assertThat(resultsOf(start(client, "twins", proxy.atRoot()))).containsOnly("true");
-      assertThat(resultsOf(start(client, "twins", tidying)))
-          .containsExactly("NotDone", "NotDone", "NotDone", "true", "true");
     }
   }
 

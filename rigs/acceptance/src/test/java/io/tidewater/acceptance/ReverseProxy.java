@@ -1,7 +1,5 @@
 package io.tidewater.acceptance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -16,8 +14,6 @@ import java.util.concurrent.Executors;
 /** Serves a node under a path, and refuses large bodies with no JSON, as nginx can. */
 final class ReverseProxy implements AutoCloseable {
   private static final String PREFIX = "/queue";
-  private static final String UNKNOWN_ID =
-      "{\"error\":{\"code\":\"invalid\",\"message\":\"unknown parameter id\"}}";
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -26,7 +22,7 @@ final class ReverseProxy implements AutoCloseable {
   volatile int bodyBytesMax = 1 << 20;
   volatile boolean hasRefused;
   volatile boolean repeatsDeletes;
-  volatile boolean playsOldNode;
+
   volatile String droppedHeader = "";
 
   ReverseProxy(String node) throws IOException {
@@ -61,11 +57,7 @@ final class ReverseProxy implements AutoCloseable {
       if (!path.isEmpty()) {
         target = tidied(target);
       }
-      if (playsOldNode && target.matches(".*[?&]id=.*")) {
-        exchange.sendResponseHeaders(400, 0);
-        exchange.getResponseBody().write(UNKNOWN_ID.getBytes(UTF_8));
-        return;
-      }
+
       HttpRequest.Builder request =
           HttpRequest.newBuilder(URI.create(node + target))
               .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));

@@ -148,7 +148,7 @@ public sealed interface LogMessage extends Message {
       @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
       implements LogMessage {}
 
-  /** Asks any replica for its records of finished jobs from a number on. 0.3.0 ignores it. */
+  /** Asks any replica for its records of finished jobs from a number on. */
   @Tag(164)
   record FetchFinished(int shard, long from) implements LogMessage {
     @Override

@@ -296,7 +296,7 @@ public final class Proposals {
 
   /** The record that was added last carries on for this job, or for its hold on its ID. */
   void noteSuccessorOf(JobRef job) {
- note(new Note.Successor(nextSequence - 1));
+    note(new Note.Successor(nextSequence - 1));
     successorsBelow = nextSequence;
     succeededBelow = Math.max(succeededBelow, job.sequence() + 1);
   }

@@ -22,7 +22,6 @@ final class LeasesApi {
 
   static final long WAIT_MILLIS_MAX = 300_000;
 
-  /** A header, as an earlier release would refuse a new field. */
   private static final String QUEUES = "tidewater-queues";
 
   private static final String WAITED = "tidewater-waited";

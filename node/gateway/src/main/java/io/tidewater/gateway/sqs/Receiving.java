@@ -1,6 +1,5 @@
 package io.tidewater.gateway.sqs;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.gateway.cluster.Batches;
@@ -15,9 +14,9 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
-import io.tidewater.protocol.SqsLabels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -80,23 +79,12 @@ final class Receiving {
     return call.cluster()
         .poll(poll, call.request())
         .thenApply(Cluster.Leased::jobs)
-        .thenCompose(jobs ->
-            jobs.stream().noneMatch(job -> job.lease().attempt() > 1)
-                ? completedFuture(jobs)
-                : redrivePolicyOf(call, poll.queue(), jobs)
-                    .thenCompose(policy -> keepUnspent(call, poll, startNanos, jobs, policy)));
+        .thenCompose(jobs -> keepUnspent(call, poll, startNanos, jobs, redrivePolicyOf(jobs)));
   }
 
-  /** Empty for none. This node's map may be old, but a dispatcher of 0.3.0 names no policy. */
-  private static CompletableFuture<String> redrivePolicyOf(
-      SqsCall call, String queue, List<Delivery> jobs) {
-    for (Delivery job : jobs) {
-      if (job.redrivePolicy() != null) {
-        return completedFuture(job.redrivePolicy());
-      }
-    }
-    return call.settings(queue)
-        .thenApply(now -> requireNonNullElse(SqsLabels.redrivePolicy(now.policy()), ""));
+  /** Empty for none. The dispatcher names it, since this node's map may be old. */
+  private static String redrivePolicyOf(List<Delivery> jobs) {
+    return jobs.stream().map(Delivery::redrivePolicy).filter(Objects::nonNull).findAny().orElse("");
   }
 
   /** Moves the others, and polls again if that leaves none. */

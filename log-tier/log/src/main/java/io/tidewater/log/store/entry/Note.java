@@ -15,7 +15,7 @@ public sealed interface Note
         Note.BulkCall,
         Note.TimePassed,
         Note.RangeEnd,
- Note.Successor,
+        Note.Successor,
         Note.Reach,
         Note.Cancelled,
         Note.CancelsDropped,
@@ -78,8 +78,8 @@ public sealed interface Note
   record RangeEnd(long lastHash) implements Note {}
 
   /**
-   * This record of the entry carries on for a job that the entry ends, as after a redrive or a move.
-   * So {@link EntryBuilder#abridge} must keep it.
+   * This record of the entry carries on for a job that the entry ends, as after a redrive or a
+   * move. So {@link EntryBuilder#abridge} must keep it.
    */
   @Tag(4000)
   record Successor(long sequence) implements Note {}
