@@ -39,6 +39,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <forkCount>0.125C</forkCount>
     <javac.export>-J--add-exports=jdk.compiler/com.sun.tools.javac</javac.export>
     <javac.open>-J--add-opens=jdk.compiler/com.sun.tools.javac</javac.open>
   </properties>
@@ -102,7 +103,15 @@
       </plugin>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
       <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
-      <plugin><artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version><configuration><forkCount>0.125C</forkCount></configuration></plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <forkCount>${forkCount}</forkCount>
+          <!-- A failed test keeps its nodes' logs and its clients' history. -->
+          <systemPropertyVariables><junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default></systemPropertyVariables>
+        </configuration>
+      </plugin>
       <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
     </plugins>
   </build>
