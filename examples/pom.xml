@@ -14,6 +14,8 @@
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-embedded</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 final class ManualTest {
   private static final Path PAGE = Programs.ROOT.resolve("docs/using/recipes.md");
-  private static final Pattern SOURCE_LINK = Pattern.compile("]\\((\\.\\./examples/.+?)\\)");
+  private static final Pattern SOURCE_LINK = Pattern.compile("]\\((\\.\\./\\.\\./examples/.+?)\\)");
 
   @Test
   void eachBlockOfCodeIsPartOfTheFileThatIsLinkedLastAboveIt() throws IOException {
