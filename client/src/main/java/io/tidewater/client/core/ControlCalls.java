@@ -27,6 +27,7 @@ final class ControlCalls implements Part {
     private final CompletableFuture<ControlReply> result = new CompletableFuture<>();
     private final Map<Peer, Try> passedOver = new LinkedHashMap<>();
     private int tries;
+    private boolean isAnswered;
 
     Pending(LongFunction<ControlRequest> question, long mapVersionMin) {
       this.question = question;
@@ -37,6 +38,19 @@ final class ControlCalls implements Part {
     void failed(Failure failure) {
       stopListening();
       cluster.scheduler.fail(result, failure);
+    }
+
+    void accept(ControlReply answer) {
+      isAnswered = true;
+      SecondOpinion.seek(
+          cluster,
+          question,
+          answer,
+          best -> {
+            if (inFlight.finish(this)) {
+              cluster.scheduler.complete(result, best);
+            }
+          });
     }
 
     void stopListening() {
@@ -118,7 +132,7 @@ final class ControlCalls implements Part {
   public void flush() {
     while (!waiting.isEmpty() && !pause.isSet()) {
       Pending next = waiting.element();
-      if (next.goesOnIn(inFlight)) {
+      if (!next.isAnswered && next.goesOnIn(inFlight)) {
         Peer peer = next.tries == 0 ? cluster.anyPeer() : cluster.anotherPeer();
         if (peer == null) {
           return;
@@ -192,9 +206,7 @@ final class ControlCalls implements Part {
         inFlight.fail(pending, Failure.NOT_IN_FORCE, notInForceAt(stored.awaitedShards()));
       } else if (reply instanceof ControlReply answer
           && cluster.topology().map().version() >= pending.mapVersionMin) {
-        if (inFlight.finish(pending)) {
-          cluster.scheduler.complete(pending.result, answer);
-        }
+        pending.accept(answer);
       } else {
         if (reply instanceof Refusal.Redirect redirect
             && redirect.mapVersion() > cluster.topology().map().version()) {
@@ -233,7 +245,7 @@ final class ControlCalls implements Part {
       if (!repeatable && pending.mayHaveLanded()) {
         inFlight.fail(pending, Failure.UNAVAILABLE, peer.address + " gave no definite answer");
       }
-      if (pending.isDone()) {
+      if (pending.isDone() || pending.isAnswered) {
         pending.stopListening();
       } else if (!isPassedOver) {
         waiting.add(pending);

@@ -9,6 +9,7 @@ import io.tidewater.client.core.Sweep;
 import io.tidewater.client.core.SweepRun;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
@@ -17,6 +18,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
@@ -283,6 +285,50 @@ class CutOffTest {
     traffic.waitMillis.clear();
     world.runFor(2_000);
     assertThat(traffic.waitMillis).hasSizeGreaterThan(50).allMatch(millis -> millis < 1_000);
+  }
+
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {1, 2, 3})
+  void aClientThatReachesTheMajorityGetsItsStatisticsWhicheverNodeIsCutOff(int lone) {
+    SmallCluster cluster = new SmallCluster(1);
+    Host<Poller> client = clientThatHasAskedForStats(cluster);
+    var others = IntStream.rangeClosed(1, 3).filter(id -> id != lone).boxed().toList();
+    cluster.world.network().partition(List.of(lone), others);
+    cluster.world.runFor(3_000);
+
+    ClusterStats stats = statsFor(client);
+
+    assertThat(stats.silent()).containsExactly(lone);
+    assertThat(stats.shardsMissing()).isEmpty();
+  }
+
+  @Test
+  void aClientThatReachesOnlyALoneNodeStillGetsWhatThatSees() {
+    SmallCluster cluster = new SmallCluster(1);
+    Host<Poller> client = clientThatHasAskedForStats(cluster);
+    cluster.world.network().partition(List.of(1, client.id()), List.of(2, 3));
+    cluster.world.runFor(3_000);
+
+    assertThat(statsFor(client).silent()).containsExactly(2, 3);
+  }
+
+  /** It has then settled on one node for such questions. */
+  private static Host<Poller> clientThatHasAskedForStats(SmallCluster cluster) {
+    Host<Poller> client = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
+    client.start();
+    client.execute(Poller::map);
+    cluster.world.runFor(1_000);
+    assertThat(statsFor(client).silent()).isEmpty();
+    return client;
+  }
+
+  private static ClusterStats statsFor(Host<Poller> client) {
+    List<ControlReply> replies = new ArrayList<>();
+    client.execute(poller -> {
+      var _ = poller.core.control(id -> new ControlRequest.GetStats(id, true, true)).thenAccept(replies::add);
+    });
+    client.program().world.await("the statistics come", () -> !replies.isEmpty(), 8_000);
+    return ((ControlReply.Stats) replies.getFirst()).stats();
   }
 
   @Test
