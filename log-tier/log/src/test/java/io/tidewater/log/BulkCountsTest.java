@@ -7,16 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkCountsTest {
   private final ShardUser user = new ShardUser();
@@ -103,9 +104,22 @@ class BulkCountsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "dry-redrive-beside-deletion", withExceptions = AssertionError.class)
-  void soItDoesWithMoreSuchIdsThanItsCursorCarries() {
-    int ids = 1_025;
+  void soItDoesWithAsManySuchIdsAsItsCursorCarries() {
+    assertThat(countTwiceDeadIds(1_024, /* deleting= */ true)).hasValue(1_024);
+  }
+
+  @Test
+  void withMoreItIsRefusedRatherThanCountAnIdTwice() {
+    assertThat(countTwiceDeadIds(1_025, /* deleting= */ true)).isEmpty();
+  }
+
+  @Test
+  void withMoreItStillCountsWhileNoLetterChanges() {
+    assertThat(countTwiceDeadIds(1_025, /* deleting= */ false)).hasValue(1_025);
+  }
+
+  /** Empty if the dry run is refused. Each ID's first letter may be deleted once it is counted. */
+  private OptionalInt countTwiceDeadIds(int ids, boolean deleting) {
     for (int i = 0; i < 2 * ids; i++) {
       user.enqueue("doc" + i % ids, "x");
       user.run("doc" + i % ids, Action.FAIL_PERMANENTLY);
@@ -113,20 +127,27 @@ class BulkCountsTest {
     byte[] cursor = {};
     int counted = 0;
     do {
-      ShardReply.Page page = stepOverOne(Operation.REDRIVE, true, cursor);
-      if (counted < ids) {
+      var step = oneLetterOf(Operation.REDRIVE, true, cursor);
+      var reply = user.cluster.ask("", _ -> step);
+      if (reply instanceof Refusal.Rejected refusal) {
+        assertThat(refusal.message()).contains("count again");
+        return OptionalInt.empty();
+      }
+      if (deleting && counted < ids) {
         stepOverOne(Operation.DELETE_DEAD, false, new byte[0]);
       }
-      counted += page.count();
-      cursor = page.cursor();
+      counted += ((ShardReply.Page) reply).count();
+      cursor = ((ShardReply.Page) reply).cursor();
     } while (cursor.length > 0);
-
-    assertThat(counted).isEqualTo(ids);
+    return OptionalInt.of(counted);
   }
 
   private ShardReply.Page stepOverOne(Operation operation, boolean dryRun, byte[] cursor) {
-    var step = new ShardRequest.Sweep(2, 1, operation, ALL, dryRun, 1, cursor, Long.MAX_VALUE);
-    return (ShardReply.Page) user.cluster.ask("", _ -> step);
+    return (ShardReply.Page) user.cluster.ask("", _ -> oneLetterOf(operation, dryRun, cursor));
+  }
+
+  private static ShardRequest.Sweep oneLetterOf(Operation operation, boolean dryRun, byte[] cursor) {
+    return new ShardRequest.Sweep(2, 1, operation, ALL, dryRun, 1, cursor, Long.MAX_VALUE);
   }
 
   private static int count(

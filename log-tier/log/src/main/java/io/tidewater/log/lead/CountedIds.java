@@ -4,6 +4,7 @@ import io.tidewater.log.store.entry.ScopedId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The IDs that a dry redrive has counted, and will meet again. Its cursor carries them. */
@@ -28,12 +29,17 @@ final class CountedIds {
 
   /** Null if none has a record from this number on. */
   @Nullable List<Entry> from(long sequence) {
-    List<Entry> left =
-        byHash.values().stream()
-            .filter(entry -> entry.lastSequence() >= sequence)
-            .limit(CARRIED_MAX)
-            .toList();
+    List<Entry> left = allFrom(sequence).limit(CARRIED_MAX).toList();
     return left.isEmpty() ? null : left;
+  }
+
+  /** Whether {@link #from} leaves some out. */
+  boolean overflowsFrom(long sequence) {
+    return allFrom(sequence).count() > CARRIED_MAX;
+  }
+
+  private Stream<Entry> allFrom(long sequence) {
+    return byHash.values().stream().filter(entry -> entry.lastSequence() >= sequence);
   }
 
   private static long hashOf(ScopedId id) {

@@ -151,6 +151,7 @@ public final class Proposals {
   private long sentAtNanos;
   private long lookUpEndsAtNanos;
   private long errorChars;
+  private long lettersVersion;
   private boolean stopped;
 
   Proposals(
@@ -168,6 +169,7 @@ public final class Proposals {
     clock = platform.clock();
     background = platform.background();
     lookUpEndsAtNanos = clock.monotonicNanos();
+    lettersVersion = clock.monotonicNanos();
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
     nextFinished = store.finished().nextNumber();
@@ -340,6 +342,7 @@ public final class Proposals {
   }
 
   void setState(JobRef job, JobState state) {
+    lettersVersion += job.isDead() ? 1 : 0;
     Status status = Status.of(state);
     JobRef after = job.with(status.freeingFirstPayload());
     addStatus(after);
@@ -368,6 +371,7 @@ public final class Proposals {
   void finish(JobRef job) {
     Invariant.check(finishing.add(job.sequence()), "a job ends once", job);
     open().finished.addLong(job.sequence());
+    lettersVersion += job.isDead() ? 1 : 0;
     if (job.isInLine()) {
       fronts.left(job);
     }
@@ -573,6 +577,11 @@ public final class Proposals {
   private List<Proposal> unapplied() {
     return Stream.concat(Stream.ofNullable(open), Stream.concat(unsent.stream(), inFlight.stream()))
         .toList();
+  }
+
+  /** It changes whenever a dead letter changes or goes, and differs from one leader to the next. */
+  long lettersVersion() {
+    return lettersVersion;
   }
 
   long nextSequence() {

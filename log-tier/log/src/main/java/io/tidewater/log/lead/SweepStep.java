@@ -18,6 +18,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ final class SweepStep {
   private final ShardClock clock;
   private final @Nullable Long tenant;
   private final CountedIds countedIds = new CountedIds();
+  private @Nullable Long lettersVersion;
   private long fromSequence;
   private Sweeps.Cursor next = new Sweeps.Cursor(0, 0);
   private int count;
@@ -238,16 +240,30 @@ final class SweepStep {
   void runBetween(Sweeps.Cursor start, Sweeps.Cursor end) {
     fromSequence = start.from();
     next = end;
+    lettersVersion = start.lettersVersion();
     if (start.counted() != null) {
       start.counted().forEach(countedIds::add);
     }
   }
 
   byte[] nextCursor() {
-    return new Sweeps.Cursor(next.from(), next.to(), countedIds.from(next.from())).toBytes();
+    boolean leavesOut = lettersVersion != null || countedIds.overflowsFrom(next.from());
+    return new Sweeps.Cursor(
+            next.from(),
+            next.to(),
+            countedIds.from(next.from()),
+            leavesOut ? proposals.lettersVersion() : null)
+        .toBytes();
   }
 
   void reply() {
+    if (lettersVersion != null && lettersVersion != proposals.lettersVersion()) {
+      String reason =
+          "dead letters changed during this dry run, and too many share their IDs for an exact"
+              + " count; count again, or select fewer";
+      call.reply(new Refusal.Rejected(call.id(), "invalid", reason));
+      return;
+    }
     if (hasSameRange()) {
       new Reaches(proposals).advance(request, fromSequence, next.from());
     }

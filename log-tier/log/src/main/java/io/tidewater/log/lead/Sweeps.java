@@ -33,10 +33,19 @@ final class Sweeps {
   private static final int JOBS_PER_STEP_MAX = 1_024;
   private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
 
-  /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
-  record Cursor(long from, long to, @Extension(1304) @Nullable List<CountedIds.Entry> counted) {
+  /**
+   * The end is fixed at the first step, so that a sweep never meets the jobs that it made.
+   *
+   * @param lettersVersion once {@code counted} has left an ID out, the {@linkplain
+   *     Proposals#lettersVersion version} at which its first letter still shows that it was counted
+   */
+  record Cursor(
+      long from,
+      long to,
+      @Extension(1304) @Nullable List<CountedIds.Entry> counted,
+      @Extension(4701) @Nullable Long lettersVersion) {
     Cursor(long from, long to) {
-      this(from, to, null);
+      this(from, to, null, null);
     }
 
     byte[] toBytes() {
