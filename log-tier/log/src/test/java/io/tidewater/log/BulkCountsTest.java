@@ -146,7 +146,8 @@ class BulkCountsTest {
     return (ShardReply.Page) user.cluster.ask("", _ -> oneLetterOf(operation, dryRun, cursor));
   }
 
-  private static ShardRequest.Sweep oneLetterOf(Operation operation, boolean dryRun, byte[] cursor) {
+  private static ShardRequest.Sweep oneLetterOf(
+      Operation operation, boolean dryRun, byte[] cursor) {
     return new ShardRequest.Sweep(2, 1, operation, ALL, dryRun, 1, cursor, Long.MAX_VALUE);
   }
 

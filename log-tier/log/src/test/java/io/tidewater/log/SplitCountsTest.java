@@ -11,7 +11,6 @@ import io.tidewater.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitCountsTest {
   private static final int JOBS = 30_000;
@@ -53,8 +52,7 @@ class SplitCountsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "stats-count-strays", withExceptions = AssertionError.class)
-  void theyLeaveOutAJobThatEndedJustBeforeItHung() {
+  void theySaySoUntilTheyLeaveOutAJobThatEndedJustBeforeItHung() {
     split();
     cluster.cancel(
         IntStream.range(0, JOBS)
@@ -64,8 +62,18 @@ class SplitCountsTest {
             .orElseThrow());
     cluster.host(1).drive().setLatencyMicros(3_000_000);
     cluster.world.runFor(2_000);
+    LogTier log = cluster.host(1).program().log;
 
-    assertThat(cluster.unfinishedOn(1)).isEqualTo(JOBS - 1);
+    for (int step = 0; step < 600; step++) {
+      if (step == 100) {
+        cluster.host(1).drive().setLatencyMicros(100);
+      }
+      if (log.replicas().stream().allMatch(replica -> replica.countsLag() == null)) {
+        assertThat(cluster.unfinishedOn(1)).as("at step %d", step).isEqualTo(JOBS - 1);
+      }
+      cluster.world.runFor(100);
+    }
+    assertThat(log.replicas()).allMatch(replica -> replica.countsLag() == null);
   }
 
   @Test

@@ -138,7 +138,7 @@ final class StatusCommand extends ClientCommand {
     }
     if (stats.countsLag() != null) {
       lines.add(
-          "The types' counts may be out of date, as a shard has yet to count its jobs on disk.");
+          "The counts, the totals too, may be out of date, as a shard has yet to count its jobs on disk.");
     }
     if (stats.salvagedCount() > 0) {
       lines.add(

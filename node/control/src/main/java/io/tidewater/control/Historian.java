@@ -69,7 +69,7 @@ final class Historian {
           (_, cause, _) -> EarlierCauses.mayHideOne(cause) ? Cause.UNKNOWN : cause);
     }
     var earlier =
-        new EarlierCauses(copy.history(), platform.clock().wallMillis() - (now - startedAtMillis));
+        new EarlierCauses(copy.history(), now - startedAtMillis, platform.clock().wallMillis());
     return own.withCauses(earlier::correct);
   }
 

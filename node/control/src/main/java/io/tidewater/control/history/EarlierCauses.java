@@ -12,11 +12,13 @@ import java.util.Map;
  */
 public final class EarlierCauses {
   private final Map<TypeName, Episode> open = new HashMap<>();
+  private final long upMillis;
   private final long startedAtMillis;
 
-  /** For a dispatcher that started then. */
-  public EarlierCauses(History history, long startedAtMillis) {
-    this.startedAtMillis = startedAtMillis;
+  /** For a dispatcher that has been up for so long. */
+  public EarlierCauses(History history, long upMillis, long nowMillis) {
+    this.upMillis = upMillis;
+    startedAtMillis = nowMillis - upMillis;
     for (Episode episode : history.episodes()) {
       if (Episodes.isOpen(episode, history.endMillis())) {
         open.put(episode.name(), episode);
@@ -34,10 +36,13 @@ public final class EarlierCauses {
     if (episode == null || !mayHideOne(cause)) {
       return cause;
     }
-    if (meanRunMicros == 0) {
-      return had(episode, Cause.HUNG) ? Cause.HUNG : cause;
+    boolean noneHasEnded = meanRunMicros == 0;
+    if (noneHasEnded && had(episode, Cause.HUNG)) {
+      return Cause.HUNG;
     }
-    boolean isAsSlow = meanRunMicros >= episode.meanRunMicrosMax() / 2;
+    // The first jobs to end may have begun before the restart, and then seem quick.
+    boolean isTooSoon = noneHasEnded || 1_000 * upMillis < 2 * episode.meanRunMicrosMax();
+    boolean isAsSlow = isTooSoon || meanRunMicros >= episode.meanRunMicrosMax() / 2;
     return isAsSlow && had(episode, Cause.SLOW_HANDLERS) ? Cause.SLOW_HANDLERS : cause;
   }
 

@@ -325,7 +325,11 @@ class CutOffTest {
   private static ClusterStats statsFor(Host<Poller> client) {
     List<ControlReply> replies = new ArrayList<>();
     client.execute(poller -> {
-      var _ = poller.core.control(id -> new ControlRequest.GetStats(id, true, true)).thenAccept(replies::add);
+      var _ =
+          poller
+              .core
+              .control(id -> new ControlRequest.GetStats(id, true, true))
+              .thenAccept(replies::add);
     });
     client.program().world.await("the statistics come", () -> !replies.isEmpty(), 8_000);
     return ((ControlReply.Stats) replies.getFirst()).stats();
