@@ -96,6 +96,7 @@ class Cluster:
         self.programs: dict[int, str] = {}
         self.clients: list[Client] = []
         self.batches: list[str] = []
+        self.unmarked_batches: set[str] = set()
         self.views: dict[str, object] = {}
         self.open_leases: list[Any] = []
         self.added_at: dict[str, float] = {}
@@ -223,6 +224,8 @@ class Cluster:
         """Adds a queue for each state, and notes how its jobs look."""
         batch = f"b{len(self.batches)}"
         self.batches.append(batch)
+        if self.format() < 6:
+            self.unmarked_batches.add(batch)
         assert self.call(f"policies/{batch}.remembered/t", {"remember_ms": HOUR_MS}, "PUT")["remember_ms"]
         assert self.call(f"policies/{batch}.paused/t", {"paused": True}, "PUT")["paused"]
         schedule = {"every_ms": 1_000, "job": {"queue": f"{batch}.ticks", "type": "t", "payload": batch}}
@@ -295,6 +298,13 @@ class Cluster:
         stats, each = self.call("stats"), EACH * len(self.batches)
         assert (stats["unfinished"], stats["dead"]) == (unfinished_states * each, dead_states * each), stats
 
+    def redrive(self, queue: str) -> None:
+        letters: dict[str, object] = {"queue": queue}
+        if queue.split(".")[0] in self.unmarked_batches and not self.is_restored:
+            assert self.call("dead/redrive", letters)["skipped"] == EACH
+            letters["keys"] = [self.call(f"jobs/{queue}-{n}")["key"] for n in range(EACH)]
+        assert self.call("dead/redrive", letters)["redriven"] == EACH
+
     def check_jobs(self) -> None:
         for name, before in self.views.items():
             assert self.view(name) == before, f"{name} was {before}, and is {self.view(name)}"
@@ -312,7 +322,7 @@ class Cluster:
         for batch in self.batches:
             assert self.call("retry-now", {"queue": f"{batch}.failed"})["retried"] == EACH
             self.finish(f"{batch}.failed", attempt=2)
-            assert self.call("dead/redrive", {"queue": f"{batch}.dead"})["redriven"] == EACH
+            self.redrive(f"{batch}.dead")
             self.finish(f"{batch}.dead")
         self.check_counts(unfinished_states=3, dead_states=0)
 

@@ -159,6 +159,7 @@ final class FakeCluster implements Dialer, Clock {
             0,
             List.of(),
             null,
+            null,
             null);
   }
 

@@ -36,7 +36,8 @@ public record ClusterMap(
     int foundingNodes,
     List<Integer> removed,
     @Extension(81) @Nullable Definitions definitions,
-    @Extension(value = 970, advisory = true) @Nullable Map<String, Long> usedQueues) {
+    @Extension(value = 970, advisory = true) @Nullable Map<String, Long> usedQueues,
+    @Extension(value = 4001, advisory = true) @Nullable Long lettersMarkedFromMillis) {
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
@@ -49,7 +50,7 @@ public record ClusterMap(
   public static final ClusterMap NONE =
       new ClusterMap(
           0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
-          List.of(), 0, List.of(), null, null);
+          List.of(), 0, List.of(), null, null, null);
 
   public ClusterMap with(@Nullable Definitions others) {
     return Records.with(ClusterMap.class, this, "definitions", others);
@@ -74,6 +75,14 @@ public record ClusterMap(
   /** Whether nodes may store what only cluster format {@code version} and later can read. */
   public boolean hasFormat(int version) {
     return formatVersion >= version;
+  }
+
+  /**
+   * Whether a letter that died at this time may lack the mark of a later job that took its ID or
+   * replaced its payload. Formats below 6 stored no such mark.
+   */
+  public boolean mayLackMarks(long diedAtMillis) {
+    return lettersMarkedFromMillis != null && diedAtMillis < lettersMarkedFromMillis;
   }
 
   /** The control group, described as a shard that owns no hashes. */

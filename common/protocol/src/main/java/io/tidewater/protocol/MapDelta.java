@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param policies new or changed; {@link Policy#EMPTY} deletes one
  * @param removed members that leave for good
  * @param usedQueues those that are new; a time of 0 deletes one
+ * @param lettersMarkedFromMillis only in the step that leaves a format below 6
  */
 public record MapDelta(
     long clusterId,
@@ -35,7 +36,8 @@ public record MapDelta(
     int foundingNodes,
     List<Integer> removed,
     @Extension(82) Definitions.@Nullable Change definitions,
-    @Extension(value = 971, advisory = true) @Nullable Map<String, Long> usedQueues) {
+    @Extension(value = 971, advisory = true) @Nullable Map<String, Long> usedQueues,
+    @Extension(value = 4002, advisory = true) @Nullable Long lettersMarkedFromMillis) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -68,7 +70,8 @@ public record MapDelta(
         foundingNodes,
         Stream.concat(map.removed().stream(), removed.stream()).toList(),
         definitions == null ? map.definitions() : definitions.applyTo(map.defined()),
-        usedAfter(map));
+        usedAfter(map),
+        lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis());
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {

@@ -175,6 +175,7 @@ final class Rig implements Clock {
                 0,
                 List.of(),
                 definitions,
+                null,
                 null));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
   }

@@ -109,6 +109,7 @@ class IssuerTest {
               0,
               List.of(),
               null,
+              null,
               null));
     }
 

@@ -56,6 +56,7 @@ final class LogCluster {
   private @Nullable Definitions definitions;
   private long clusterId = 1;
   private int format = ClusterMap.FORMAT_MAX;
+  private @Nullable Long lettersMarkedFromMillis;
   private long serials;
 
   /** For nodes that start from now on. */
@@ -122,7 +123,8 @@ final class LogCluster {
                     0,
                     List.of(),
                     null,
-                    null)
+                    null,
+                    lettersMarkedFromMillis)
                 .with(definitions));
     onEach(node -> node.log.topologyChanged(topology));
   }
@@ -331,6 +333,14 @@ final class LogCluster {
 
   int mark() {
     return LeaseToken.clusterOf(topology.map());
+  }
+
+  /** As if the cluster had only now been raised from a format below 6. */
+  void startMarkingLetters() {
+    world.runFor(10);
+    lettersMarkedFromMillis = hosts.getFirst().wallMillis();
+    publish(topology.map().shards(), List.of());
+    world.runFor(10);
   }
 
   void setFormat(int version) {

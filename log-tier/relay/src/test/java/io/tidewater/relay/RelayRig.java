@@ -59,6 +59,7 @@ final class RelayRig {
                 0,
                 List.of(),
                 null,
+                null,
                 null));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);

@@ -64,6 +64,7 @@ class DrainWatchTest {
         0,
         List.of(),
         null,
+        null,
         null);
   }
 }

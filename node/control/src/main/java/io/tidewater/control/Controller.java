@@ -140,7 +140,7 @@ final class Controller {
         forgetInheritedAddresses(draft);
       }
       Planner.plan(draft, roster.survey(cache.topology(), nowMillis));
-      cache.note(FormatPlan.plan(draft, roster, cache.formatMin(), nowMillis));
+      cache.note(FormatPlan.plan(draft, roster, cache.formatMin(), platform.clock()));
       zonePlan.plan(draft, platform.clock().wallMillis());
       operations.recordUses(reportedUses, draft);
       reportedUses.clear();

@@ -44,6 +44,7 @@ final class Draft {
   private final List<String> reasons = new ArrayList<>();
   private Definitions definitions;
   private int formatVersion;
+  private @Nullable Long lettersMarkedFromMillis;
   private int lastGroupId;
   private long policyBytes;
 
@@ -277,6 +278,10 @@ final class Draft {
     reasons.add("the format version is " + version);
   }
 
+  void markLettersFrom(long millis) {
+    lettersMarkedFromMillis = millis;
+  }
+
   boolean hasChanges() {
     return !reasons.isEmpty()
         || !changedPolicies.isEmpty()
@@ -309,7 +314,8 @@ final class Draft {
         definitions.equals(base.defined())
             ? null
             : Definitions.Change.between(base.defined(), definitions),
-        changedUses.isEmpty() ? null : new TreeMap<>(changedUses));
+        changedUses.isEmpty() ? null : new TreeMap<>(changedUses),
+        lettersMarkedFromMillis);
   }
 
   private boolean ownsHashes(Shard group) {

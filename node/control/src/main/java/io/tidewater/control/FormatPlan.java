@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import static io.tidewater.protocol.ClusterMap.FORMAT_MAX;
 
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.Policy;
@@ -11,19 +12,25 @@ import java.util.function.IntPredicate;
 /** Raises the cluster's format as soon as nobody is left who needs the old one. */
 final class FormatPlan {
   private static final int NAMED_MAX = 8;
+  private static final int FIRST_THAT_MARKS_LETTERS = 6;
 
   private FormatPlan() {}
 
   /** Returns what the newest format still waits for. */
-  static FormatWait plan(Draft draft, Roster roster, int formatMin, long nowMillis) {
+  static FormatWait plan(Draft draft, Roster roster, int formatMin, Clock clock) {
     if (draft.formatVersion() == FORMAT_MAX) {
       return FormatWait.NONE;
+    }
+    if (draft.formatVersion() < FIRST_THAT_MARKS_LETTERS) {
+      draft.markLettersFrom(clock.wallMillis());
     }
     if (draft.formatVersion() < formatMin) {
       // A release that needs the old format speaks another protocol, so none of its nodes voted.
       draft.setFormatVersion(formatMin);
     }
-    var wait = new FormatWait(awaited(draft, roster, nowMillis), first(draft, roster::holdsFormat));
+    var wait =
+        new FormatWait(
+            awaited(draft, roster, clock.monotonicMillis()), first(draft, roster::holdsFormat));
     if (wait.equals(FormatWait.NONE) && draft.policy(FormatWait.HOLD).equals(Policy.EMPTY)) {
       draft.setFormatVersion(FORMAT_MAX);
     }

@@ -204,6 +204,7 @@ final class Founding {
         request.expectedNodes(),
         List.of(),
         null,
+        null,
         null);
   }
 

@@ -60,6 +60,7 @@ final class PlannedCluster {
             nodes,
             List.of(),
             null,
+            null,
             null);
   }
 

@@ -68,6 +68,6 @@ class FlippedBitTest {
       Files.write(file, bytes);
     }
 
-    sample.checkWhole(true);
+    sample.checkWhole(/* crowded= */ true, /* marksLetters= */ true);
   }
 }

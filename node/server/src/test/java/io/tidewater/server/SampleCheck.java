@@ -15,6 +15,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Selection;
 import io.tidewater.server.Sample.Fate;
 import io.tidewater.server.Sample.Item;
 import io.tidewater.server.Sample.Place;
@@ -45,7 +46,7 @@ final class SampleCheck {
   }
 
   /** It also drains the sample. */
-  void checkWhole(boolean crowded) throws IOException, InterruptedException {
+  void checkWhole(boolean crowded, boolean marksLetters) throws IOException, InterruptedException {
     Path data = copy.resolve("data");
     try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT.plus(WRITING_TIME_MAX))) {
       if (crowded) {
@@ -72,8 +73,14 @@ final class SampleCheck {
     }
     try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT.plus(Duration.ofDays(1)))) {
       Admin admin = node.client().admin();
-      assertThat(admin.redrive(Selections.all()).run())
-          .isEqualTo(itemsWhere(Fate.DEAD::equals).size());
+      Selection letters = Selections.all();
+      if (!marksLetters) {
+        assertThat(admin.redrive(letters).run()).isZero();
+        List<JobView> listed = admin.listDead(letters, 1_000, null).jobs();
+        letters =
+            new Selection("", "", 0, Long.MAX_VALUE, listed.stream().map(JobView::key).toList());
+      }
+      assertThat(admin.redrive(letters).run()).isEqualTo(itemsWhere(Fate.DEAD::equals).size());
       drain(node.client(), itemsWhere(List.of(Fate.DELAYED, Fate.FAILED, Fate.DEAD)::contains));
       assertThat(admin.purge(Selections.all()).dryRun(true).run()).isZero();
     }

@@ -18,15 +18,16 @@ class StoredFormatTest {
 
   @ParameterizedTest
   @CsvSource({
-    "data-0.1.0.zip, 1",
-    "data-index-2.zip, 2",
-    "data-index-3.zip, 3",
-    "data-index-4.zip, 4",
-    "data-0.3.0.zip, 4",
-    "data-0.4.0.zip, 4"
+    "data-0.1.0.zip, 1, false",
+    "data-index-2.zip, 2, false",
+    "data-index-3.zip, 3, false",
+    "data-index-4.zip, 4, false",
+    "data-0.3.0.zip, 4, false",
+    "data-0.4.0.zip, 4, true"
   })
-  void aReleasesDataDirectoryOpensWhole(String name, int indexVersion) throws Exception {
-    checkWhole(Path.of("src/test/resources/formats", name), indexVersion);
+  void aReleasesDataDirectoryOpensWhole(String name, int indexVersion, boolean marksLetters)
+      throws Exception {
+    checkWhole(Path.of("src/test/resources/formats", name), indexVersion, marksLetters);
   }
 
   /** Leaves the archive behind, to be committed with a release. */
@@ -34,16 +35,17 @@ class StoredFormatTest {
   void thisVersionsDataDirectoryOpensWhole(@TempDir Path scratch) throws Exception {
     Path archive = Path.of("target/data.zip");
     SampleWriter.write(scratch, archive, LargeBacklog.JOBS);
-    checkWhole(archive, 4);
+    checkWhole(archive, 4, /* marksLetters= */ true);
   }
 
-  private void checkWhole(Path archive, int indexVersion) throws IOException, InterruptedException {
+  private void checkWhole(Path archive, int indexVersion, boolean marksLetters)
+      throws IOException, InterruptedException {
     SampleCheck sample = new SampleCheck(archive, copy);
     sample.checkWhatIsSpilled();
     if (indexVersion >= 4) {
       sample.checkAndDrainKeptSegments();
     }
-    sample.checkWhole(indexVersion >= 2);
+    sample.checkWhole(indexVersion >= 2, marksLetters);
     assertThat(copy.resolve("data/damaged")).doesNotExist();
   }
 }

@@ -148,7 +148,7 @@ final class DeadLetterSweeps {
     step.reply();
   }
 
-  private static boolean canRedrive(SweepStep step, JobRef dead, ScopedId id, List<JobRef> sameId) {
+  private boolean canRedrive(SweepStep step, JobRef dead, ScopedId id, List<JobRef> sameId) {
     return sameId.stream().noneMatch(JobRef::isUnfinished)
         && !isReplaced(dead, sameId)
         && !needsChoice(step, dead, sameId)
@@ -159,10 +159,13 @@ final class DeadLetterSweeps {
   /**
    * Whether only the operator can tell that this letter should run, by naming its key. Of an ID's
    * salvaged letters any may have been replaced by another, and a remembered ID shows that a job
-   * has completed.
+   * has completed. A letter from before cluster format 6 does not show that it was replaced.
    */
-  private static boolean needsChoice(SweepStep step, JobRef dead, List<JobRef> sameId) {
+  private boolean needsChoice(SweepStep step, JobRef dead, List<JobRef> sameId) {
     List<JobKey> keys = step.request().selection().keys();
+    if (keys.isEmpty() && policies.get().topology().map().mayLackMarks(dead.atMillis())) {
+      return true;
+    }
     long salvaged =
         sameId.stream()
             .filter(job -> job.statusOrInitial().isSalvaged())
@@ -191,7 +194,7 @@ final class DeadLetterSweeps {
   }
 
   /** An ID is redriven once, and {@link CountedIds} may have had no room for it. */
-  private static boolean followsAnother(SweepStep step, JobRef dead, List<JobRef> sameId) {
+  private boolean followsAnother(SweepStep step, JobRef dead, List<JobRef> sameId) {
     List<JobKey> keys = step.request().selection().keys();
     return step.selectedAmong(sameId)
         .anyMatch(job ->

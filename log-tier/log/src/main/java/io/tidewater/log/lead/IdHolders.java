@@ -77,7 +77,9 @@ final class IdHolders {
 
   /** Until when a dead letter holds its ID, unless a cancellation has freed it. Else 0. */
   private long rememberedUntilMillis(JobRef job) {
-    return job.state() instanceof Dead dead && !policies.get().isOfDeletedQueue(job)
+    return job.state() instanceof Dead dead
+            && !policies.get().isOfDeletedQueue(job)
+            && !policies.get().topology().map().mayLackMarks(dead.diedAtMillis())
         ? dead.holdsIdUntilMillis(policies.get().rememberMillis(job.name()))
         : 0;
   }

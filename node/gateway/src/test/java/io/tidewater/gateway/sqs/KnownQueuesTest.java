@@ -40,6 +40,7 @@ class KnownQueuesTest {
         0,
         List.of(),
         null,
-        used);
+        used,
+        null);
   }
 }
