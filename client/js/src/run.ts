@@ -15,7 +15,8 @@ const ERROR_END_CHARS = 2000;
 const RESULT_BYTES_MAX = 64 << 10;
 
 /** For a job that the cluster takes for begun, and would run again if it went back. */
-const EXPIRED: Outcome = { action: 'fail', error: 'expired', permanent: true };
+/** It also takes back any word of the job's start. */
+const UNSEEN: Outcome = { action: 'release', precedes_start: true };
 
 /** Higher ones go first within a type and within a shared limit. */
 export type Priority = 'high' | 'normal' | 'low';
@@ -73,6 +74,7 @@ export class Run {
   #renewal: NodeJS.Timeout | undefined;
   #overrun: NodeJS.Timeout | undefined;
   #leaseEnd: NodeJS.Timeout | undefined;
+  #started = false;
   #ended = false;
   /** It goes on while a bulky outcome waits its turn. */
   #renews = true;
@@ -116,7 +118,6 @@ export class Run {
     const askedAt = performance.now();
     const holds = (await this.#renew()) && !this.#freshness.hasExpired();
     if (holds) this.#freshness.checked(askedAt);
-    else if (this.#freshness.hasExpired() && !this.owesStart) this.#end(EXPIRED);
     else this.release();
     return holds;
   }
@@ -132,6 +133,7 @@ export class Run {
 
   async start(handler: Handler): Promise<void> {
     if (this.#ended) return endTurn(this.delivery.lease);
+    this.#started = true;
     const overrunsAt = performance.now() + this.delivery.max_run_ms;
     this.times[COVER_END] = overrunsAt;
     this.#overrun = timer(() => this.#overran(), this.delivery.max_run_ms);
@@ -152,7 +154,7 @@ export class Run {
 
   /** Gives the job back uncharged, whatever its handler goes on to do. */
   release(): void {
-    this.#end({ action: 'release' });
+    this.#end(this.#started ? { action: 'release' } : UNSEEN);
     this.#abort.abort(new Error('the worker is closing'));
   }
 

@@ -140,7 +140,7 @@ final class Run extends Chain.Member<Run> {
     return cut;
   }
 
-  private synchronized boolean hasBegun() {
+  synchronized boolean hasBegun() {
     return begun;
   }
 

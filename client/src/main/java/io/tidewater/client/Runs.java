@@ -232,8 +232,12 @@ final class Runs implements Subscription.Listener {
       stuck.add(run);
     }
     LOG.error("The worker gives up on {}. Stuck threads: {}", run.job, stuck.size(), whereabouts);
-    JobFailure failure = run.failureOf(whereabouts);
-    subscription().writeOff(lease, failure.action(), String.valueOf(failure.getMessage()));
+    if (run.hasBegun()) {
+      JobFailure failure = run.failureOf(whereabouts);
+      subscription().writeOff(lease, failure.action(), String.valueOf(failure.getMessage()));
+    } else {
+      subscription().giveBack(lease);
+    }
   }
 
   /** On whichever thread the handler ended. */
@@ -254,6 +258,8 @@ final class Runs implements Subscription.Listener {
       }
       if (failure == null) {
         subscription().complete(lease, run.job.result());
+      } else if (!run.hasBegun() && failure.retryInMillis() <= 0) {
+        subscription().giveBack(lease);
       } else {
         String error = String.valueOf(failure.getMessage());
         subscription().finish(lease, failure.action(), error, failure.retryInMillis());

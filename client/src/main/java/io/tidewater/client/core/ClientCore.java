@@ -86,8 +86,8 @@ public final class ClientCore {
     scheduler = new Scheduler(clock);
     cluster = new Cluster(scheduler, random, dialer, seeds, this::unclaimed);
     enqueues = new Enqueues(cluster, timeoutMillis);
-    workerOutcomes = new Settlements(cluster, Scheduler.NEVER, /* lengthsMayGrow= */ false);
-    timedOutcomes = new Settlements(cluster, timeoutMillis, /* lengthsMayGrow= */ true);
+    workerOutcomes = new Settlements(cluster, Scheduler.NEVER, /* ordersExtensions= */ false);
+    timedOutcomes = new Settlements(cluster, timeoutMillis, /* ordersExtensions= */ true);
     shardCalls = new ShardCalls(cluster, timeoutMillis, Call.Kind.PROMPT);
     endWaits = new ShardCalls(cluster, EndWait.PATIENCE_MILLIS, Call.Kind.PATIENT);
     controlCalls = new ControlCalls(cluster, timeoutMillis);

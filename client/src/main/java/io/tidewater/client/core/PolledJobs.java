@@ -15,6 +15,7 @@ final class PolledJobs {
   private final Settlements settlements;
   private final ObjLongConsumer<List<Delivery>> done;
   private final Runnable allDecided;
+  private final long sentAtMillis;
   private final Scheduler.Alarm patience;
   private final List<Delivery> ready = new ArrayList<>();
   private long freshSinceMillis = Long.MAX_VALUE;
@@ -26,7 +27,9 @@ final class PolledJobs {
       Scheduler scheduler,
       Settlements settlements,
       ObjLongConsumer<List<Delivery>> done,
-      Runnable allDecided) {
+      Runnable allDecided,
+      long sentAtMillis) {
+    this.sentAtMillis = sentAtMillis;
     this.scheduler = scheduler;
     this.settlements = settlements;
     this.done = done;
@@ -36,7 +39,7 @@ final class PolledJobs {
 
   /**
    * Passes on those that may start, with a time before which none of their leases was granted, and
-   * gives the others back.
+   * gives the others back. Their times to start in count from that time too.
    */
   static void await(
       List<Delivery> jobs,
@@ -51,7 +54,8 @@ final class PolledJobs {
       allDecided.run();
       return;
     }
-    PolledJobs polled = new PolledJobs(scheduler, settlements, done, allDecided);
+    PolledJobs polled =
+        new PolledJobs(scheduler, settlements, done, allDecided, sent.sinceMillis());
     polled.awaited = jobs.size();
     for (Delivery job : jobs) {
       if (areFresh && job.lease().epoch() == null) {
@@ -86,7 +90,9 @@ final class PolledJobs {
         settlements.release(ready);
         ready.clear();
       }
-      done.accept(ready, Math.min(freshSinceMillis, scheduler.now()));
+      long grantedAt = Math.min(freshSinceMillis, scheduler.now());
+      done.accept(
+          ready.stream().map(job -> job.sentLaterBy(grantedAt - sentAtMillis)).toList(), grantedAt);
     }
   }
 }

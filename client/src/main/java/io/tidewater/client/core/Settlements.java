@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
  * silent, or no longer holds the lease. One other node takes those to all the shards, or thousands
  * of workers would each dial every leader when their dispatcher fails.
  *
- * <p>A try that was given up on may arrive after a later, longer extension. So an extension is sent
- * only to lengthen its lease. If that is refused, one try may shorten it, by the way that has just
- * answered.
+ * <p>A try that was given up on may arrive after a later extension. So each names the revision of
+ * the lease that it replaces, and is tried again with the true one if that is another.
  */
 final class Settlements extends Batcher<Settlements.Pending> {
   /** Thousands of workers may be searching at once, and no job waits for them. */
@@ -41,9 +40,10 @@ final class Settlements extends Batcher<Settlements.Pending> {
     /** The next extension of the same lease, if it came while this one was open. */
     private @Nullable Pending later;
 
-    private boolean wasSentToLengthen;
-    private boolean nextMayShorten;
-    private boolean wasRefused;
+    private long revision = Outcome.FIRST_REVISION;
+
+    /** Whether its last try was refused, and has shown the revision for the next. */
+    private boolean hasNewRevision;
 
     private Pending(Outcome outcome, Caller caller) {
       this.outcome = outcome;
@@ -51,44 +51,42 @@ final class Settlements extends Batcher<Settlements.Pending> {
     }
 
     private Outcome toSend() {
-      wasSentToLengthen =
-          isGuarded(outcome) && !(nextMayShorten && later == null && caller.waits());
-
-      nextMayShorten = false;
-      return wasSentToLengthen ? outcome.onlyLengthening() : outcome;
+      hasNewRevision = false;
+      return isOrdered(outcome) ? outcome.replacing(revision) : outcome;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure is passed on.
-    private void answered(Outcome.Status status) {
+    private void answered(Outcome.Status status, @Nullable Long shownRevision) {
       if (status == Outcome.Status.OK || status == Outcome.Status.STALE) {
         if (inFlight.finish(this)) {
           forget();
           cluster.scheduler.complete(result, status);
         }
-      } else if (status == Outcome.Status.UNKNOWN && wasSentToLengthen) {
-        wasRefused = true;
-        if (later == null) {
-          nextMayShorten = caller.waits();
-        } else if (inFlight.finish(this)) {
-          // Another try would undo the later one, which stands in for it.
-          later.result.whenComplete((decided, failure) -> {
-            if (failure == null) {
-              cluster.scheduler.complete(result, decided);
-            } else {
-              result.completeExceptionally(failure);
-            }
-          });
-        }
+      } else if (isOrdered(outcome) && shownRevision != null && shownRevision != revision) {
+        foundRevision(shownRevision);
       }
     }
 
-    /** A refusal reads the same as the answer to a try that may have taken effect. */
-    private void leftDispatcher(boolean mayHaveLanded) {
-      setMayHaveLanded(mayHaveLanded || wasRefused);
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure is passed on.
+    private void foundRevision(long shownRevision) {
+      if (later == null) {
+        revision = shownRevision;
+        hasNewRevision = true;
+        // A caller that has given up may have made this revision itself, through another node.
+        sendFor(caller);
+      } else if (inFlight.finish(this)) {
+        // Another try would undo the later one, which stands in for it.
+        later.result.whenComplete((decided, failure) -> {
+          if (failure == null) {
+            cluster.scheduler.complete(result, decided);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+      }
     }
 
     private void forget() {
-      if (isGuarded(outcome)) {
+      if (isOrdered(outcome)) {
         lastExtensions.remove(outcome.lease(), this);
       }
     }
@@ -103,20 +101,20 @@ final class Settlements extends Batcher<Settlements.Pending> {
   private final List<Pending> fresh = new ArrayList<>();
   private final ArrayDeque<Report> reports = new ArrayDeque<>(4);
   private final Map<LeaseToken, Pending> lastExtensions = new HashMap<>();
-  private final boolean lengthsMayGrow;
+  private final boolean ordersExtensions;
 
   /**
-   * @param lengthsMayGrow false if no extension asks for more than the one before it, as with a
-   *     {@link Subscription}. A late copy then shortens nothing
+   * @param ordersExtensions false if a lease's extensions all ask for the same, as with a {@link
+   *     Subscription}. A late copy then undoes nothing
    */
-  Settlements(Cluster cluster, long timeoutMillis, boolean lengthsMayGrow) {
+  Settlements(Cluster cluster, long timeoutMillis, boolean ordersExtensions) {
     super(
         cluster,
         new Leaders(cluster, cluster.helpers),
         new InFlight<>(cluster, timeoutMillis),
         Call.Kind.PROMPT,
         SEARCH_ROUND_MILLIS);
-    this.lengthsMayGrow = lengthsMayGrow;
+    this.ordersExtensions = ordersExtensions;
   }
 
   /** The result is {@code OK} or {@code STALE}. */
@@ -125,15 +123,11 @@ final class Settlements extends Batcher<Settlements.Pending> {
   }
 
   /**
-   * An extension whose caller may have gone must not shorten the lease. Any other late outcome
+   * An extension whose caller has gone is not tried with a newer revision. Any other late outcome
    * finds nothing to undo, and is worth having.
    */
   CompletableFuture<Outcome.Status> report(Outcome outcome, Caller caller) {
-    boolean isExtension = outcome.action() == Outcome.Action.EXTEND;
-    Pending pending = new Pending(outcome, isExtension ? caller : Caller.PATIENT);
-    if (isExtension) {
-      pending.sendFor(Caller.PATIENT);
-    }
+    Pending pending = new Pending(outcome, caller);
     inFlight.add(pending);
     // A node would reject the whole batch, and with it other callers' outcomes.
     String problem = Limits.check(outcome);
@@ -141,7 +135,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
       inFlight.fail(pending, Failure.INVALID, problem);
     } else {
       fresh.add(pending);
-      Pending earlier = isGuarded(outcome) ? lastExtensions.put(outcome.lease(), pending) : null;
+      Pending earlier = isOrdered(outcome) ? lastExtensions.put(outcome.lease(), pending) : null;
       if (earlier != null) {
         earlier.later = pending;
       }
@@ -149,8 +143,8 @@ final class Settlements extends Batcher<Settlements.Pending> {
     return pending.result;
   }
 
-  private boolean isGuarded(Outcome outcome) {
-    return lengthsMayGrow && outcome.action() == Outcome.Action.EXTEND;
+  private boolean isOrdered(Outcome outcome) {
+    return ordersExtensions && outcome.action() == Outcome.Action.EXTEND;
   }
 
   /**
@@ -236,19 +230,18 @@ final class Settlements extends Batcher<Settlements.Pending> {
   @Override
   void unpack(Reply reply, List<Pending> items) {
     takeResults(reply, items);
-    // The shard has the last word on whether an extension lengthens its lease.
-    items.forEach(pending -> pending.sendFor(pending.caller));
   }
 
   @Override
   boolean hasAdvanced(Pending pending) {
-    return pending.nextMayShorten;
+    return pending.hasNewRevision;
   }
 
   private void takeResults(Reply reply, List<Pending> items) {
     if (reply instanceof WorkerReply.Settled settled && settled.results().size() == items.size()) {
       for (int i = 0; i < items.size(); i++) {
-        items.get(i).answered(settled.results().get(i));
+        Pending pending = items.get(i);
+        pending.answered(settled.results().get(i), settled.revisionOf(pending.outcome.lease()));
       }
     }
   }
@@ -330,14 +323,14 @@ final class Settlements extends Batcher<Settlements.Pending> {
     void answered(Reply reply) {
       if (reply instanceof Refusal.Rejected rejected) {
         for (Pending pending : items) {
-          pending.leftDispatcher(false);
+          pending.setMayHaveLanded(false);
           inFlight.fail(pending, rejected.code(), rejected.message());
         }
       } else if (reply instanceof WorkerReply.Settled settled
           && settled.results().size() == items.size()) {
         takeResults(reply, items);
         for (int i = 0; i < items.size(); i++) {
-          items.get(i).leftDispatcher(settled.results().get(i) != Outcome.Status.ELSEWHERE);
+          items.get(i).setMayHaveLanded(settled.results().get(i) != Outcome.Status.ELSEWHERE);
         }
       }
       end();
@@ -345,14 +338,14 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      items.forEach(pending -> pending.leftDispatcher(mayHaveArrived));
+      items.forEach(pending -> pending.setMayHaveLanded(mayHaveArrived));
       end();
     }
 
     private void end() {
       reports.remove(this);
       for (Pending pending : items) {
-        if (pending.nextMayShorten) {
+        if (pending.hasNewRevision) {
           fresh.add(pending);
         } else if (!pending.isDone()) {
           carry(pending);

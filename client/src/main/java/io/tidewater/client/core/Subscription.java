@@ -99,12 +99,7 @@ public final class Subscription implements Part {
         lease.freshness(),
         found -> {
           lease.answered();
-          boolean expired = lease.hasExpired(scheduler.now());
-          if (expired && !lease.owesStart()) {
-            // The cluster takes it for begun, and would run it again if it went back.
-            finish(lease, Outcome.Action.FAIL_PERMANENTLY, "expired", Outcome.BY_POLICY);
-          }
-          if (found == null || expired || !running.contains(lease)) {
+          if (found == null || lease.hasExpired(scheduler.now()) || !running.contains(lease)) {
             mayStart.accept(false);
           } else {
             lease.checked(found, scheduler.now());
@@ -125,6 +120,11 @@ public final class Subscription implements Part {
   /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
   public void finish(Lease lease, Outcome.Action action, String error, long millis) {
     finish(lease, new Outcome(lease.delivery().lease(), action, error, millis));
+  }
+
+  /** Likewise, for a job that no handler has seen. It has not begun, even if its start was told. */
+  public void giveBack(Lease lease) {
+    finish(lease, Outcome.givingBack(lease.delivery().lease()));
   }
 
   /** Likewise, for a completion. */
@@ -250,7 +250,7 @@ public final class Subscription implements Part {
           if (mayStart && !stopping) {
             start(lease);
           } else {
-            finish(lease, Outcome.givingBack(lease.delivery().lease()));
+            giveBack(lease);
           }
         });
   }

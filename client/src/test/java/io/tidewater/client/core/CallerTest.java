@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 /** Once its caller has gone, a change that has begun gets no further try. */
 @NullUnmarked
 final class CallerTest {
+  private static final Outcome EXTENSION =
+      Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
   private static final Selection ALL = new Selection("", "", 0, Long.MAX_VALUE, List.of());
 
   private final FakeCluster cluster = new FakeCluster();
@@ -66,49 +68,47 @@ final class CallerTest {
   }
 
   @Test
-  void anExtensionGoesOnOnlyToLengthenItsLease() {
-    Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
-    var done = cluster.core.report(extension, caller);
+  void anExtensionGoesOnOnlyWithTheRevisionThatItHad() {
+    var done = cluster.core.report(EXTENSION, caller);
     var first = cluster.expect(WorkerRequest.Report.class, 10);
-    assertThat(first.message().outcomes()).containsExactly(extension.onlyLengthening());
+    assertThat(first.message().outcomes()).containsExactly(EXTENSION.replacing(0));
     first.link().breakOff();
     waits = false;
     var second = cluster.expect(ShardRequest.Settle.class, 2_000);
-    assertThat(second.message().outcomes()).containsExactly(extension.onlyLengthening());
-    second.answer(
-        new WorkerReply.Settled(second.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
+    assertThat(second.message().outcomes()).containsExactly(EXTENSION.replacing(0));
+    showLaterRevision(second);
     endsWithNoMore(ShardRequest.Settle.class, done);
   }
 
   @Test
-  void norDoesItShortenTheLeaseAfterItsDispatchersRefusal() {
-    Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
-    var done = cluster.core.report(extension, caller);
+  void norDoesItTakeUpTheRevisionThatItsDispatcherShows() {
+    var done = cluster.core.report(EXTENSION, caller);
     var first = cluster.expect(WorkerRequest.Report.class, 10);
     waits = false;
-    first.answer(
-        new WorkerReply.Settled(first.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
-    var second = cluster.expect(ShardRequest.Settle.class, 2_000);
-    assertThat(second.message().outcomes()).containsExactly(extension.onlyLengthening());
-    second.answer(
-        new WorkerReply.Settled(second.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
+    showLaterRevision(first);
     endsWithNoMore(WorkerRequest.Report.class, done);
+    assertThat(cluster.take(ShardRequest.Settle.class)).isEmpty();
   }
 
   @Test
   void norOnceItsBatchHasBeenAnswered() {
-    Outcome extension = Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
-    var batch = new OutcomeBatch(cluster.core, List.of(extension), caller);
+    var batch = new OutcomeBatch(cluster.core, List.of(EXTENSION), caller);
     var first = cluster.expect(WorkerRequest.Report.class, 10);
     batch.giveUp();
     assertThat(batch.statuses()).isCompletedWithValue(List.of(Outcome.Status.UNKNOWN));
-    first.answer(
-        new WorkerReply.Settled(first.message().requestId(), List.of(Outcome.Status.UNKNOWN)));
-    cluster.run(100);
+    showLaterRevision(first);
+    cluster.run(2_000);
 
     assertThat(cluster.take(WorkerRequest.Report.class)).isEmpty();
-    assertThat(cluster.expect(ShardRequest.Settle.class, 2_000).message().outcomes())
-        .containsExactly(extension.onlyLengthening());
+    assertThat(cluster.take(ShardRequest.Settle.class)).isEmpty();
+  }
+
+  private static void showLaterRevision(FakeCluster.Arrival<? extends Request> extension) {
+    extension.answer(
+        new WorkerReply.Settled(
+            extension.message().requestId(),
+            List.of(Outcome.Status.UNKNOWN),
+            Map.of(EXTENSION.lease().leaseId(), 1L)));
   }
 
   @Test

@@ -18,7 +18,6 @@ import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delivery that may be old is checked before it starts, and no other is. */
 @NullUnmarked
@@ -119,9 +118,6 @@ final class LateDeliveryTest {
 
   /** A gateway passes both figures on, and its worker adds them to the time of its request. */
   @Test
-  @ExpectedToFail(
-      value = "job-awaiting-thread-starts-after-expiry",
-      withExceptions = AssertionError.class)
   void aPollsCheckDoesNotPutOffAJobsDeadline() {
     Poll poll = cluster.core.poll(DEMAND, 20_000);
     long askedAt = cluster.monotonicMillis();
@@ -135,7 +131,7 @@ final class LateDeliveryTest {
     answerCheck(0, Status.OK);
 
     long withinMillis = poll.jobs().getNow(null).get(0).startWithinMillis();
-    assertThat(askedAt + poll.waitedMillis() + withinMillis).isLessThanOrEqualTo(deadline);
+    assertThat(askedAt + poll.waitedMillis() + withinMillis).isBetween(deadline - 10, deadline);
   }
 
   private void subscribe() {

@@ -16,11 +16,13 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A try that the client gave up on does not cut short what a later extension was granted. */
+/** A try that the client gave up on does not undo a later extension. */
 final class LateExtensionTest {
   private static final long HOUR = 3_600_000;
   private static final LeaseToken LEASE = FakeCluster.delivery(1, 1).lease();
@@ -29,6 +31,8 @@ final class LateExtensionTest {
 
   /** The lease as its judge has it. The judge's clock stands still. */
   private long leftMillis = 5_000;
+
+  private long revision = Outcome.FIRST_REVISION;
 
   @Test
   void aLostTryAtTheDispatcherShortensNothing() {
@@ -51,8 +55,8 @@ final class LateExtensionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "late-extend-copy-shortens-lease", withExceptions = AssertionError.class)
   void norTheTryThatFollowsARefusal() {
+    revision = 3;
     leftMillis = 60_000;
     var done = extend(10_000);
     serve(atDispatcher());
@@ -74,9 +78,6 @@ final class LateExtensionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-extend-copy-undoes-shortening",
-      withExceptions = AssertionError.class)
   void aLateCopyOfALongOneUndoesNoShortening() {
     var first = extend(HOUR);
     List<Outcome> late = lose(atDispatcher()).outcomes();
@@ -90,7 +91,17 @@ final class LateExtensionTest {
   }
 
   @Test
-  void aShorteningTakesOneMoreTryAtTheDispatcher() {
+  void aLeasesFirstExtensionTakesOneTry() {
+    var done = extend(1_000);
+    serve(atDispatcher());
+    cluster.run(5);
+    assertThat(done).isCompletedWithValue(OK);
+    assertThat(leftMillis).isEqualTo(1_000);
+  }
+
+  @Test
+  void aLaterOneTakesOneMoreAtTheDispatcher() {
+    revision = 3;
     var done = extend(1_000);
     serve(atDispatcher());
     serve(atDispatcher());
@@ -100,32 +111,24 @@ final class LateExtensionTest {
   }
 
   @Test
-  void onlyOneTryAfterEachRefusalMayShorten() {
-    var done = extend(1_000);
-    serve(atDispatcher());
-    lose(atDispatcher());
-    assertThat(cluster.expect(ShardRequest.Settle.class, 2_000).message().outcomes())
-        .containsExactly(extension(1_000).onlyLengthening());
-    assertThat(done).isNotDone();
-  }
-
-  /** A shard says {@code STALE} only to a try that may shorten. */
-  @Test
-  void aLeaseThatIsOverIsStaleWithNoPause() {
+  void orOneMoreAtTheShardWithNoPause() {
+    revision = 3;
     var done = extend(10_000);
     var first = atDispatcher();
     first.answer(new WorkerReply.Settled(first.message().requestId(), List.of(ELSEWHERE)));
     var second = cluster.expect(ShardRequest.Settle.class, 10);
-    second.answer(new WorkerReply.Settled(second.message().requestId(), List.of(UNKNOWN)));
+    second.answer(answer(second.message().requestId(), second.message().outcomes()));
     var third = cluster.expect(ShardRequest.Settle.class, 5);
-    assertThat(third.message().outcomes()).containsExactly(extension(10_000));
+    assertThat(third.message().outcomes()).containsExactly(extension(10_000).replacing(3));
     third.answer(new WorkerReply.Settled(third.message().requestId(), List.of(STALE)));
     cluster.run(5);
     assertThat(done).isCompletedWithValue(STALE);
   }
 
-  @Test
-  void aShorteningDoesNotOvertakeTheExtensionBehindIt() {
+  @ParameterizedTest(name = "from revision {0}")
+  @ValueSource(longs = {0, 3})
+  void aShorteningDoesNotOvertakeTheExtensionBehindIt(long earlier) {
+    revision = earlier;
     var first = extend(1_000);
     var second = extend(HOUR);
     serveAll();
@@ -136,6 +139,7 @@ final class LateExtensionTest {
 
   @Test
   void norALaterShortening() {
+    revision = 3;
     var first = extend(1_000);
     var refused = atDispatcher();
     var second = extend(2_000);
@@ -183,8 +187,7 @@ final class LateExtensionTest {
   }
 
   private void serve(Arrival<WorkerRequest.Report> report) {
-    report.answer(
-        new WorkerReply.Settled(report.message().requestId(), judge(report.message().outcomes())));
+    report.answer(answer(report.message().requestId(), report.message().outcomes()));
   }
 
   private void serveAll() {
@@ -193,9 +196,17 @@ final class LateExtensionTest {
       cluster.take(WorkerRequest.Report.class).forEach(this::serve);
       for (var settle : cluster.take(ShardRequest.Settle.class)) {
         ShardRequest.Settle request = settle.message();
-        settle.answer(new WorkerReply.Settled(request.requestId(), judge(request.outcomes())));
+        settle.answer(answer(request.requestId(), request.outcomes()));
       }
     }
+  }
+
+  private WorkerReply.Settled answer(long requestId, List<Outcome> extensions) {
+    List<Outcome.Status> results = judge(extensions);
+    return new WorkerReply.Settled(
+        requestId,
+        results,
+        results.contains(UNKNOWN) ? Map.of(extensions.get(0).lease().leaseId(), revision) : null);
   }
 
   private List<Outcome.Status> judge(List<Outcome> extensions) {
@@ -203,9 +214,10 @@ final class LateExtensionTest {
   }
 
   private Outcome.Status judge(Outcome extension) {
-    if (extension.onlyLengthens() != null && extension.millis() < leftMillis) {
+    if (extension.replacesRevision() != null && extension.replacesRevision() != revision) {
       return UNKNOWN;
     }
+    revision++;
     leftMillis = extension.millis();
     return OK;
   }

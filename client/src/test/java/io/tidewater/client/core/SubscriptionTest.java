@@ -371,10 +371,14 @@ final class SubscriptionTest implements Subscription.Listener {
     cluster.run(20);
 
     assertThat(mayStart).containsExactly(starts);
+    if (!starts) {
+      worker.giveBack(started.get(0));
+      cluster.run(20);
+    }
     assertThat(cluster.take(Report.class))
         .flatExtracting(report -> report.message().outcomes())
-        .extracting(outcome -> outcome.action() + " " + outcome.error())
-        .isEqualTo(starts ? List.of() : List.of("FAIL_PERMANENTLY expired"));
+        .isEqualTo(
+            starts ? List.of() : List.of(Outcome.givingBack(started.get(0).delivery().lease())));
   }
 
   private void deliverExpiring(long withinMillis, long transitMillis) {

@@ -37,4 +37,11 @@ public record Delivery(
         startWithinMillis,
         redrivePolicy);
   }
+
+  /** As if it had been sent so much later, which leaves that much less time to start in. */
+  public Delivery sentLaterBy(long millis) {
+    Long within = startWithinMillis == null ? null : Math.max(0, startWithinMillis - millis);
+    return new Delivery(
+        lease, job, leaseMillis, maxRunMillis, turnMillis, expires, within, redrivePolicy);
+  }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     For {@code COMPLETE}, how long the worker has held this outcome back
  * @param precedesStart set on the extension that records a limited lease or checks a late one, as
  *     it would pass for a renewal, and on the release of a job that no handler has seen
- * @param onlyLengthens set on an extension that may arrive after a later one. If it would shorten
- *     the lease it gets {@code UNKNOWN}. From cluster format 5
+ * @param replacesRevision set on an extension that may arrive after a later one. It takes effect
+ *     only while its lease has this revision, and raises that. Otherwise it gets {@code UNKNOWN}
  * @param result what a completion leaves for look-ups. It is kept only under {@code
  *     keep_finished_ms}
  */
@@ -23,9 +23,12 @@ public record Outcome(
     String error,
     long millis,
     @Extension(value = 279, advisory = true) @Nullable Boolean precedesStart,
-    @Extension(475) @Nullable Boolean onlyLengthens,
+    @Extension(4200) @Nullable Long replacesRevision,
     @Extension(value = 852, advisory = true) byte @Nullable [] result) {
   public static final long BY_POLICY = -1;
+
+  /** The revision of a lease that has not been extended. */
+  public static final long FIRST_REVISION = 0;
 
   public Outcome {
     error = Excerpt.of(error, Limits.ERROR_CHARS_MAX);
@@ -41,17 +44,17 @@ public record Outcome(
   }
 
   public Outcome with(LeaseToken other) {
-    return new Outcome(other, action, error, millis, precedesStart, onlyLengthens, result);
+    return new Outcome(other, action, error, millis, precedesStart, replacesRevision, result);
   }
 
-  public Outcome onlyLengthening() {
-    return new Outcome(lease, action, error, millis, precedesStart, true, result);
+  public Outcome replacing(long revision) {
+    return new Outcome(lease, action, error, millis, precedesStart, revision, result);
   }
 
   public Outcome withResult(byte @Nullable [] bytes) {
     return bytes == null && result == null
         ? this
-        : new Outcome(lease, action, error, millis, precedesStart, onlyLengthens, bytes);
+        : new Outcome(lease, action, error, millis, precedesStart, replacesRevision, bytes);
   }
 
   public int resultBytes() {
@@ -83,6 +86,11 @@ public record Outcome(
   /** The release of a job that no handler has seen. */
   public static Outcome givingBack(LeaseToken lease) {
     return new Outcome(lease, Action.RELEASE, "", BY_POLICY, /* precedesStart= */ true);
+  }
+
+  /** Whether it is like {@link #givingBack}, and so takes back any word of the job's start. */
+  public boolean isGivingBack() {
+    return action == Action.RELEASE && precedesStart != null;
   }
 
   /** Whether its job may not start again at once, if it ever may. */

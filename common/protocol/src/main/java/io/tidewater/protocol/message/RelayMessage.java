@@ -347,6 +347,7 @@ public sealed interface RelayMessage extends Message {
    * @param leaseMillis the length with which an extended lease began
    * @param begun its worker has renewed the lease, or was given the job with no expiry
    * @param run of a completion, for {@code keep_finished_ms}
+   * @param revision that which an extended lease has reached, if not its first
    */
   record Report(
       long id,
@@ -355,7 +356,8 @@ public sealed interface RelayMessage extends Message {
       @Extension(value = 150, advisory = true) @Nullable Integer losses,
       @Extension(value = 151, advisory = true) @Nullable Long leaseMillis,
       @Extension(value = 211, advisory = true) @Nullable Boolean begun,
-      @Extension(value = 854, advisory = true) @Nullable LastRun run) {
+      @Extension(value = 854, advisory = true) @Nullable LastRun run,
+      @Extension(4202) @Nullable Long revision) {
     public Report(
         long id,
         Outcome outcome,
@@ -363,7 +365,7 @@ public sealed interface RelayMessage extends Message {
         @Nullable Integer losses,
         @Nullable Long leaseMillis,
         @Nullable Boolean begun) {
-      this(id, outcome, sharedLoss, losses, leaseMillis, begun, null);
+      this(id, outcome, sharedLoss, losses, leaseMillis, begun, null, null);
     }
   }
 

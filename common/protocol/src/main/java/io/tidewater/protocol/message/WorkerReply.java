@@ -1,11 +1,13 @@
 package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a dispatcher sends to a worker. */
@@ -30,8 +32,30 @@ public sealed interface WorkerReply extends Reply {
     }
   }
 
+  /**
+   * The statuses of a request's outcomes, in their order.
+   *
+   * @param revisions by lease ID, wherever an extension's {@link Outcome#replacesRevision} was not
+   *     its lease's
+   */
   @Tag(41)
-  record Settled(long requestId, List<Outcome.Status> results) implements WorkerReply {}
+  record Settled(
+      long requestId,
+      List<Outcome.Status> results,
+      @Extension(4201) @Nullable Map<Long, Long> revisions)
+      implements WorkerReply {
+    public Settled {
+      revisions = revisions == null || revisions.isEmpty() ? null : revisions;
+    }
+
+    public Settled(long requestId, List<Outcome.Status> results) {
+      this(requestId, results, null);
+    }
+
+    public @Nullable Long revisionOf(LeaseToken lease) {
+      return revisions == null ? null : revisions.get(lease.leaseId());
+    }
+  }
 
   /**
    * Ends a subscription to a wide queue, because jobs wait for it at another dispatcher. The worker

@@ -187,8 +187,12 @@ public final class Leases {
 
   /** For a job that is known not to have started. */
   private void release(Lease lease, long now) {
-    lease.presumeBegun(false);
-    apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
+    // A renewal outweighs the dispatcher's own reasons to think so.
+    Outcome release =
+        lease.isRenewed()
+            ? Outcome.of(lease.token(), Action.RELEASE)
+            : Outcome.givingBack(lease.token());
+    apply(lease, release, now);
   }
 
   /** A shard of 0.3.0 otherwise charges the loss, if this dispatcher is lost too. */
@@ -313,10 +317,8 @@ public final class Leases {
       dropped.reported(outcome.lease());
       lateJobs.reported(outcome, now);
     }
-    if (outcome.onlyLengthens() != null
-        && lease != null
-        && endOf(lease, outcome, now) < lease.deadline()) {
-      answer.set(index, Status.UNKNOWN);
+    if (lease != null && isOutOfOrder(outcome, lease)) {
+      answer.setOutOfOrder(index, lease);
       return;
     }
     if (outcome.action() == Action.EXTEND
@@ -327,6 +329,9 @@ public final class Leases {
       // Only the shard can call it stale, once it has the release.
       answer.set(index, Status.UNKNOWN);
       return;
+    }
+    if (outcome.isGivingBack() && lease != null && lease.running()) {
+      lease.setMayHaveStarted(false);
     }
     PendingReport renewal = lease == null ? null : lease.unsettledRenewal();
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
@@ -345,6 +350,12 @@ public final class Leases {
     }
   }
 
+  /** The revision need not be on record to be shown, as a shard's own are all higher. */
+  private static boolean isOutOfOrder(Outcome outcome, Lease lease) {
+    Long expected = outcome.replacesRevision();
+    return expected != null && lease.running() && expected != lease.revision();
+  }
+
   /** Takes an outcome that came by way of its shard, and gives a {@link RelayMessage.Ruling}. */
   public void rule(Outcome outcome, Consumer<Status> ruling, long now) {
     if (find(outcome.lease()) == null) {
@@ -354,7 +365,8 @@ public final class Leases {
     var answer =
         new Answer(
             1,
-            results -> ruling.accept(results.getFirst() == Status.OK ? Status.OK : Status.UNKNOWN));
+            (results, _) ->
+                ruling.accept(results.getFirst() == Status.OK ? Status.OK : Status.UNKNOWN));
     receive(outcome, answer, 0, now);
   }
 
@@ -490,8 +502,10 @@ public final class Leases {
       return shares ? payForRepeat(first) : null;
     }
     if (outcome.action() == Action.EXTEND) {
-
       boolean repeat = lease.extension() != null;
+      if (outcome.replacesRevision() != null) {
+        lease.raiseRevision();
+      }
       if (outcome.precedesStart() == null) {
         lease.markRenewed();
         lease.setMayHaveStarted(!lease.awaitsStart());
@@ -508,9 +522,8 @@ public final class Leases {
     if (outcome.action() != Action.RELEASE) {
       runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
       lease.setMayHaveStarted(true);
-    } else if (outcome.precedesStart() != null) {
-      lease.setMayHaveStarted(false);
-      lease.presumeBegun(false);
+    } else if (outcome.isGivingBack()) {
+      lease.markUnseen();
     }
     judge(lease, outcome.action(), now);
     if (outcome.action() == Action.COMPLETE) {
@@ -524,7 +537,12 @@ public final class Leases {
     PendingReport report =
         report(
             lease,
-            new Outcome(lease.token(), outcome.action(), kept, outcome.millis())
+            new Outcome(
+                    lease.token(),
+                    outcome.action(),
+                    kept,
+                    outcome.millis(),
+                    outcome.precedesStart())
                 .withResult(result));
     report.hold((paid ? errorBytes : 0) + report.outcome().resultBytes());
     if (outcome.action() == Action.COMPLETE) {

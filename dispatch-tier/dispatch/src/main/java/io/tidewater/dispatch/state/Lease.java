@@ -3,6 +3,7 @@ package io.tidewater.dispatch.state;
 import io.tidewater.dispatch.limits.StartClaim;
 import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class Lease extends HeldJob {
   private final int othersFailuresAtStart;
   private Taker taker;
   private long deadline;
+
+  /** Rises with each extension that names it. See {@link Outcome#replacesRevision}. */
+  private long revision = Outcome.FIRST_REVISION;
 
   /** When its job expires, unless it has begun. */
   private long startsBy = Long.MAX_VALUE;
@@ -190,6 +194,14 @@ public final class Lease extends HeldJob {
     deadline = time;
   }
 
+  public long revision() {
+    return revision;
+  }
+
+  public void raiseRevision() {
+    revision++;
+  }
+
   public void moveTo(Taker other) {
     taker.removeLease(this);
     other.addLease(this);
@@ -262,6 +274,16 @@ public final class Lease extends HeldJob {
 
   public @Nullable PendingReport unsettledRenewal() {
     return renewed && running() ? extension() : null;
+  }
+
+  /** No handler has seen its job, whatever was told or presumed. */
+  public void markUnseen() {
+    renewed = false;
+    presumedBegun = false;
+  }
+
+  public boolean isRenewed() {
+    return renewed;
   }
 
   public void presumeBegun(boolean begun) {

@@ -74,7 +74,14 @@ public final class PendingReport {
     if (!isExtension) {
       boolean isSuspects = outcome.action() == Outcome.Action.EXPIRE && lease.isSuspect();
       return new Report(
-          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, begun, run);
+          id,
+          outcome,
+          sharedLoss,
+          isSuspects ? lease.sharedLosses() : null,
+          null,
+          begun,
+          run,
+          null);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
@@ -83,7 +90,9 @@ public final class PendingReport {
         lease.hadCompany(),
         null,
         lease.lengthMillis(),
-        begun);
+        begun,
+        null,
+        lease.revision() == Outcome.FIRST_REVISION ? null : lease.revision());
   }
 
   public void await(Answer answer, int index) {

@@ -105,7 +105,8 @@ public final class Workers {
     var answer =
         new Answer(
             outcomes.size(),
-            results -> link.send(new WorkerReply.Settled(report.requestId(), results)));
+            (results, revisions) ->
+                link.send(new WorkerReply.Settled(report.requestId(), results, revisions)));
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
       if (worker != null && outcome.action() != Outcome.Action.EXTEND) {

@@ -11,6 +11,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.RelayMessage.Report;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +60,11 @@ public record Reporter(
               run,
               asked,
               report == null ? null : report.leaseMillis(),
-              outcome.onlyLengthens() != null);
-      case RELEASE -> new Release(run, millis);
+              outcome.replacesRevision(),
+              report == null
+                  ? null
+                  : Objects.requireNonNullElse(report.revision(), Outcome.FIRST_REVISION));
+      case RELEASE -> new Release(run, millis, outcome.isGivingBack());
       case EXPIRE -> new Lose(run, inCompany, report == null ? null : report.losses());
     };
   }

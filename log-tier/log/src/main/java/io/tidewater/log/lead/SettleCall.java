@@ -1,18 +1,22 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Outcomes that a worker has brought straight to the shard, until each has its status. */
 final class SettleCall {
   private final Call call;
   private final Outcome.Status[] results;
+  private final Map<Long, Long> revisions = new LinkedHashMap<>();
   private int unanswered;
 
   private SettleCall(Call call, int outcomes) {
@@ -35,17 +39,30 @@ final class SettleCall {
     SettleCall pending = new SettleCall(call, outcomes.size());
     Reporter worker = Reporter.worker(request.resent());
     for (int i = 0; i < outcomes.size(); i++) {
-      int at = i;
-      settlement.settle(outcomes.get(i), worker, result -> pending.settled(at, result));
+      settlement.settle(outcomes.get(i), worker, pending.new Item(i));
     }
   }
 
-  private void settled(int at, Outcome.Status result) {
-    results[at] = result;
-    if (result == Outcome.Status.ELSEWHERE) {
-      call.redirect();
-    } else if (--unanswered == 0) {
-      call.reply(new WorkerReply.Settled(call.id(), List.of(results)));
+  private final class Item implements Settlement.Asker {
+    private final int index;
+
+    Item(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void showRevision(LeaseToken lease, long revision) {
+      revisions.put(lease.leaseId(), revision);
+    }
+
+    @Override
+    public void answer(Outcome.Status status) {
+      results[index] = status;
+      if (status == Outcome.Status.ELSEWHERE) {
+        call.redirect();
+      } else if (--unanswered == 0) {
+        call.reply(new WorkerReply.Settled(call.id(), List.of(results), revisions));
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.life.Decision;
 import io.tidewater.log.life.Decision.Become;
+import io.tidewater.log.life.JobEvent.Extend;
 import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
 import io.tidewater.log.life.JobEvent.TimeUp;
@@ -40,8 +41,15 @@ public final class Settlement {
   private static final int OUTCOMES_PER_READ = 4_096;
   private static final String NO_ROOM = "[no room]";
 
-  private record Pending(
-      Outcome outcome, Reporter reporter, Consumer<Outcome.Status> done, long sinceMillis) {
+  /** Whoever waits for the answer to one outcome. */
+  public interface Asker {
+    void answer(Outcome.Status status);
+
+    /** Before the answer to an extension that did not name the revision which is on record. */
+    default void showRevision(LeaseToken lease, long revision) {}
+  }
+
+  private record Pending(Outcome outcome, Reporter reporter, Asker asker, long sinceMillis) {
     LeaseToken lease() {
       return outcome.lease();
     }
@@ -95,8 +103,8 @@ public final class Settlement {
   }
 
   /** Answers after the commit; with {@code ELSEWHERE} if a split has taken the job. */
-  public void settle(Outcome outcome, Reporter reporter, Consumer<Outcome.Status> done) {
-    var pending = new Pending(outcome, reporter, done, store.nowMillis());
+  public void settle(Outcome outcome, Reporter reporter, Asker asker) {
+    var pending = new Pending(outcome, reporter, asker, store.nowMillis());
     if (outcome.lease().isForeignTo(policies.get().topology().map())) {
       answer(pending, Outcome.Status.STALE);
     } else {
@@ -200,14 +208,22 @@ public final class Settlement {
     if (!next.outcome().holdsJobBack() || !next.reporter().refers()) {
       return next;
     }
-    Consumer<Outcome.Status> done =
-        status -> relay.get().afterDrops(() -> next.done().accept(status));
-    return new Pending(next.outcome(), next.reporter(), done, next.sinceMillis());
+    Asker later = status -> relay.get().afterDrops(() -> next.asker().answer(status));
+    return new Pending(next.outcome(), next.reporter(), later, next.sinceMillis());
   }
 
   private void judge(Pending next, JobRef job) {
     OfRun event = eventOf(next, job);
+    Long revision = unexpectedRevision(event, job.state());
+    if (revision != null) {
+      // It also serves if the dispatcher refuses, as the record soon has that one's revision.
+      next.asker().showRevision(next.lease(), revision);
+    }
     if (isForDispatcher(next, event, job.state()) && refer(next, job)) {
+      return;
+    }
+    if (revision != null) {
+      answer(next, Outcome.Status.UNKNOWN);
       return;
     }
     if (!event.run().isOfThisCluster(job.state())) {
@@ -231,6 +247,14 @@ public final class Settlement {
       case REFUSE -> reply(next, false);
       case WAIT -> {}
     }
+  }
+
+  private static @Nullable Long unexpectedRevision(OfRun event, JobState job) {
+    return event instanceof Extend extend
+            && job instanceof Leased leased
+            && extend.isOutOfOrder(leased)
+        ? leased.renewals().revision()
+        : null;
   }
 
   /** A dispatcher takes such a start for unused, unless it has itself let the job start. */
@@ -281,9 +305,9 @@ public final class Settlement {
     Consumer<Outcome.Status> ruled =
         ruling -> {
           if (ruling == Outcome.Status.ELSEWHERE) {
-            settle(next.outcome(), Reporter.DISOWNED, next.done());
+            settle(next.outcome(), Reporter.DISOWNED, next.asker());
           } else {
-            next.done().accept(ruling);
+            next.asker().answer(ruling);
           }
         };
     return relay.get().refer(job, next.outcome(), ruled);
@@ -361,10 +385,7 @@ public final class Settlement {
   }
 
   private void reply(Pending next, boolean accepted) {
-    Outcome.Status refusal =
-        mayHaveWorked(next) || next.outcome().onlyLengthens() != null
-            ? Outcome.Status.UNKNOWN
-            : Outcome.Status.STALE;
+    Outcome.Status refusal = mayHaveWorked(next) ? Outcome.Status.UNKNOWN : Outcome.Status.STALE;
     answer(next, accepted ? Outcome.Status.OK : refusal);
   }
 
@@ -375,6 +396,6 @@ public final class Settlement {
   }
 
   private void answer(Pending next, Outcome.Status status) {
-    proposals.afterCommit(() -> next.done().accept(status));
+    proposals.afterCommit(() -> next.asker().answer(status));
   }
 }

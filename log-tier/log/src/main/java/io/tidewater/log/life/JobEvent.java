@@ -1,5 +1,6 @@
 package io.tidewater.log.life;
 
+import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Sequel;
@@ -30,16 +31,36 @@ public sealed interface JobEvent {
    *
    * @param millis from now; null for the length with which it began
    * @param lengthMillis that length, if the sender knows it
+   * @param replacesRevision from a worker, the only revision of the lease that it may change
+   * @param reachedRevision from a dispatcher, the revision that the lease has there
    */
-  record Extend(Run run, @Nullable Long millis, @Nullable Long lengthMillis, boolean onlyLengthens)
-      implements OfLease {}
+  record Extend(
+      Run run,
+      @Nullable Long millis,
+      @Nullable Long lengthMillis,
+      @Nullable Long replacesRevision,
+      @Nullable Long reachedRevision)
+      implements OfLease {
+    /** Whether it is for this lease, and may have been overtaken by another extension of it. */
+    public boolean isOutOfOrder(Leased job) {
+      long revision = job.renewals().revision();
+      return run.is(job.lease())
+          && (reachedRevision != null
+              ? reachedRevision < revision
+              : replacesRevision != null && replacesRevision != revision);
+    }
+  }
 
   /** With no {@code waitMillis}, the policy says when it is retried. */
   record Fail(Run run, String error, @Nullable Long waitMillis, boolean permanently)
       implements OfLease {}
 
-  /** The worker gives the job back, at no cost in attempts. */
-  record Release(Run run, long snoozeMillis) implements OfLease {}
+  /**
+   * The worker gives the job back, at no cost in attempts.
+   *
+   * @param unseen no handler has seen the job under this lease
+   */
+  record Release(Run run, long snoozeMillis, boolean unseen) implements OfLease {}
 
   /**
    * The dispatcher saw the lease run out.

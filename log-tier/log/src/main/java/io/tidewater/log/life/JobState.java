@@ -127,11 +127,12 @@ public sealed interface JobState {
    *
    * @param rerunAtMillis set if the lease runs an older payload: when the newest is due
    */
-  record Leased(Lease lease, @Nullable Long rerunAtMillis, Past past, Payload payload)
+  record Leased(
+      Lease lease, Renewals renewals, @Nullable Long rerunAtMillis, Past past, Payload payload)
       implements Unfinished {
     @Override
     public Leased with(Payload changed) {
-      return new Leased(lease, rerunAtMillis, past, changed);
+      return new Leased(lease, renewals, rerunAtMillis, past, changed);
     }
   }
 

@@ -80,8 +80,7 @@ final class LeaseRules {
     // However the run of an older payload ends, the newest one is next.
     boolean outdated = run.isOutdated(job);
     return switch (report) {
-      case Extend extend ->
-          extend.onlyLengthens() && shortens(job, extend) ? REFUSED : become(extended(job, extend));
+      case Extend extend -> become(extended(job, extend));
       case Fail fail ->
           (outdated
                   ? rerun(job, Objects.requireNonNullElse(fail.waitMillis(), 0L))
@@ -117,12 +116,11 @@ final class LeaseRules {
           case Waiting waiting -> run.isOutdated(job) ? waiting.dueAtMillis() : null;
           case Blocked _ -> throw noLeaseIsOpen(job);
         };
-    return new Leased(leaseAfter(job.lease(), extend), rerunAt, past, payloadDuring(job, run));
-  }
-
-  private boolean shortens(Unfinished job, Extend extend) {
-    Lease lease = job.lease();
-    return lease != null && leaseAfter(lease, extend).endsAtMillis() < lease.endsAtMillis();
+    Renewals before = job instanceof Leased leased ? leased.renewals() : Renewals.NONE;
+    long revision =
+        Objects.requireNonNullElse(extend.reachedRevision(), before.nextRevisionAtShard());
+    var renewals = new Renewals(revision, hasBegun(job, run));
+    return new Leased(leaseAfter(job.lease(), extend), renewals, rerunAt, past, payloadDuring(job));
   }
 
   private Lease leaseAfter(@Nullable Lease before, Extend extend) {
@@ -149,18 +147,26 @@ final class LeaseRules {
   }
 
   /** A lease may never reach a worker, so by itself it does not put off the job's expiry. */
-  private static Payload payloadDuring(Unfinished job, Run run) {
-    if (run.begun() && pastDuring(job, run).attempts() == 1 && !run.isOutdated(job)) {
-      return job.payload().asBegun();
-    }
+  private static Payload payloadDuring(Unfinished job) {
     return job instanceof Waiting waiting && waiting.past().attempts() == 0
         ? job.payload().expiringFrom(waiting.fellDueAtMillis())
         : job.payload();
   }
 
+  /** Only a first attempt can expire, so only its start is noted. */
+  private static boolean hasBegun(Unfinished job, Run run) {
+    return (job instanceof Leased leased && leased.renewals().begun())
+        || (run.begun() && pastDuring(job, run).attempts() == 1 && !run.isOutdated(job));
+  }
+
+  /** Once a lease has ended that costs the job no attempt. */
+  private static Payload payloadAfter(Unfinished job, boolean begun) {
+    return begun ? job.payload().asBegun() : payloadDuring(job);
+  }
+
   private Decision release(Unfinished job, Release release) {
     Past past = pastDuring(job, release.run());
-    Payload payload = payloadDuring(job, release.run());
+    Payload payload = payloadAfter(job, !release.unseen() && hasBegun(job, release.run()));
     if (release.snoozeMillis() > 0) {
       var snooze = new Hold(after(release.snoozeMillis()), /* isSnooze= */ true);
       return become(
@@ -198,7 +204,7 @@ final class LeaseRules {
     int losses = Objects.requireNonNullElse(lose.losses(), job.past().losses());
     Past past = pastDuring(job, lose.run());
     return lose.inCompany() && losses < Relayed.SHARED_LOSSES_MAX && !isVisibilityTimeout(leaseId)
-        ? spare(past.withLosses(losses + 1), payloadDuring(job, lose.run()))
+        ? spare(past.withLosses(losses + 1), payloadAfter(job, hasBegun(job, lose.run())))
         : charge(job, past.withLosses(losses).withError(LEASE_EXPIRED), leaseId, null);
   }
 
@@ -213,7 +219,8 @@ final class LeaseRules {
     if (job.rerunAtMillis() != null) {
       decision = become(PayloadRules.rerunFrom(job, nowMillis, past.placeMillis()));
     } else if (past.losses() < Relayed.SHARED_LOSSES_MAX && !isVisibilityTimeout(leaseId)) {
-      decision = spare(past.withLosses(past.losses() + 1), job.payload());
+      decision =
+          spare(past.withLosses(past.losses() + 1), payloadAfter(job, job.renewals().begun()));
     } else {
       decision = charge(job, past.withError(LEASE_EXPIRED), leaseId, null);
     }

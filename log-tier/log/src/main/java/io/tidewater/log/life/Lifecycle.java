@@ -139,6 +139,7 @@ public final class Lifecycle {
     return switch (event) {
       case Complete completion -> complete(job, completion);
       case Move move -> move(job, move);
+      case Extend late when late.isOutOfOrder(job) -> REFUSED;
       case Extend check when !check.run().fromHolder() && !check.run().begun() ->
           checkStart(job, check);
       case OfLease report -> leases.judge(job, report);
@@ -156,7 +157,7 @@ public final class Lifecycle {
 
   /** A worker asks whether it may still start the job. If that is overdue, the lease ends. */
   private Decision checkStart(Leased job, Extend check) {
-    Decision release = leases.judge(job, new JobEvent.Release(check.run(), 0));
+    Decision release = leases.judge(job, new JobEvent.Release(check.run(), 0, /* unseen= */ false));
     // Noted as a release, it would make the give-back that follows pass for a resend.
     return release.change() instanceof Become(Waiting next) && isOverdue(next)
         ? release

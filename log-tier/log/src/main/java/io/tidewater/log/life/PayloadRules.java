@@ -28,7 +28,10 @@ public final class PayloadRules {
   static Decision replace(Leased job, Replace replace) {
     Payload payload = payloadOf(replace, null);
     Job newest = replace.payload();
-    return take(newest, new Leased(job.lease(), newest.dueAtMillis(), job.past(), payload));
+    return take(
+        newest,
+        new Leased(
+            job.lease(), job.renewals().notBegun(), newest.dueAtMillis(), job.past(), payload));
   }
 
   static Decision replace(Waiting job, Replace replace, JobPolicy policy) {

@@ -91,7 +91,9 @@ class LifecycleTest {
   @Test
   void theInvariantsStopChangesThatNoEventMayMake() {
     Waiting waiting = Waiting.until(1);
-    var leased = new Leased(new Lease(1, 9, null), null, Past.NONE.charged(1), waiting.payload());
+    var leased =
+        new Leased(
+            new Lease(1, 9, null), Renewals.NONE, null, Past.NONE.charged(1), waiting.payload());
     var other = new Lease(2, 9, null);
 
     assertBreaks(Dead.of(waiting, Cause.EXPIRED, "", 1), new Become(waiting), "back to life");
@@ -102,9 +104,13 @@ class LifecycleTest {
     assertBreaks(
         waiting, new Become(waiting.with(waiting.payload().inRecord(7, null))), "its payload");
     assertBreaks(
-        waiting, new Become(new Leased(other, null, Past.NONE, leased.payload())), "charged");
+        waiting,
+        new Become(new Leased(other, Renewals.NONE, null, Past.NONE, leased.payload())),
+        "charged");
     assertBreaks(
-        leased, new Become(new Leased(other, null, leased.past(), leased.payload())), "the next");
+        leased,
+        new Become(new Leased(other, Renewals.NONE, null, leased.past(), leased.payload())),
+        "the next");
     assertBreaks(leased, new Become(Dead.of(leased, Cause.EXPIRED, "", 1)), "does not expire");
     assertBreaks(leased, new Exit(new Ending(other), null, null, null), "the lease that it had");
     assertBreaks(new Freed(9), new Exit(null, new Freed(9), null, null), "only a job");
@@ -212,7 +218,11 @@ class LifecycleTest {
             case Dead job -> job.under(null);
             case Leased job ->
                 new Leased(
-                    job.lease(), job.rerunAtMillis(), job.past().withPlace(null), job.payload());
+                    job.lease(),
+                    job.renewals(),
+                    job.rerunAtMillis(),
+                    job.past().withPlace(null),
+                    job.payload());
             case Waiting job ->
                 new Waiting(
                     job.dueAtMillis(), job.hold(), job.past().withPlace(null), job.payload());
@@ -239,7 +249,8 @@ class LifecycleTest {
         null,
         null,
         null,
-        status.sequel());
+        status.sequel(),
+        status.renewals());
   }
 
   private static List<Step> steps(Predicate<Step> test) {

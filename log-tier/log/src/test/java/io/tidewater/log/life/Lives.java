@@ -28,6 +28,7 @@ import io.tidewater.log.life.JobEvent.Unblock;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Epoch;
@@ -118,14 +119,22 @@ final class Lives {
   private JobEvent event(JobState state) {
     Run run = run(state);
     boolean either = random.nextBoolean();
+    Long revision =
+        state instanceof Leased job && mostly() ? job.renewals().revision() : oneOf(0L, 2L);
     return switch (random.nextInt(random.nextInt(4) == 0 ? 22 : 8)) {
-      case 0, 1 -> new Extend(run, perhaps(1_000L), perhaps(500L), !either && !run.fromHolder());
+      case 0, 1 ->
+          new Extend(
+              run,
+              perhaps(1_000L),
+              perhaps(500L),
+              run.fromHolder() ? null : perhaps(revision),
+              run.fromHolder() ? revision : null);
       // The shard's own words must mean nothing in a worker's mouth.
       case 2 -> {
         String error = oneOf("", "expired", "cancelled", "displaced: x", "salvaged: x");
         yield new Fail(run, error, perhaps(oneOf(0L, 3_000L)), random.nextInt(4) == 0);
       }
-      case 3 -> new Release(run, oneOf(0L, 3_000L));
+      case 3 -> new Release(run, oneOf(0L, 3_000L), either);
       case 4 -> new Lose(run, either, perhaps(oneOf(2, 8)));
       case 5 -> new TimeUp();
       case 6 -> new Replace(job(), ++lastNumber);

@@ -111,8 +111,8 @@ final class OutcomesApi {
     if (leaseMillis != Outcome.BY_POLICY && !action.equals("extend")) {
       return new Item(null, "lease_ms goes only with extend");
     }
-    if (precedesStart != null && !action.equals("extend")) {
-      return new Item(null, "precedes_start goes only with extend");
+    if (precedesStart != null && !action.equals("extend") && !action.equals("release")) {
+      return new Item(null, "precedes_start goes only with extend or release");
     }
     if (!fails && (permanent || !error.isEmpty())) {
       return new Item(null, (permanent ? "permanent" : "error") + " goes only with fail");
@@ -126,7 +126,7 @@ final class OutcomesApi {
                 new Outcome(
                     token, permanent ? Action.FAIL_PERMANENTLY : Action.FAIL, error, retryMillis);
             case "extend" -> new Outcome(token, Action.EXTEND, "", leaseMillis, precedesStart);
-            case "release" -> new Outcome(token, Action.RELEASE, "", retryMillis);
+            case "release" -> new Outcome(token, Action.RELEASE, "", retryMillis, precedesStart);
             default -> null;
           };
       outcome = outcome == null ? null : outcome.withResult(result);

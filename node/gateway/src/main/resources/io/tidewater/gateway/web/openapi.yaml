@@ -641,7 +641,7 @@ components:
         error: {type: string}
         retry_in_ms: *long
         permanent: {type: boolean}
-        precedes_start: {type: boolean, description: Only with extend. The job has not started and can still expire}
+        precedes_start: {type: boolean, description: Only with extend or release. The job has not started and can still expire}
         result: {type: string, description: "Only with complete. Up to 64 KiB, which is kept under keep_finished_ms"}
         result_base64: {type: string, format: byte}
         lease_ms: *long

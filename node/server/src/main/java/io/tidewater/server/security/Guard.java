@@ -179,7 +179,9 @@ public final class Guard implements Link {
           reply ->
               reply instanceof WorkerReply.Settled settled
                   ? new WorkerReply.Settled(
-                      id, batch.merge(settled.results(), Guard::statusOfForbidden))
+                      id,
+                      batch.merge(settled.results(), Guard::statusOfForbidden),
+                      settled.revisions())
                   : reply);
     }
     List<Outcome> unsealed = batch.kept().stream().map(o -> o.with(o.lease().withSeal(0))).toList();

@@ -157,20 +157,19 @@ final class Life {
   /** The job went to a poll whose caller never saw it. */
   Stream<State> offerUnseen(State state, Call.Poll poll, Span now) {
     Job job = state.live();
+    // An upset may lose the release by which a worker takes back its word of a start.
+    boolean mayKeepStart =
+        poll.taker() == Taker.WORKER
+            && timeline.isUpset(new Span(now.from(), timeline.doneBy(now.to())));
     return job == null || !mayStart(job, poll, now)
         ? Stream.of()
         : leaseLengths(job, poll, now)
             .map(millis -> start(job, poll, "", millis, now))
-            .flatMap(sent -> Stream.concat(Stream.of(sent), arrive(sent, now)))
+            .flatMap(sent ->
+                Stream.concat(
+                    Stream.concat(Stream.of(sent), arrive(sent, now)),
+                    when(mayKeepStart, sent.with(sent.tries().expiringFrom(null)))))
             .map(state::with);
-  }
-
-  /** The same, but the client gave it back. Its lease may have been recorded meanwhile. */
-  Stream<State> giveBack(State state, Call.Poll poll, Span now) {
-    Job job = state.live();
-    return job == null || !mayStart(job, poll, now)
-        ? Stream.of()
-        : arrive(job, now).map(state::with);
   }
 
   /** A job that has no expiry when a worker gets it counts as begun. */
@@ -211,21 +210,29 @@ final class Life {
 
   Stream<State> report(State state, Call.Report call, Exchange exchange) {
     Span now = timeline.of(exchange);
-    String token = call.offer().token();
     boolean ok = exchange.allows(new Answer.Ok());
     Job job = state.live();
-    if (job != null && job.phase() instanceof Running run && run.lease().token().equals(token)) {
-      if (!ok && call.action() == Action.EXTEND) {
-        // A first try may have taken effect, and the lease have run out before the resend.
-        return settle(state, job, run, call, now)
-            .flatMap(extended -> pass(extended, now).filter(later -> !later.equals(extended)));
-      }
+    if (job != null && job.phase() instanceof Running run && isOpen(state, call)) {
       return ok ? settle(state, job, run, call, now) : Stream.of();
     }
     if (call.action() == Action.COMPLETE) {
       return ok ? completeLate(state, call, now) : Stream.of();
     }
     return when(exchange.allows(new Answer.Stale()) || repeatsAnEnding(call, exchange), state);
+  }
+
+  /** The first try of a stale extension may have taken effect, if the lease was still open. */
+  Stream<State> extendInVain(State state, Call.Report call, Span now) {
+    Job job = state.live();
+    return job != null && job.phase() instanceof Running run && isOpen(state, call)
+        ? settle(state, job, run, call, now)
+        : Stream.of();
+  }
+
+  static boolean isOpen(State state, Call.Report call) {
+    return state.live() != null
+        && state.live().phase() instanceof Running run
+        && run.lease().token().equals(call.offer().token());
   }
 
   private Stream<State> settle(State state, Job job, Running run, Call.Report call, Span now) {
@@ -410,17 +417,16 @@ final class Life {
       next = Stream.concat(next, forget(job, run).map(state::with));
     }
     if (run.lease().taker() == Taker.WORKER && run.lease().token().isEmpty()) {
-      next = Stream.concat(next, releaseUnseen(job, run).map(state::with));
+      next = Stream.concat(next, Stream.of(state.with(releaseUnseen(job, run))));
     }
     return Stream.concat(
         when(now.mayBeBy(ended), state), next.flatMap(each -> passLive(each, now)));
   }
 
-  /** A worker that stops gives back what it has, perhaps after it has told of a start. */
-  private static Stream<Job> releaseUnseen(Job job, Running run) {
+  /** A worker that stops gives back what it has. That has not begun, whatever it had told. */
+  private static Job releaseUnseen(Job job, Running run) {
     Job back = job.in(Waiting.from(run.lease().since()));
-    return Stream.concat(
-        Stream.of(back), when(!isOutdated(job, run), back.with(job.tries().expiringFrom(null))));
+    return isOutdated(job, run) ? back : back.with(run.lease().before());
   }
 
   /** A lease that goes with its dispatcher before it is on record was as good as never given. */

@@ -132,8 +132,7 @@ public final class Model {
           plain(exchange, state -> life.enqueue(state, call, exchange));
       case Call.Poll call when call.queue().equals(name.queue()) ->
           poll(name, life, call, exchange);
-      case Call.Report call when call.offer().name().equals(name) ->
-          plain(exchange, state -> life.report(state, call, exchange));
+      case Call.Report call when call.offer().name().equals(name) -> report(life, call, exchange);
       case Call.Forward call when call.offer().name().equals(name) ->
           plain(exchange, state -> life.forward(state, call, exchange));
       case Call.Forward call when call.copy().equals(name) ->
@@ -160,6 +159,23 @@ public final class Model {
           plain(exchange, state -> life.restore(state, now));
       default -> null;
     };
+  }
+
+  /** An extension is stale if its lease ended between a try that took effect and the resend. */
+  private Effect report(Life life, Call.Report call, Exchange exchange) {
+    Effect atOnce = plain(exchange, state -> life.report(state, call, exchange));
+    if (call.action() != Call.Action.EXTEND || !(exchange.answer() instanceof Answer.Stale)) {
+      return atOnce;
+    }
+    return new Effect(
+        exchange,
+        exchange.startNanos(),
+        state ->
+            Stream.concat(
+                atOnce.rule().apply(state),
+                life.extendInVain(state, call, timeline.of(exchange))
+                    .map(next -> new Counted(next, Possibilities.HALFWAY))),
+        state -> Life.when(!Life.isOpen(state, call), state));
   }
 
   private Stream<State> list(
@@ -221,12 +237,7 @@ public final class Model {
                   mayHaveLostIt ? life.offerAfterLosses(state, call, offer, now) : Stream.of()));
     }
     if (slots.mayHaveLostJobs(exchange, name::equals)) {
-      return orNothing(
-          plain(
-              exchange,
-              state ->
-                  Stream.concat(
-                      life.offerUnseen(state, call, now), life.giveBack(state, call, now))));
+      return orNothing(plain(exchange, state -> life.offerUnseen(state, call, now)));
     }
 
     long lastSecond = exchange.startNanos() + call.waitMillis() * 1_000_000 - SECOND_NANOS;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Written histories on either side of each excuse that the model makes for the product. */
 final class ExcusesTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
   private static final Answer NOTHING = new Answer.Offers(List.of());
 
   private final List<Exchange> history = new ArrayList<>();
@@ -97,6 +98,56 @@ final class ExcusesTest {
     assertLastAnswerIsWrong();
   }
 
+  @Test
+  void aLookUpMayShowAnExtensionWhoseResendIsStale() {
+    lookUpInsideStaleShortening(1_100);
+    judge();
+  }
+
+  @Test
+  void butTheLeaseMustBeOverByTheResend() {
+    lookUpInsideStaleShortening(150);
+    assertLastAnswerIsWrong();
+  }
+
+  @Test
+  void aJobThatAStoppingWorkerGaveBackUnseenMayStartBeforeALaterExpiry() {
+    offerAfterStoppedWorkerAndExpiryOf(60_000);
+    judge();
+  }
+
+  @Test
+  void butNotAfterIt() {
+    offerAfterStoppedWorkerAndExpiryOf(1_000);
+    assertLastAnswerIsWrong();
+  }
+
+  private void lookUpInsideStaleShortening(long answeredAfterMillis) {
+    enqueue("a", "t", null, 0);
+    Answer.Offers offers = offer("a");
+    add(3_000, 10, poll(Taker.POLLER, null, 0), offers);
+    var name = new Name("q", "a");
+    long endsAt = START_MILLIS + 3_727;
+    var view =
+        new Answer.View(
+            name, "t", "a", "key", Answer.Shown.LEASED, 1, endsAt, "", Standing.NONE, null, null);
+    add(3_540, 10, new Call.LookUp(name, 0), new Answer.Jobs(List.of(view)));
+    var shortening = new Call.Report(offers.offers().getFirst(), Call.Action.EXTEND, 200L, "");
+    add(3_500, answeredAfterMillis, shortening, new Answer.Stale());
+  }
+
+  private void offerAfterStoppedWorkerAndExpiryOf(long millis) {
+    set(Field.CONCURRENCY);
+    enqueue("a", "t", null, 0);
+    add(3_000, 30, poll(Taker.WORKER, "t", 30), NOTHING);
+    add(
+        4_000,
+        10,
+        new Call.SetPolicy("q", "*", Field.EXPIRES, List.of(millis), "q"),
+        new Answer.Ok());
+    add(9_000, 10, poll(Taker.POLLER, null, 0), offer("a"));
+  }
+
   private void listBesideIdleWorkerOf(String type) {
     add(3_000, 30, poll(Taker.WORKER, type, 30), NOTHING);
     var filter = new Call.Filter("q", "t", null, null, 0, Long.MAX_VALUE);
@@ -135,7 +186,7 @@ final class ExcusesTest {
   }
 
   private void add(long atMillis, long millis, Call call, Answer answer) {
-    long startNanos = (1_800_000_000_000L + atMillis) * 1_000_000;
+    long startNanos = (START_MILLIS + atMillis) * 1_000_000;
     history.add(
         new Exchange(history.size(), startNanos, startNanos + millis * 1_000_000, call, answer));
   }
@@ -154,7 +205,7 @@ final class ExcusesTest {
     return new Call.Poll("q", type, 1, waitMillis, null, null, taker);
   }
 
-  private static Answer offer(String id) {
+  private static Answer.Offers offer(String id) {
     return new Answer.Offers(
         List.of(new Answer.Offer(new Name("q", id), "t", id, 1, null, 30_000, id, null, null)));
   }

@@ -5,6 +5,7 @@ import io.tidewater.client.core.Dialer;
 import io.tidewater.model.history.Answer;
 import io.tidewater.model.history.Call;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.world.Host;
@@ -25,12 +26,14 @@ public final class Client implements Program {
   private final World world;
   private final Host<Client> host;
   private final ClientCore core;
+  private final LateCopies lateCopies;
   private final NativeWorkers workers = new NativeWorkers(this);
 
   public Client(
       World world, Host<Client> host, Platform platform, List<String> seeds, long timeoutMillis) {
     this.world = world;
     this.host = host;
+    lateCopies = new LateCopies(world, host);
     core = new ClientCore(platform.clock(), platform.random(), this::dial, seeds, timeoutMillis);
     if (world.chance(ROUTED_SHARE)) {
       world.count("client went through other nodes");
@@ -54,7 +57,17 @@ public final class Client implements Program {
 
   /** Makes a call of the reference model. */
   public CompletableFuture<Answer> send(Call call, BooleanSupplier hadFault) {
-    return NativeCalls.answerOf(call, workers.send(call), hadFault);
+    CompletableFuture<Answer> answer = NativeCalls.answerOf(call, workers.send(call), hadFault);
+    if (call instanceof Call.Report report && report.action() == Call.Action.EXTEND) {
+      when(
+          answer,
+          given -> {
+            if (given instanceof Answer.Ok) {
+              lateCopies.deliver(LeaseToken.parse(report.offer().token()));
+            }
+          });
+    }
+    return answer;
   }
 
   /** Runs the action after the wait, if this life lasts that long. */
@@ -77,6 +90,7 @@ public final class Client implements Program {
 
   private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
     Host<?> server = Objects.requireNonNull(world.host(Cluster.hostAt(address)));
-    return host.dial(server, listener::opened, listener::received, listener::closed);
+    return lateCopies.watch(
+        host.dial(server, listener::opened, listener::received, listener::closed), server);
   }
 }

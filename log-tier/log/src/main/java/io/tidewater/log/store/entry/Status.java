@@ -17,6 +17,7 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lease;
 import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
+import io.tidewater.log.life.Renewals;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -52,7 +53,8 @@ public record Status(
     @Extension(421) @Nullable After after,
     @Extension(424) @Nullable Lease leaseOfDead,
     @Extension(830) @Nullable Place place,
-    @Extension(1301) @Nullable Sequel sequel) {
+    @Extension(1301) @Nullable Sequel sequel,
+    @Extension(4203) @Nullable Renewals renewals) {
   /**
    * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} is
    * {@linkplain Blocked#isOvertaken overtaken}.
@@ -142,7 +144,10 @@ public record Status(
         null,
         job instanceof Dead ? lease : null,
         place,
-        job instanceof Dead dead ? dead.sequel() : null);
+        job instanceof Dead dead ? dead.sequel() : null,
+        job instanceof Leased leased && !leased.renewals().equals(Renewals.NONE)
+            ? leased.renewals()
+            : null);
   }
 
   private static long leaseIdOf(Whole job) {
@@ -175,6 +180,7 @@ public record Status(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -195,6 +201,7 @@ public record Status(
         standIn instanceof Remembered remembered ? remembered.after() : null,
         null,
         null,
+        null,
         null);
   }
 
@@ -202,7 +209,7 @@ public record Status(
       Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
     return new Status(
         kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null, null,
-        null, null);
+        null, null, null);
   }
 
   /** That of a new job which is due after it was enqueued. Any other starts with none. */
@@ -237,7 +244,8 @@ public record Status(
             after,
             leaseOfDead,
             place,
-            sequel);
+            sequel,
+            renewals);
   }
 
   public JobState state() {
@@ -246,7 +254,12 @@ public record Status(
       case BLOCKED, BLOCKED_AGAIN -> new Blocked(waiting(), kind == Kind.BLOCKED_AGAIN);
       case LEASED -> {
         Long rerunAt = version == null ? null : nullIfZero(version.rerunAtMillis());
-        yield new Leased(lease(), rerunAt, past(), payload());
+        yield new Leased(
+            lease(),
+            Objects.requireNonNullElse(renewals, Renewals.NONE),
+            rerunAt,
+            past(),
+            payload());
       }
       case DEAD ->
           new Dead(

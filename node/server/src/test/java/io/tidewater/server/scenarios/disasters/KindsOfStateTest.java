@@ -14,6 +14,7 @@ import io.tidewater.log.life.Lease;
 import io.tidewater.log.life.Lifecycle;
 import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
+import io.tidewater.log.life.Renewals;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Note;
@@ -155,7 +156,7 @@ class KindsOfStateTest {
     return List.of(
         new Waiting(3_000, new Waiting.Hold(2_000, false), failed, edited),
         new Waiting(900, null, Past.NONE.withPlace(20L), edited.expiringFrom(20), true),
-        new Leased(lease, null, failed.withPlace(20L), edited),
+        new Leased(lease, new Renewals(4, true), null, failed.withPlace(20L), edited),
         new Dead(
             JobView.Cause.DISPLACED, 500, null, lease, failed, edited, JobView.Sequel.REPLACEMENT),
         new Remembered(5_000, Remembered.After.COMPLETION));

@@ -34,23 +34,6 @@ class StaleTest {
     assertThat(cluster.tellDispatcher(Outcome.of(lease, EXTEND))).isEqualTo(OK);
   }
 
-  @ParameterizedTest(name = "with its dispatcher lost: {0}")
-  @ValueSource(booleans = {false, true})
-  void anExtensionThatMayBeLateLengthensALeaseButDoesNotShortenIt(boolean lost) {
-    LeaseToken lease = leaseOne(10_000);
-    cluster.world.runFor(1_500);
-    if (lost) {
-      cluster.host(lease.dispatcher()).crash();
-      cluster.world.runFor(5_000);
-    }
-    assertThat(cluster.tellShard(new Outcome(lease, EXTEND, "", 60_000).onlyLengthening()))
-        .isEqualTo(OK);
-    assertThat(cluster.tellShard(new Outcome(lease, EXTEND, "", 1).onlyLengthening()))
-        .isEqualTo(Outcome.Status.UNKNOWN);
-    cluster.world.runFor(20_000);
-    assertThat(cluster.lease(2_000)).isEmpty();
-  }
-
   @Test
   void anotherClustersLeaseCompletesNoJobThatHasItsKey() {
     SmallCluster lost = new SmallCluster(2);

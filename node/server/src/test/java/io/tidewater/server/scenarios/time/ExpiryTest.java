@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease that costs no attempt leaves a job's deadline where it was. */
 class ExpiryTest {
@@ -133,9 +132,6 @@ class ExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "job-awaiting-thread-starts-after-expiry",
-      withExceptions = AssertionError.class)
   void aJobThatGoesBackUnseenExpiresThoughItsStartWasTold() {
     enqueue(1);
     LeaseToken lease = leaseOne();
@@ -144,6 +140,44 @@ class ExpiryTest {
     runUntil(deadline + 100);
 
     assertAllExpired(1);
+  }
+
+  @Test
+  void alsoIfItGoesBackToItsShardAfterARestart() {
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+    runUntil(deadline + 100);
+    assertThat(cluster.tellShard(Outcome.givingBack(lease))).isEqualTo(Outcome.Status.OK);
+
+    assertAllExpired(1);
+  }
+
+  @Test
+  void butNotIfItWasBegunUnderAnEarlierLease() {
+    enqueue(1);
+    LeaseToken first = leaseOne();
+    cluster.tellDispatcher(Outcome.of(first, Action.EXTEND));
+    cluster.tellDispatcher(Outcome.of(first, Action.RELEASE));
+    LeaseToken second = leaseOne();
+    cluster.tellDispatcher(Outcome.of(second, Action.EXTEND));
+    cluster.tellDispatcher(Outcome.givingBack(second));
+    runUntil(deadline + 2_000);
+
+    assertThat(leaseOne().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void aBegunJobWhoseLeaseRunsOutWithNoDispatcherRunsAgain() {
+    enqueue(1);
+    cluster.tellDispatcher(new Outcome(leaseOne(), Action.EXTEND, "", EXPIRY_MILLIS));
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+    runUntil(deadline + 2_000);
+
+    assertThat(leaseOne().attempt()).isEqualTo(1);
   }
 
   @Test
@@ -222,7 +256,6 @@ class ExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "recorded-lease-passes-for-start", withExceptions = AssertionError.class)
   void norALimitedOneThatWentBackUnseenOnceItsLeaseWasRecorded() {
     new Rules(cluster).setPolicy("a", Policy.EMPTY.withConcurrency(1));
     cluster.enqueue("job-0");
