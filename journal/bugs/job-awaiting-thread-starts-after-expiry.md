@@ -1,6 +1,6 @@
 # A job that waited in its worker started after its expiry
 
-**Found by** an independent, model-run test of the promises. 0.3.0 has it too.
+**Found by** an independent, model-run test of the promises. 0.3.0 has it too. What is called "not covered" below was [fixed later](../lease-revisions.md#a-job-that-nobody-saw), and both of its tests pass.
 
 **How it showed.** Five jobs waited for a Java worker's only thread, and all started 15 s after their expiry. Once, on starved nodes, a job started 4.4 s late with the default executor.
 

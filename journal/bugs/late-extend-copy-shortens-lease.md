@@ -1,6 +1,6 @@
 # A gateway's own late copy of an extension cut a confirmed lease short
 
-**Fixed, but for one try of a deliberate shortening. Found by** an independent, model-run test of cut links, on real nodes.
+**Fixed by [revisions](../lease-revisions.md), which replaced the fix below. Found by** an independent, model-run test of cut links, on real nodes.
 
 **How it showed.** The link between two nodes was cut for 3 s. Through one of them a worker extended by 10 s and then by an hour, and got `ok` for both. After the heal 7 of 27 jobs went to another worker. Now none does, in two runs.
 
@@ -23,4 +23,4 @@ The lease must also be extended by more before the copy arrives. At cluster form
 | Answer `unknown` while such a try is astray | The caller sends it again, and the copy does the same harm |
 | Let a shortening name the state that it was refused in | It would close the gap. But dispatchers and shards both need a new message and new state, which was too much to check before the release |
 
-**Test.** `LateExtensionTest`, of which `norTheTryThatFollowsARefusal` is expected to fail. On real nodes, shortening and `stale` were checked over HTTP and SQS, before and after a node's death, also beside two nodes of 0.3.0.
+**Test.** `LateExtensionTest`, of which `norTheTryThatFollowsARefusal` failed until there were revisions. On real nodes, shortening and `stale` were checked over HTTP and SQS, before and after a node's death, also beside two nodes of 0.3.0.

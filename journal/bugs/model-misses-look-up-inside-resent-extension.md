@@ -1,6 +1,6 @@
 # The model refuses a look-up between an extension and its stale resend
 
-**Open, in the model. Found by** simulator seed 89400000299 at c47a851a, which fails `MODEL_ALLOWS`.
+**Fixed in the model. Found by** simulator seed 89400000299 at c47a851a, which fails `MODEL_ALLOWS`.
 
 **How it showed.** A receiver shortened its lease from 8 s to 200 ms.
 
@@ -18,4 +18,6 @@ A written history of these calls is allowed without the look-up, refused with it
 
 **Wrong guess.** That the lease ended before the extension was on record. The look-up shows that the shard had it.
 
-**Not changed.** The model would have to let such a call take effect twice, which widens what it accepts. There is no test.
+**Fix.** Such a call has [two moments](../lease-revisions.md#the-rigs).
+
+**Tests.** `ExcusesTest.aLookUpMayShowAnExtensionWhoseResendIsStale`, and `butTheLeaseMustBeOverByTheResend`.
