@@ -14,6 +14,7 @@ tests:
       - {series: 'tidewater_types_waiting{queue="q",cause="paused"}', values: 1x30}
       - {series: 'tidewater_refusing{instance="a"}', values: 0+0x30}
       - {series: 'tidewater_clock_error_seconds{instance="a"}', values: 0+0x30}
+      - {series: 'tidewater_clock_gap_seconds{instance="a"}', values: 0+0x30}
       - {series: 'tidewater_disk_room_bytes{instance="a"}', values: 900-1x30}
       - {series: 'tidewater_disk_quota_bytes{instance="a"}', values: 1000x30}
       - {series: 'tidewater_jobs_dead{queue="q"}', values: 7x30}
@@ -209,6 +210,18 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="TidewaterClockWrong",severity="warning"}', value: 1}
+
+  - name: every clock has been stepped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x10}
+      - {series: 'tidewater_clock_gap_seconds{instance="a"}', values: -20+0x10}
+      - {series: 'tidewater_clock_gap_seconds{instance="b"}', values: -20+0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TidewaterClockGap",severity="warning"}', value: 1}
 
   - name: a disk will be full within the hour
     interval: 1m

@@ -86,6 +86,14 @@ groups:
           summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"
           runbook: docs/operating/runbooks.md#tidewaterclockwrong
 
+      - alert: TidewaterClockGap
+        expr: max(abs(tidewater_clock_gap_seconds)) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cluster time is {{ $value | humanizeDuration }} away from the machines' clocks, and so are schedules"
+          runbook: docs/operating/runbooks.md#tidewaterclockgap
+
       - alert: TidewaterDiskFilling
         expr: >
           predict_linear(tidewater_disk_room_bytes[15m], 3600) < 0

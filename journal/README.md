@@ -33,6 +33,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does a full disk still drain? | [full-disk](full-disk.md) |
 | What is a backup? | [backup](backup.md) |
 | What if one clock is wrong? | [cluster-time](cluster-time.md) |
+| What if every clock is stepped, or a machine is paused? | [steady-cluster-time](steady-cluster-time.md) |
 | What becomes of a job on a disk that turns up? | [salvaged-dead-letters](salvaged-dead-letters.md) |
 | Why did one loss take three runs of `accept-risk`? | [one-acceptance](one-acceptance.md) |
 | How does a merge know a job? | [payload-identity](payload-identity.md) |

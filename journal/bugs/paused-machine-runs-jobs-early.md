@@ -1,5 +1,7 @@
 # A paused machine made delayed jobs run early
 
+**Closed** by [steady cluster time](../steady-cluster-time.md), with what this entry leaves open.
+
 **Found by** an independent, model-run test.
 
 **How it showed.** One node of three stood still for 8 s with both of its clocks. It then led a shard by a time 8 s behind, and 71 of 408 delayed jobs ran early.

@@ -1,5 +1,7 @@
 # With a peer down, one slewing clock took the sound node along
 
+**Closed** by [steady cluster time](../steady-cluster-time.md), with what this entry leaves open.
+
 **Found by** an independent, model-run test.
 
 **How it showed.** One node of three was down, and both clocks of another gained a twelfth. All 100 jobs delayed by 45 s ran early, where 66 had on 0.3.0.

@@ -1,5 +1,7 @@
 # Jobs started early on a machine whose clock was probably stepped
 
+**Closed** by [steady cluster time](../steady-cluster-time.md), with what this entry leaves open.
+
 **Found by** two runs of `many-types.json` at scale 0.7 (seeds 1138 and 8535, on 5902f0dd0), side by side on a sick virtual machine. Both broke "No job or retry starts early", and the details are lost.
 In the run before, the machine froze for about 15 s, and all three nodes logged that their clock was off cluster time.
 

@@ -233,6 +233,14 @@ public final class Admin {
     engine.await(() -> async.acceptRisk(shard));
   }
 
+  /**
+   * Sets cluster time to the machines' clocks, after those were stepped. If that moves it forward,
+   * every delay, retry and expiry that is under way ends sooner by as much.
+   */
+  public void acceptClocks() {
+    engine.await(async::acceptClocks);
+  }
+
   /** Keeps the cluster's format from raising itself, so that an upgrade can be rolled back. */
   public void holdFormat() {
     engine.await(async::holdFormat);

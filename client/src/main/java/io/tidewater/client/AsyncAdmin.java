@@ -269,6 +269,10 @@ public final class AsyncAdmin {
     return change(id -> new ControlRequest.AcceptRisk(id, shard));
   }
 
+  public CompletableFuture<Long> acceptClocks() {
+    return change(ControlRequest.AcceptClocks::new);
+  }
+
   public CompletableFuture<PolicyState> holdFormat() {
     var change = new PolicyChange(FormatWait.HOLD_POLICY, List.of());
     return changePolicy(FormatWait.HOLD.queue(), FormatWait.HOLD.type(), change);

@@ -15,6 +15,11 @@ public interface Clock {
   /** Nanoseconds from an arbitrary origin, for timeouts. It never goes back. */
   long monotonicNanos();
 
+  /** How long the machine has been suspended, where monotonic time leaves that out. */
+  default long sleptMillis() {
+    return 0;
+  }
+
   default long monotonicMillis() {
     return monotonicNanos() / 1_000_000;
   }

@@ -1,6 +1,7 @@
 package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Extension;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,14 @@ public record ClusterStats(
             .boxed()
             .flatMap(seat -> topology.dispatchersOf(queue, seat).stream().limit(1))
             .anyMatch(silent::contains);
+  }
+
+  /** How far most machines' clocks are ahead of cluster time: the widest gap that a node sees. */
+  public long clockGapMillis() {
+    return nodes.stream()
+        .map(NodeStats::clockGapMillis)
+        .max(Comparator.comparingLong(Math::abs))
+        .orElse(0L);
   }
 
   /** Cluster time, by which the jobs' times are to be read. */

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMillis cluster time
  * @param times null unless the types were asked for
- * @param clockErrorMillis how far its machine's clock is ahead of that, or 0 if they agree
+ * @param clockErrorMillis how far its machine's clock is ahead of most machines', or 0 if they
+ *     agree
+ * @param clockGapMillis how far those are ahead of cluster time, or 0 if they agree with it
  */
 public record NodeStats(
     int id,
@@ -23,6 +25,7 @@ public record NodeStats(
     Space space,
     long timeMillis,
     long clockErrorMillis,
+    long clockGapMillis,
     @Nullable Times times,
     List<Replica> replicas,
     List<LogType> logTypes,
@@ -46,6 +49,7 @@ public record NodeStats(
         shown,
         timeMillis,
         clockErrorMillis,
+        clockGapMillis,
         times,
         replicas,
         List.of(),

@@ -36,6 +36,8 @@ public final class Host<P extends Program> {
   private long eventCostNanos;
   private long beatNanos;
   private long wallOffsetMillis;
+  private long clocksStoppedAtNanos = Long.MAX_VALUE;
+  private long clocksMissedNanos;
   private long noticedDownAtNanos;
 
   Host(World world, int id, Program.Starter<P> starter) {
@@ -118,7 +120,14 @@ public final class Host<P extends Program> {
     life().paused = true;
   }
 
+  /** Freezes the whole machine, as a hypervisor can. Both of its clocks miss the pause. */
+  public void pauseWithClocks() {
+    pause();
+    clocksStoppedAtNanos = world.nowNanos();
+  }
+
   public void resume() {
+    restartClocks();
     Life resumed = life;
     if (resumed != null && resumed.paused) {
       world.trace("n" + id + " resumes");
@@ -153,7 +162,16 @@ public final class Host<P extends Program> {
   }
 
   public long wallMillis() {
-    return EPOCH_MILLIS + world.nowMillis() + wallOffsetMillis;
+    return EPOCH_MILLIS + clockNanos() / World.MILLI + wallOffsetMillis;
+  }
+
+  private long clockNanos() {
+    return Math.min(world.nowNanos(), clocksStoppedAtNanos) - clocksMissedNanos;
+  }
+
+  private void restartClocks() {
+    clocksMissedNanos = world.nowNanos() - clockNanos();
+    clocksStoppedAtNanos = Long.MAX_VALUE;
   }
 
   /** Opens a connection to this host from a test. If the host is down, the connection closes. */
@@ -211,6 +229,7 @@ public final class Host<P extends Program> {
   }
 
   private void end(boolean powerLoss, boolean interruptTasks) {
+    restartClocks();
     Life ended = life;
     life = null;
     world.trace("n" + id + (powerLoss ? " loses power" : " crashes"));
@@ -249,7 +268,7 @@ public final class Host<P extends Program> {
 
     @Override
     public long monotonicNanos() {
-      return originNanos + world.nowNanos();
+      return originNanos + clockNanos();
     }
 
     void boot() {

@@ -217,6 +217,12 @@ public final class Consensus implements Component {
     host.startLeaving();
   }
 
+  /** 0 if the group has no replica here, or that knows of no leader. */
+  public int leaderOf(int group) {
+    Replica replica = byGroup.get(group);
+    return replica == null ? 0 : replica.leader();
+  }
+
   /** Whether this node leads a group that has another voter to hand over to. */
   public boolean leadsAny() {
     return replicas.stream().anyMatch(Replica::couldHandOver);

@@ -19,13 +19,6 @@ public sealed interface ConsensusMessage extends Message {
     return messages().stream().anyMatch(message -> message instanceof RaftMessage.Ack);
   }
 
-  /** Whether its receiver may be about to lead. */
-  default boolean promotes() {
-    return messages().stream()
-        .anyMatch(
-            each -> each instanceof RaftMessage.Vote || each instanceof RaftMessage.TimeoutNow);
-  }
-
   /** Everything small. It has its own connection, and so may overtake entries. */
   @Tag(120)
   record Urgent(

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       NodeCommands.Remove.class,
       NodeCommands.OkToStop.class,
       NodeCommands.AcceptRisk.class,
+      NodeCommands.AcceptClocks.class,
       NodeCommands.HoldFormat.class,
       NodeCommands.RaiseFormat.class
     })
@@ -261,6 +262,27 @@ final class NodeCommands {
         }
         Thread.sleep(200);
       }
+    }
+  }
+
+  @Command(
+      name = "accept-clocks",
+      header = "Set cluster time to the machines' clocks, after those were stepped.",
+      description =
+          "If they are ahead, the delays, retries, leases and expiries that are under way end sooner by as much.")
+  static final class AcceptClocks extends ClientCommand {
+    @Override
+    boolean run(Tidewater client) {
+      long gapMillis = client.admin().stats(false).clockGapMillis();
+      client.admin().acceptClocks();
+      output.print(
+          json -> json.writeNumberProperty("moved_ms", gapMillis),
+          gapMillis == 0
+              ? "Cluster time agrees with the machines' clocks."
+              : "Cluster time has moved %s by %s, to the machines' clocks."
+                  .formatted(
+                      gapMillis > 0 ? "forward" : "back", Units.showMillis(Math.abs(gapMillis))));
+      return true;
     }
   }
 

@@ -165,6 +165,14 @@ final class StatusCommand extends ClientCommand {
       lines.add(
           "Hung jobs hold every slot that healthy types could use. Add workers, or set --max-run for the hung types.");
     }
+    if (stats.clockGapMillis() != 0) {
+      lines.add(
+          ("The machines' clocks are %s %s cluster time, so ticks and due times are off by as much."
+                  + " If the clocks are right, run `tidewater node accept-clocks`.")
+              .formatted(
+                  Units.showMillis(Math.abs(stats.clockGapMillis())),
+                  stats.clockGapMillis() > 0 ? "ahead of" : "behind"));
+    }
     for (NodeStats node : stats.nodes()) {
       if (node.clockErrorMillis() != 0) {
         lines.add(

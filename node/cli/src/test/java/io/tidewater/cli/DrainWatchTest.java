@@ -34,7 +34,8 @@ class DrainWatchTest {
 
   private static NodeStats node(int id, long roomBytes) {
     var space = new NodeStats.Space(roomBytes, false, List.of());
-    return new NodeStats(id, true, 0, 0, 0, 0, space, 0, 0, null, List.of(), List.of(), List.of());
+    return new NodeStats(
+        id, true, 0, 0, 0, 0, space, 0, 0, 0, null, List.of(), List.of(), List.of());
   }
 
   private static ClusterMap map(boolean begun) {

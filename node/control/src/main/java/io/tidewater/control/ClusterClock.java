@@ -1,92 +1,104 @@
 package io.tidewater.control;
 
+import static io.tidewater.control.TimeVote.ROUNDING_MILLIS;
+import static io.tidewater.control.TimeVote.TOLERANCE_MILLIS;
+
+import io.tidewater.control.PeerClocks.Heard;
 import io.tidewater.control.TimeVote.Reading;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.wire.Extension;
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cluster time: this node's monotonic time, plus an offset that it has agreed with a few peers. It
- * is the machine's wall clock for as long as that is right, and runs on unmoved when that jumps.
- * Reading it is thread-safe. The rest is for the node's main thread.
+ * Cluster time: this node's monotonic time, plus an offset that it keeps equal to a few peers'.
+ *
+ * <p>Wall clocks set it only when a whole cluster starts, and when an operator says so. Otherwise
+ * it follows their rate, and a step of theirs becomes a <i>gap</i>, so that no wait ends early.
+ *
+ * <p>Reading it is thread-safe. The rest is for the node's main thread.
  */
 public final class ClusterClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final StoredFile<Passed> FILE = new StoredFile<>("time", Passed.class);
-  private static final int PEERS_ASKED_MAX = 4;
-
-  /** Two clocks that are read one after the other, in whole milliseconds, differ by this much. */
-  private static final long ROUNDING_MILLIS = 2;
-
-  private static final long ROUND_TRIP_MILLIS_MAX = 1_000;
-  private static final long ASK_MILLIS_AT_START = 50;
 
   /** Only its peers can show a node that both of its clocks have stood still. */
   private static final long ASK_MILLIS = 1_000;
 
-  private static final long ANSWER_LIFE_MILLIS = 3_000;
+  private static final long URGENT_ASK_MILLIS = 50;
   private static final long START_WAIT_MILLIS = 1_000;
 
-  /** Most machines may be given a wrong time together, by one bad time server, and soon undo it. */
-  private static final long MAJORITY_WAIT_MILLIS = 60_000;
+  /** After one peer has disagreed, the others have this long to say which of the two is right. */
+  private static final long DISPUTE_WAIT_MILLIS = 200;
+
+  /** 0.05%, the most by which NTP corrects a clock's rate. */
+  private static final long MILLIS_PER_MILLI_OF_SLEW = 2_000;
 
   private static final long STORE_MILLIS = 60_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** A cluster time that has passed. */
-  record Passed(long millis) {}
+  /** A cluster time that has passed. The rest is as in {@link TimeMessage.Clocks}. */
+  record Passed(
+      long millis,
+      @Extension(4300) @Nullable Long gapMillis,
+      @Extension(4301) @Nullable Long resets) {}
 
-  private record Heard(long atMillis, Reading machine, Reading time, boolean agreed) {}
+  private enum Trust {
+    /** The time is only what this machine says. */
+    UNCHECKED,
+    /** Some machines say so, and it gives way to more of them, or to a peer's kept time. */
+    GUESSED,
+    /** It is a peer's kept time, but perhaps read too roughly to be passed on. */
+    BORROWED,
+    KEPT
+  }
 
   private final Platform platform;
   private final Clock machine;
-  private final long boot;
+  private final PeerClocks peers;
   private final long passedOffsetMillis;
-  private final Set<Integer> asked = new LinkedHashSet<>();
-  private final Map<Integer, Heard> heard = new TreeMap<>();
   private volatile long offsetMillis;
+  private volatile Trust trust = Trust.UNCHECKED;
+  private long gapMillis;
+  private long resets;
+  private long sleptMillis;
 
-  /** What most machines last showed. However small its steps, this one is followed only so far. */
-  private Reading anchor;
-
-  private volatile boolean agreed;
-
-  /** Whether most clocks have ever shown this time. A guess gives way to them at once. */
-  private boolean confirmed;
-
-  private boolean outvoted;
+  /** Until then the founding node is alone with its clock, which may be the wrong one. */
+  private boolean hasAllFounders;
 
   private boolean warned;
   private boolean storing;
   private long firstAskedAtMillis = NEVER;
-  private long askedAtMillis;
+  private long disputedAtMillis = NEVER;
   private long choseAtMillis;
-  private long doubtedAtMillis = NEVER;
+  private long slewedAtMillis;
   private long storeAtMillis;
 
   /** Reads the disk, and so blocks. The platform's clock is the machine's. */
   public ClusterClock(Platform platform) throws IOException {
     this.platform = platform;
     machine = platform.clock();
-    boot = platform.random().nextLong();
-    anchor = ownMachine();
-    offsetMillis = anchor.offsetMillis();
-    Passed passed = FILE.read(platform.disk());
-    passedOffsetMillis = (passed == null ? 0 : passed.millis()) - monotonicMillis();
-    choseAtMillis = monotonicMillis() - ASK_MILLIS;
-    storeAtMillis = monotonicMillis();
+    peers =
+        new PeerClocks(platform, question -> new TimeMessage.Ask(question, wallMillis(), resets));
+    Passed passed = Objects.requireNonNullElse(FILE.read(platform.disk()), new Passed(0, 0L, 0L));
+    gapMillis = Objects.requireNonNullElse(passed.gapMillis(), 0L);
+    resets = Objects.requireNonNullElse(passed.resets(), 0L);
+    sleptMillis = machine.sleptMillis();
+    offsetMillis = ownGuess().offsetMillis();
+    long nowMillis = monotonicMillis();
+    passedOffsetMillis = passed.millis() - nowMillis;
+    choseAtMillis = nowMillis - ASK_MILLIS;
+    slewedAtMillis = nowMillis;
+    storeAtMillis = nowMillis;
   }
 
   @Override
@@ -98,7 +110,7 @@ public final class ClusterClock implements Clock {
 
   @Override
   public long passedMillis() {
-    return agreed ? wallMillis() : 0;
+    return isAgreed() ? wallMillis() : 0;
   }
 
   @Override
@@ -108,37 +120,81 @@ public final class ClusterClock implements Clock {
 
   /** Until this holds, the time is only what the machine says. */
   public boolean isAgreed() {
-    return agreed;
+    return trust != Trust.UNCHECKED;
   }
 
   /** Whether peers may be about to correct the time. A node that none answers must go on alone. */
   public boolean awaitsPeers() {
-    return !agreed
-        && firstAskedAtMillis != NEVER
-        && monotonicMillis() - firstAskedAtMillis <= START_WAIT_MILLIS;
+    return !isAgreed() && isStarting();
   }
 
-  /** How far the machine's wall clock is ahead of cluster time, or 0 if the two agree. */
+  /** How far most machines' wall clocks are ahead of cluster time, or 0 if they agree with it. */
+  public long gapMillis() {
+    return gapMillis;
+  }
+
+  /** How far this machine's wall clock is ahead of most machines', or 0 if it agrees with them. */
   public long machineErrorMillis() {
-    Reading own = ownMachine();
-    return own.agreesWith(current()) ? 0 : own.offsetMillis() - offsetMillis;
+    long errorMillis = ownMachine().offsetMillis() - gapMillis - offsetMillis;
+    return Math.abs(errorMillis) <= TOLERANCE_MILLIS ? 0 : errorMillis;
   }
 
   /** Asks this node too, as it can be reached and the usual peers perhaps cannot. */
   public void consult(int node) {
-    if (asked.add(node)) {
-      ask(node);
+    if (peers.add(node)) {
+      peers.ask(node);
     }
   }
 
-  /** Compares the time with the peers' now, and not at the next turn. */
-  public void check() {
-    if (agreed && monotonicMillis() - askedAtMillis >= ASK_MILLIS_AT_START) {
-      askAll();
+  /** Names a comparison with the peers that has yet to begin, for {@link #mayDateAfter}. */
+  public long nextCheck() {
+    return peers.round() + 1;
+  }
+
+  /** Begins that comparison now, or repeats it if the answers are overdue. */
+  public void check(long check) {
+    if (peers.round() < check || peers.millisSinceAsked() >= URGENT_ASK_MILLIS) {
+      peers.askAll();
     }
+  }
+
+  /**
+   * Whether the comparison has shown that this machine has not stood still, so that a wait which
+   * counts from now will not be cut short.
+   */
+  public boolean mayDateAfter(long check) {
+    countSleep();
+    List<Heard> keepers = peers.recent().filter(this::keepsTime).toList();
+    long vouching =
+        keepers.stream().filter(each -> each.round() >= check && !isAhead(each.time())).count();
+    return 1 + vouching > (1 + keepers.size()) / 2;
+  }
+
+  /** A wait is about to count from now, so a better guess at the time must no longer move it. */
+  public void keep() {
+    if (trust == Trust.GUESSED) {
+      startKeeping();
+    }
+  }
+
+  /** Closes the gap on every node. Returns false, and does nothing, unless most clocks agree. */
+  public boolean acceptMachineClocks(ClusterMap map) {
+    Optional<Reading> machines = machinesMajority();
+    machines.ifPresent(time -> {
+      resets++;
+      gapMillis = 0;
+      moveTo(time.offsetMillis(), "the machines' clocks, as an operator asked");
+      startKeeping();
+      map.members().stream()
+          .map(ClusterMap.Member::id)
+          .filter(node -> node != platform.self())
+          .forEach(peers::ask);
+    });
+    return machines.isPresent();
   }
 
   public void receive(int from, TimeMessage message) {
+    countSleep();
     switch (message) {
       case TimeMessage.Ask ask -> answer(from, ask);
       case TimeMessage.Answer answer -> hear(from, answer);
@@ -146,191 +202,189 @@ public final class ClusterClock implements Clock {
   }
 
   private void answer(int from, TimeMessage.Ask ask) {
-    var answer =
-        new TimeMessage.Answer(
-            ask.boot(), ask.askedAtMillis(), machine.wallMillis(), wallMillis(), agreed);
-    platform.network().send(from, answer);
-    if (ask.clusterMillis() - answer.clusterMillis() > TimeVote.TOLERANCE_MILLIS) {
-      check();
+    var clocks =
+        new TimeMessage.Clocks(
+            machine.wallMillis(), wallMillis(), gapMillis, resets, trust == Trust.KEPT);
+    platform.network().send(from, new TimeMessage.Answer(ask.question(), clocks));
+    if (ask.resets() > resets) {
+      peers.add(from);
+      peers.ask(from);
+    } else if (ask.clusterMillis() - clocks.clusterMillis() > TOLERANCE_MILLIS) {
+      check(peers.round());
     }
   }
 
   private void hear(int from, TimeMessage.Answer answer) {
-    long nowMillis = monotonicMillis();
-    long errorMillis = (nowMillis - answer.askedAtMillis() + 1) / 2;
-    if (answer.boot() == boot && asked.contains(from) && 2 * errorMillis <= ROUND_TRIP_MILLIS_MAX) {
-      long readAtMillis = nowMillis - errorMillis;
-      var news =
-          new Heard(
-              nowMillis,
-              new Reading(answer.machineMillis() - readAtMillis, errorMillis),
-              new Reading(answer.clusterMillis() - readAtMillis, errorMillis),
-              answer.agreed());
-      Heard before = heard.put(from, news);
-      // A peer that only creeps ahead may have a clock that is being slewed.
-      if (agreed && isAhead(news) && before != null && !before.time().agreesWith(news.time())) {
-        agreeAnew();
-      }
-      review();
+    Heard before = peers.lastOf(from);
+    Heard news = peers.hear(from, answer);
+    if (news == null) {
+      return;
     }
-  }
-
-  private boolean isAhead(Heard peer) {
-    return peer.agreed()
-        && peer.time().offsetMillis() > offsetMillis
-        && !peer.time().agreesWith(current());
-  }
-
-  /** This machine may have stood still, and then earlier answers only seem fresh. */
-  private void agreeAnew() {
-    heard.values().removeIf(each -> !isAhead(each));
-    agreed = false;
-    firstAskedAtMillis = monotonicMillis();
-    askAll();
+    if (news.kept() && news.resets() > resets) {
+      resets = news.resets();
+      gapMillis = news.gapMillis();
+      borrow(news.time());
+    } else if (trust == Trust.KEPT && disputes(news) && (before == null || !disputes(before))) {
+      // If this machine has stood still, the other answers only seem fresh.
+      disputedAtMillis = monotonicMillis();
+      peers.startOver();
+    }
+    review();
   }
 
   public void tick(ClusterMap map) {
     if (map.members().isEmpty()) {
       return;
     }
+    countSleep();
     long nowMillis = monotonicMillis();
-    Reading own = ownMachine();
-    boolean wrong = !own.agreesWith(current());
-    boolean strays = wrong || outvoted || !own.agreesWith(anchor);
-    if (!strays && Math.abs(own.offsetMillis() - offsetMillis) > ROUNDING_MILLIS) {
-      offsetMillis = own.offsetMillis();
-    }
-    warn(agreed && wrong);
-
-    if (nowMillis - choseAtMillis >= (agreed ? ASK_MILLIS : ASK_MILLIS_AT_START)) {
+    if (nowMillis - choseAtMillis
+        >= (isAgreed() && hasAllFounders ? ASK_MILLIS : URGENT_ASK_MILLIS)) {
       choseAtMillis = nowMillis;
-      askPeers(map);
+      hasAllFounders = map.members().size() >= map.copies();
+      firstAskedAtMillis = Math.min(firstAskedAtMillis, nowMillis);
+      peers.choose(map, /* keepsEarlier= */ !isAgreed());
+      peers.askAll();
+      review();
+    } else if (nowMillis - DISPUTE_WAIT_MILLIS >= disputedAtMillis) {
+      review();
     }
-    if (agreed && !storing && nowMillis >= storeAtMillis) {
+    if (trust == Trust.KEPT && !storing && nowMillis >= storeAtMillis) {
       store(map.formatVersion());
     }
   }
 
-  /** Prefers live nodes that share a group with this one, and so a connection. */
-  private void askPeers(ClusterMap map) {
-    int self = platform.self();
-    Set<Integer> partners = new HashSet<>();
-    map.groups().stream()
-        .filter(group -> group.replicas().contains(self))
-        .forEach(group -> partners.addAll(group.replicas()));
-    List<Integer> chosen =
-        map.members().stream()
-            .filter(member -> member.id() != self)
-            .sorted(
-                Comparator.comparing(ClusterMap.Member::down)
-                    .thenComparing(member -> !partners.contains(member.id()))
-                    .thenComparingInt(member -> Math.abs(member.id() - self)))
-            .limit(PEERS_ASKED_MAX)
-            .map(ClusterMap.Member::id)
-            .toList();
-    if (agreed) {
-      asked.clear();
-    }
-    asked.addAll(chosen);
-    heard.keySet().retainAll(asked);
-    askAll();
-    firstAskedAtMillis = Math.min(firstAskedAtMillis, monotonicMillis());
-    review();
-  }
-
-  private void askAll() {
-    askedAtMillis = monotonicMillis();
-    asked.forEach(this::ask);
-  }
-
-  private void ask(int node) {
-    platform.network().send(node, new TimeMessage.Ask(boot, monotonicMillis(), wallMillis()));
-  }
-
   private void review() {
-    heard.values().removeIf(each -> monotonicMillis() - each.atMillis() > ANSWER_LIFE_MILLIS);
-    // Silent peers must not keep two right clocks from outvoting a wrong one.
-    int peers = awaitsPeers() ? asked.size() : Math.min(asked.size(), Math.max(2, heard.size()));
-    TimeVote vote = new TimeVote(peers + 1, ownMachine());
-    for (Heard each : heard.values()) {
-      vote.addMachine(each.machine());
-      if (each.agreed()) {
-        vote.addAgreedTime(each.time());
-      }
-    }
-    if (agreed) {
-      reconsider(vote);
-    } else if (firstAskedAtMillis != NEVER) {
-      firstTime(vote).ifPresent(this::adopt);
-    }
-    confirmed |= agreed && vote.majority().filter(current()::agreesWith).isPresent();
-  }
-
-  private Optional<Reading> firstTime(TimeVote vote) {
-    if (vote.isKept(ownMachine())) {
-      return Optional.of(ownMachine());
-    }
-    Optional<Reading> majority = vote.majority();
-    if (majority.isPresent() || heard.isEmpty() || (!vote.isComplete() && awaitsPeers())) {
-      return majority;
-    }
-    return vote.keptTime().or(() -> Optional.of(vote.likeliest(passedOffsetMillis)));
-  }
-
-  private void reconsider(TimeVote vote) {
-    Reading majority = vote.majority().orElse(null);
-    if (majority == null || majority.agreesWith(current())) {
-      doubtedAtMillis = NEVER;
-      Reading middle = vote.middleWith(current());
-      if (majority == null && !middle.agreesWith(current())) {
-        adopt(middle);
-      }
-      if (majority != null) {
-        anchor = vote.asPeersHave(majority);
-        outvoted = !majority.agreesWith(ownMachine());
-      }
-      if (majority != null && outvoted) {
-        // The reading that was adopted may have come by a slow round trip, as at a start.
-        offsetMillis = majority.nearestTo(offsetMillis);
-      }
+    if (firstAskedAtMillis == NEVER
+        || (disputedAtMillis != NEVER
+            && monotonicMillis() - disputedAtMillis < DISPUTE_WAIT_MILLIS
+            && !peers.haveAllAnswered())) {
       return;
     }
-    doubtedAtMillis = Math.min(doubtedAtMillis, monotonicMillis());
-    if (!confirmed
-        || vote.isKept(majority)
-        || monotonicMillis() - doubtedAtMillis >= MAJORITY_WAIT_MILLIS) {
-      adopt(majority);
+    disputedAtMillis = NEVER;
+    List<Reading> kept = peers.valid().filter(this::keepsTime).map(Heard::time).toList();
+    if (trust == Trust.KEPT) {
+      stayWithPeers(kept);
+      machinesMajority().ifPresent(this::followRateOf);
+      warnOfOwnClock();
+    } else if (!kept.isEmpty()) {
+      Reading time = TimeVote.amongKept(kept);
+      if (time.agreesWith(ownGuess()) || peers.haveAllAnswered() || !awaitsPeers()) {
+        borrow(time);
+      }
+    } else if (trust == Trust.BORROWED) {
+      startKeeping();
+    } else {
+      guess();
     }
   }
 
-  private void adopt(Reading time) {
-    if (!time.agreesWith(current())) {
-      LOG.warn(
-          "Cluster time moves by {} ms, to follow most nodes", time.offsetMillis() - offsetMillis);
+  private void stayWithPeers(List<Reading> kept) {
+    List<Reading> times =
+        Stream.concat(
+                Stream.of(current()),
+                kept.stream().map(time -> Reading.exact(time.nearestTo(offsetMillis))))
+            .toList();
+    moveTo(TimeVote.amongKept(times).offsetMillis(), "its peers' time");
+  }
+
+  /** Slews toward the machines' clocks less the gap. Whatever is too far for that is a new gap. */
+  private void followRateOf(Reading machines) {
+    if (machines.agreesWith(current())) {
+      setGap(0);
+    } else if (!machines.minus(gapMillis).agreesWith(current())) {
+      setGap(machines.offsetMillis() - offsetMillis);
     }
-    anchor = time;
-    offsetMillis = time.offsetMillis();
-    outvoted = !time.agreesWith(ownMachine());
-    agreed = true;
-    doubtedAtMillis = NEVER;
+    long behindMillis = machines.minus(gapMillis).offsetMillis() - offsetMillis;
+    if (Math.abs(behindMillis) >= ROUNDING_MILLIS + machines.errorMillis()
+        && monotonicMillis() - slewedAtMillis >= MILLIS_PER_MILLI_OF_SLEW) {
+      slewedAtMillis = monotonicMillis();
+      offsetMillis = offsetMillis + Long.signum(behindMillis);
+    }
+  }
+
+  private void borrow(Reading time) {
+    moveTo(time.refinedBy(ownGuess()).offsetMillis(), "its peers' time");
+    trust = Trust.BORROWED;
+    if (time.errorMillis() <= TOLERANCE_MILLIS / 2) {
+      startKeeping();
+    }
+  }
+
+  /** No peer that answers keeps the time, so the cluster has been down. */
+  private void guess() {
+    TimeVote vote =
+        peers.vote(ownGuess(), each -> guessOf(each.machine(), each.gapMillis()), awaitsPeers());
+    Optional<Reading> majority = vote.majority();
+    boolean isComplete = peers.haveAllAnswered();
+    if (majority.isEmpty() && !isComplete && (awaitsPeers() || peers.valid().findAny().isEmpty())) {
+      return;
+    }
+    long guessMillis = majority.orElseGet(() -> vote.likeliest(passedOffsetMillis)).offsetMillis();
+    moveTo(
+        guessMillis + TOLERANCE_MILLIS < passedOffsetMillis ? passedOffsetMillis : guessMillis,
+        "the likeliest time");
+    trust = Trust.GUESSED;
+    if (hasAllFounders && (isComplete || (majority.isPresent() && !isStarting()))) {
+      startKeeping();
+    }
+  }
+
+  private void startKeeping() {
+    trust = Trust.KEPT;
     storeAtMillis = monotonicMillis();
-    // The question shows the new time to any peer that is behind it.
-    askAll();
   }
 
-  private void warn(boolean wrong) {
-    if (wrong && !warned) {
+  private void moveTo(long nextOffsetMillis, String what) {
+    long stepMillis = nextOffsetMillis - offsetMillis;
+    offsetMillis = nextOffsetMillis;
+    if (Math.abs(stepMillis) > TOLERANCE_MILLIS) {
+      LOG.warn("This node's time moves by {} ms, to {}", stepMillis, what);
+      // The question shows the new time to any peer that is behind it.
+      peers.askAll();
+    }
+  }
+
+  /** The monotonic clock leaves out a sleep, which has passed all the same. */
+  private void countSleep() {
+    long missedMillis = machine.sleptMillis() - sleptMillis;
+    if (missedMillis > TOLERANCE_MILLIS) {
+      sleptMillis += missedMillis;
+      offsetMillis = offsetMillis + missedMillis;
+      peers.startOver();
+    }
+  }
+
+  private void setGap(long millis) {
+    if (millis == gapMillis) {
+      return;
+    }
+    if (gapMillis == 0) {
+      LOG.warn(
+          "Most machines' clocks are {} ms ahead of cluster time. If they are right, run:"
+              + " tidewater node accept-clocks",
+          millis);
+    } else if (millis == 0) {
+      LOG.info("Most machines' clocks agree with cluster time again");
+    }
+    gapMillis = millis;
+    storeAtMillis = monotonicMillis();
+  }
+
+  private void warnOfOwnClock() {
+    long errorMillis = machineErrorMillis();
+    if (errorMillis != 0 && !warned) {
       LOG.warn(
           "This machine's clock is off cluster time by {} ms. The node goes by cluster time",
-          machineErrorMillis());
-    } else if (warned && !wrong) {
-      LOG.info("This machine's clock agrees with cluster time again");
+          errorMillis + gapMillis);
+    } else if (errorMillis == 0 && warned) {
+      LOG.info("This machine's clock agrees with the others again");
     }
-    warned = wrong;
+    warned = errorMillis != 0;
   }
 
   private void store(int format) {
-    Passed passed = new Passed(wallMillis());
+    Passed passed = new Passed(wallMillis(), gapMillis, resets);
     storeAtMillis = monotonicMillis() + STORE_MILLIS;
     storing = true;
     platform
@@ -348,8 +402,38 @@ public final class ClusterClock implements Clock {
             });
   }
 
+  private boolean isStarting() {
+    return firstAskedAtMillis != NEVER
+        && monotonicMillis() - firstAskedAtMillis <= START_WAIT_MILLIS;
+  }
+
+  private boolean keepsTime(Heard peer) {
+    return peer.kept() && peer.resets() == resets;
+  }
+
+  private boolean disputes(Heard peer) {
+    return keepsTime(peer) && !peer.time().agreesWith(current());
+  }
+
+  private boolean isAhead(Reading time) {
+    return time.nearestTo(offsetMillis) - offsetMillis > TOLERANCE_MILLIS;
+  }
+
+  private Optional<Reading> machinesMajority() {
+    return peers.vote(ownMachine(), Heard::machine, /* awaitsSilent= */ false).majority();
+  }
+
   private Reading current() {
-    return new Reading(offsetMillis, 0);
+    return Reading.exact(offsetMillis);
+  }
+
+  private Reading ownGuess() {
+    return guessOf(ownMachine(), gapMillis);
+  }
+
+  /** Clocks that were behind may have been put right since, so only a gap ahead is taken off. */
+  private static Reading guessOf(Reading machine, long gapMillis) {
+    return machine.minus(Math.max(0, gapMillis));
   }
 
   /** Reads both clocks in one millisecond, as a stall between them would look like a step back. */
@@ -358,7 +442,7 @@ public final class ClusterClock implements Clock {
       long atMillis = monotonicMillis();
       long shown = machine.wallMillis();
       if (monotonicMillis() == atMillis) {
-        return new Reading(shown - atMillis, 0);
+        return Reading.exact(shown - atMillis);
       }
     }
   }

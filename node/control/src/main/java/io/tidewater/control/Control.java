@@ -267,6 +267,8 @@ public final class Control implements Component {
       case ControlRequest.GetHistory history -> historian.ask(client, history);
       case ControlRequest.OkToStop okToStop -> inquiries.ask(client, okToStop);
       case ControlRequest.AcceptRisk accept -> client.send(acceptRisk(accept));
+      case ControlRequest.AcceptClocks _ ->
+          throw new IllegalArgumentException("that request is for the node's clock");
       case ControlRequest.ForLeader forLeader -> {
         Refusal.Rejected invalid = Operations.validate(forLeader);
         if (invalid != null) {

@@ -5,18 +5,27 @@ import io.tidewater.protocol.wire.Tag;
 
 /** How nodes compare their clocks. See {@link ClusterClock}. */
 public sealed interface TimeMessage extends Message {
-  /** The answer repeats the first two fields, so the asker keeps no record of its questions. */
-  @Tag(240)
-  record Ask(long boot, long askedAtMillis, long clusterMillis) implements TimeMessage {}
+  /**
+   * The answer repeats the question, so the asker keeps no record of it.
+   *
+   * @param round counts the asker's questions, since its clocks may stand still between two
+   */
+  record Question(long boot, long round, long askedAtMillis) {}
 
   /**
    * The sender's clocks.
    *
-   * @param machineMillis what the sender's own wall clock shows
-   * @param agreed whether {@code clusterMillis} has been compared with other nodes yet
+   * @param machineMillis what its own wall clock shows
+   * @param gapMillis how far it last saw most machines' clocks ahead of cluster time
+   * @param resets how often an operator has set cluster time to the machines'
+   * @param kept false while {@code clusterMillis} is a guess, which no peer may follow
    */
+  record Clocks(
+      long machineMillis, long clusterMillis, long gapMillis, long resets, boolean kept) {}
+
+  @Tag(240)
+  record Ask(Question question, long clusterMillis, long resets) implements TimeMessage {}
+
   @Tag(241)
-  record Answer(
-      long boot, long askedAtMillis, long machineMillis, long clusterMillis, boolean agreed)
-      implements TimeMessage {}
+  record Answer(Question question, Clocks clocks) implements TimeMessage {}
 }

@@ -1,9 +1,9 @@
 package io.tidewater.control;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a few nodes' clocks say together. Every time here is an offset from this node's monotonic
@@ -13,8 +13,15 @@ final class TimeVote {
   /** Clocks that are closer than this agree. */
   static final long TOLERANCE_MILLIS = 250;
 
+  /** Two clocks that are read one after the other, in whole milliseconds, differ by this much. */
+  static final long ROUNDING_MILLIS = 2;
+
   /** A peer's reading is uncertain by half the round trip that fetched it. */
   record Reading(long offsetMillis, long errorMillis) {
+    static Reading exact(long offsetMillis) {
+      return new Reading(offsetMillis, 0);
+    }
+
     boolean agreesWith(Reading other) {
       return Math.abs(offsetMillis - other.offsetMillis)
           <= TOLERANCE_MILLIS + errorMillis + other.errorMillis;
@@ -22,60 +29,40 @@ final class TimeVote {
 
     /** Of the offsets that this reading allows. */
     long nearestTo(long offset) {
-      return Math.clamp(offset, offsetMillis - errorMillis, offsetMillis + errorMillis);
+      long slack = errorMillis + ROUNDING_MILLIS;
+      return Math.clamp(offset, offsetMillis - slack, offsetMillis + slack);
+    }
+
+    /** A node's own clock is read exactly, so it is the better reading if both may be the same. */
+    Reading refinedBy(Reading own) {
+      return nearestTo(own.offsetMillis) == own.offsetMillis ? own : this;
+    }
+
+    Reading minus(long millis) {
+      return new Reading(offsetMillis - millis, errorMillis);
     }
   }
 
+  private static final Comparator<Reading> BY_TIME =
+      Comparator.comparingLong(Reading::offsetMillis);
+
   private final int voters;
-  private final List<Reading> machines = new ArrayList<>();
-  private final List<Reading> agreedTimes = new ArrayList<>();
+  private final Reading own;
+  private final List<Reading> clocks;
 
-  /** {@code voters} counts this node, and those that were asked and have not answered. */
-  TimeVote(int voters, Reading ownMachine) {
+  /** A vote of wall clocks. {@code voters} counts this node, and peers that have not answered. */
+  TimeVote(int voters, Reading own, Stream<Reading> peers) {
     this.voters = voters;
-    machines.add(ownMachine);
+    this.own = own;
+    clocks = Stream.concat(Stream.of(own), peers).toList();
   }
 
-  void addMachine(Reading reading) {
-    machines.add(reading);
-  }
-
-  void addAgreedTime(Reading reading) {
-    agreedTimes.add(reading);
-  }
-
-  boolean isComplete() {
-    return machines.size() >= voters;
-  }
-
-  /** A wall clock that most voters' agree with; this node's own if it is one. */
+  /** The middle one of the clocks, if most voters' agree with it. */
   Optional<Reading> majority() {
-    return machines.stream()
-        .filter(clock -> machines.stream().filter(clock::agreesWith).count() > voters / 2)
-        .findFirst();
-  }
-
-  /** The middle one of the peers' wall clocks that agree with this, or itself if none does. */
-  Reading asPeersHave(Reading time) {
-    List<Reading> alike = machines.stream().skip(1).filter(time::agreesWith).toList();
-    return alike.isEmpty() ? time : median(alike);
-  }
-
-  /** Whether a peer already keeps this time. */
-  boolean isKept(Reading time) {
-    return agreedTimes.stream().anyMatch(time::agreesWith);
-  }
-
-  /** The middle one of the times that peers keep. */
-  Optional<Reading> keptTime() {
-    return agreedTimes.isEmpty() ? Optional.empty() : Optional.of(median(agreedTimes));
-  }
-
-  /** The middle one of the times that this node and its peers keep, if there are three or more. */
-  Reading middleWith(Reading own) {
-    List<Reading> times = new ArrayList<>(agreedTimes);
-    times.add(own);
-    return times.size() < 3 ? own : median(times);
+    Reading middle = median(clocks);
+    return clocks.stream().filter(middle::agreesWith).count() > voters / 2
+        ? Optional.of(middle.refinedBy(own))
+        : Optional.empty();
   }
 
   /**
@@ -83,28 +70,28 @@ final class TimeVote {
    * before a time that has passed already, or the later.
    */
   Reading likeliest(long passedOffsetMillis) {
-    Reading chosen = choose(passedOffsetMillis);
-    // A slow round trip can make a peer's clock seem to differ from this one, which is read
-    // exactly.
-    return chosen.agreesWith(machines.getFirst()) ? machines.getFirst() : chosen;
+    if (clocks.size() > 2) {
+      return median(clocks).refinedBy(own);
+    }
+    return clocks.stream()
+        .filter(clock -> clock.offsetMillis + TOLERANCE_MILLIS >= passedOffsetMillis)
+        .min(BY_TIME)
+        .orElseGet(() -> clocks.stream().max(BY_TIME).orElseThrow())
+        .refinedBy(own);
   }
 
-  private Reading choose(long passedOffsetMillis) {
-    if (machines.size() > 2) {
-      return median(machines);
-    }
-    Comparator<Reading> byTime = Comparator.comparingLong(Reading::offsetMillis);
-    return machines.stream()
-        .filter(clock -> clock.offsetMillis + TOLERANCE_MILLIS >= passedOffsetMillis)
-        .min(byTime)
-        .orElseGet(() -> machines.stream().max(byTime).orElseThrow());
+  /**
+   * The right one of the times that nodes keep. Two that drift are put together again every second,
+   * so if they are far apart then the earlier one has stood still.
+   */
+  static Reading amongKept(List<Reading> times) {
+    return times.size() == 2 && !times.getFirst().agreesWith(times.getLast())
+        ? times.stream().max(BY_TIME).orElseThrow()
+        : median(times);
   }
 
   /** The earlier of two middles, as a late job does less harm than an early one. */
   private static Reading median(List<Reading> readings) {
-    return readings.stream()
-        .sorted(Comparator.comparingLong(Reading::offsetMillis))
-        .toList()
-        .get((readings.size() - 1) / 2);
+    return readings.stream().sorted(BY_TIME).toList().get((readings.size() - 1) / 2);
   }
 }

@@ -88,6 +88,7 @@ class FiguresTest {
             NodeStats.Space.NONE,
             0,
             0,
+            0,
             null,
             replicas,
             List.of(row("t", 5)),

@@ -290,6 +290,7 @@ final class TestNode implements Program, Tiers {
         NodeStats.Space.NONE,
         0,
         0,
+        0,
         null,
         replicas,
         withTypes ? List.of(type) : List.of(),

@@ -141,6 +141,13 @@ public sealed interface ControlRequest extends Request {
   @Tag(58)
   record AcceptRisk(long requestId, int shard) implements ControlRequest {}
 
+  /**
+   * Sets cluster time to what most machines' clocks show. Answered by {@link ControlReply.Done}, or
+   * refused as {@code clocks_disagree}.
+   */
+  @Tag(4300)
+  record AcceptClocks(long requestId) implements ControlRequest {}
+
   /** Answered by {@link ControlReply.Done}. Refused unless every member can read that format. */
   @Tag(59)
   record RaiseFormat(long requestId, int formatVersion) implements ForLeader {}

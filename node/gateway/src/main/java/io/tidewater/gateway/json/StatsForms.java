@@ -112,6 +112,7 @@ public final class StatsForms {
           }
           writeFinished(out, node.finished());
           out.writeNumberProperty("clock_error_ms", node.clockErrorMillis());
+          out.writeNumberProperty("clock_gap_ms", node.clockGapMillis());
         };
     return figures.and(JsonObject.listing("replicas", node.replicas(), StatsForms::of));
   }

@@ -142,8 +142,12 @@ public final class Metrics {
         space.exhausted() || !space.fullQueues().isEmpty() ? 1 : 0);
     families.gauge(
         "tidewater_clock_error_seconds",
-        "How far this machine's clock is ahead of cluster time, if the two disagree",
+        "How far this machine's clock is ahead of most machines', if they disagree",
         Map.of(Labels.EMPTY, node.clockErrorMillis() / 1000.0));
+    families.gauge(
+        "tidewater_clock_gap_seconds",
+        "How far most machines' clocks are ahead of cluster time, if they disagree",
+        Map.of(Labels.EMPTY, node.clockGapMillis() / 1000.0));
     families.gauge("tidewater_replicas", "Replicas on this node", node.replicas().size());
     families.gauge(
         "tidewater_replicas_leading",

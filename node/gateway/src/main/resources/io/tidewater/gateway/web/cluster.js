@@ -44,6 +44,7 @@ export function showHealth(text, tone, troubles) {
 
 function judgeNode(node) {
   if (!node.ready) return { ...node, tone: 'warn', state: 'not ready' };
+  if (node.clock_gap_ms) return { ...node, tone: 'warn', state: `cluster time off by ${duration(Math.abs(node.clock_gap_ms))}` };
   if (node.clock_error_ms) return { ...node, tone: 'warn', state: `clock off by ${duration(Math.abs(node.clock_error_ms))}` };
   if (node.disk_room_bytes === 0) return { ...node, tone: 'bad', state: 'no room for jobs' };
   if (isNearlyFull(node)) return { ...node, tone: 'warn', state: 'disk nearly full' };

@@ -773,6 +773,7 @@ components:
         finished_bytes: *long
         finished_dropped: *long
         clock_error_ms: *long
+        clock_gap_ms: *long
         replicas:
           type: array
           items:

@@ -77,6 +77,7 @@ class TypeSummaryTest {
             NodeStats.Space.NONE,
             NOW,
             0,
+            0,
             null,
             List.of(),
             List.of(),

@@ -19,12 +19,15 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
@@ -64,6 +67,7 @@ public final class Node implements Side {
   private final NodeSettings settings;
   private final ClusterClock clock;
   private final ArrayDeque<Runnable> awaitingTime = new ArrayDeque<>();
+  private final DatedMessages dated;
   private final Consensus consensus;
   private final LogTier log;
   private final RelayTier relays;
@@ -123,7 +127,8 @@ public final class Node implements Side {
         new Isolation(
             platform, control::topology, control::hearsControl, this::tellDispatcherOfReach);
     router = new Router(platform, control::topology, witness);
-    routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
+    dated = new DatedMessages(self, clock, control::topology, consensus::leaderOf);
+    routedCalls = new RoutedCalls(platform, this::takeForShard, settings.logMemoryBytes() / 4);
     shortage = new CpuShortage(platform, control::topology, dispatcher::lagNanosBorne);
     stop = new GracefulStop(platform.clock(), consensus, dispatcher, this::hasOtherDispatcher);
     // Opens the replicas that the cached map lists, before any message for them arrives.
@@ -270,6 +275,7 @@ public final class Node implements Side {
         log.space(),
         timeMillis(),
         clock.machineErrorMillis(),
+        clock.gapMillis(),
         withTypes ? new NodeStats.Times(log.enqueueTimes(), dispatcher.leaseTimes()) : null,
         Stream.concat(control.replicaStats().stream(), log.replicas().stream()).toList(),
         logTypes,
@@ -292,6 +298,20 @@ public final class Node implements Side {
   /** It is so within three seconds of {@link #beginStop}. */
   public boolean mayStop() {
     return stop.isDone();
+  }
+
+  private void takeForShard(Link client, ShardRequest request) {
+    dated.pass(client, request, () -> log.receive(client, request));
+  }
+
+  private Reply acceptClocks(long requestId) {
+    ClusterMap map = topology().map();
+    return clock.acceptMachineClocks(map)
+        ? new ControlReply.Done(requestId, map.clusterId(), map.version())
+        : new Refusal.Rejected(
+            requestId,
+            "clocks_disagree",
+            "most machines' clocks must agree first; start the nodes that are down, and mend NTP");
   }
 
   private void setCutOff(boolean cutOff) {
@@ -318,6 +338,7 @@ public final class Node implements Side {
     @Override
     public boolean isAtRest() {
       return !stop.hasBegun()
+          && dated.isAtRest()
           && consensus.isAtRest()
           && relays.isAtRest()
           && censuses.isAtRest()
@@ -339,7 +360,7 @@ public final class Node implements Side {
           receiveOnceTimeIsAgreed(from, each);
         }
         case TimeMessage each -> clock.receive(from, each);
-        case RelayMessage.ToRelay each -> relays.receive(from, each);
+        case RelayMessage.ToRelay each -> dated.pass(from, each, () -> relays.receive(from, each));
         case LimitMessage.ToLeader each -> log.receive(from, each);
         case LogMessage each -> log.receive(from, each);
         case QuotaMessage each -> log.receive(from, each);
@@ -363,9 +384,6 @@ public final class Node implements Side {
     /** A node must not come to lead by a wrong clock. What does not fit is sent again. */
     private void receiveOnceTimeIsAgreed(int from, ConsensusMessage message) {
       if (clock.isAgreed()) {
-        if (message.promotes()) {
-          clock.check();
-        }
         consensus.receive(from, message);
       } else {
         clock.consult(from);
@@ -381,7 +399,8 @@ public final class Node implements Side {
         case Routing.PassOn _ -> router.serve(client);
         case Routing.CheckNode request -> witness.check(client, request);
         case ShardRequest request when router.serves(client) -> router.passOn(client, request);
-        case ShardRequest request -> log.receive(client, request);
+        case ShardRequest request -> takeForShard(client, request);
+        case ControlRequest.AcceptClocks request -> client.send(acceptClocks(request.requestId()));
         case ControlRequest request -> control.receive(client, request);
         default -> {
           LOG.debug("A client sent a {}, which is no request", nameOf(message));
@@ -420,6 +439,7 @@ public final class Node implements Side {
       while (clock.isAgreed() && !awaitingTime.isEmpty()) {
         awaitingTime.remove().run();
       }
+      dated.flush();
       log.flush();
       control.flush();
       consensus.flush();

@@ -14,10 +14,12 @@ import java.lang.invoke.MethodHandle;
  * too.
  */
 public final class SystemClock implements Clock {
+  private static final int CLOCK_MONOTONIC = 1;
   private static final int CLOCK_MONOTONIC_RAW = 4;
+  private static final int CLOCK_BOOTTIME = 7;
   private static final MethodHandle CLOCK_GETTIME =
       Linux.linkBrief("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
-  private static final boolean HAS_RAW_CLOCK = Linux.IS_HERE && rawNanos() >= 0;
+  private static final boolean HAS_RAW_CLOCK = Linux.IS_HERE && nanosOf(CLOCK_MONOTONIC_RAW) >= 0;
 
   private final long originNanos = steadyNanos();
 
@@ -31,16 +33,21 @@ public final class SystemClock implements Clock {
     return steadyNanos() - originNanos;
   }
 
+  /** The two clocks differ only by sleeps. In this order, a stall cannot pass for one. */
+  @Override
+  public long sleptMillis() {
+    return HAS_RAW_CLOCK ? (nanosOf(CLOCK_BOOTTIME) - nanosOf(CLOCK_MONOTONIC)) / 1_000_000 : 0;
+  }
+
   private static long steadyNanos() {
-    return HAS_RAW_CLOCK ? rawNanos() : System.nanoTime();
+    return HAS_RAW_CLOCK ? nanosOf(CLOCK_MONOTONIC_RAW) : System.nanoTime();
   }
 
   /** Negative if the kernel has no such clock. */
-  private static long rawNanos() {
+  private static long nanosOf(int clock) {
     return Linux.call(() -> {
       long[] time = new long[2];
-      int status =
-          (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, MemorySegment.ofArray(time));
+      int status = (int) CLOCK_GETTIME.invokeExact(clock, MemorySegment.ofArray(time));
       return status == 0 ? time[0] * 1_000_000_000 + time[1] : -1;
     });
   }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.server.scenarios.SmallCluster;
 import org.junit.jupiter.api.Test;
@@ -165,7 +166,9 @@ class StaleTest {
     assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
     long endedByMillis = cluster.node(survivor).timeMillis();
     cluster.hosts.forEach(host -> host.jumpWallClock(-300_000));
-    cluster.world.runFor(62_000);
+    cluster.world.runFor(2_000);
+    cluster.ask(survivor, new ControlRequest.AcceptClocks(1));
+    cluster.world.runFor(60_000);
     assertThat(cluster.node(survivor).timeMillis()).isLessThan(endedByMillis - 100_000);
     assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
   }

@@ -1,0 +1,49 @@
+# Cluster time does not follow a step
+
+## The problem
+
+[Cluster time](cluster-time.md) followed most wall clocks after a minute. On three real nodes, a step of 20 s ran 30 of 30 delayed jobs early, and expired 30 more early.
+Two relatives were open too. [A fast clock](bugs/slewing-clock-drags-its-peer.md) beside a single peer ran its own shards' jobs early, and [a paused leader](bugs/paused-machine-runs-jobs-early.md) dated jobs by its old time.
+
+**The wrong guess** was that nothing could be done, as a step looks just like a correction. It does not matter which it is: the steady clock shows that the delay has not passed.
+
+## Options
+
+All but the chosen ones were weighed on paper.
+
+| For a step | Why not |
+|---|---|
+| Store two kinds of time, steady and by the calendar | Every index and record has due times, and a job may have both kinds |
+| Follow at 0.05%, however far | After a large step, a day's delay would end 43 s early |
+| Follow steps back, but not forward | A time server that errs and recovers would leave every waiting job late |
+| **Follow the clocks' rate, and keep their steps as a gap** | Chosen. Ticks and `due_at_ms` are off until an operator closes it |
+
+| For a pause | Why not |
+|---|---|
+| Followers refuse a leader whose time is behind | Its entries stay in its log, and commit when it is elected again. One copy has no followers |
+| The slowest node always wins | One paused machine would make every schedule late |
+| Rewrite what was dated since the last comparison | A crash in between loses the list |
+| **Date a wait only after peers have answered a later question** | Chosen. Such a message waits one round trip, as does whatever its sender has sent behind it |
+
+## The rules
+
+- A node keeps to the middle of its peers' times and its own. Of two that are within 250 ms the slower wins, which stops a fast clock every second. So two that are further apart show a pause, and the later wins.
+- It slews by at most 0.05% toward most machines' clocks less the gap. Running free during a gap would let parts of a large cluster drift apart.
+- A node that starts takes its peers' time. Only when none keeps one do the wall clocks count, less the stored gap, and never to before a stored time.
+- A gap is taken off only if the clocks were ahead. Clocks that were behind are likely to be put right by the reboot, and taking that gap off would be a jump forward.
+- A guess at a cold start gives way to more clocks only until a wait has been dated by it. The first design kept the old correction, which is itself a step.
+- The command raises a count that travels with the time, so it needs no control group, and reaches a node that was away.
+
+The minute's wait, the anchor for creeping clocks and the holding back of consensus after a pause are gone.
+
+**A slip.** At first a new cluster's time stayed a guess for its first second, and followed a step in it. Tests that step a clock right after `init` showed that.
+
+## What it leaves
+
+- A step forward while every node is down looks like a longer outage.
+- A paused machine whose peers stay silent goes on by its own time: after 3 s at most for a client's request, and after 0.4 s for a dispatcher's report, as its session would otherwise end.
+- Completions do not wait for peers, as they are most of all traffic. So one in the moment after a pause is remembered and kept for less time.
+- A sleep is counted by Linux's boot clock. That is tested with a simulated clock only. On other systems a sleep becomes a gap.
+- A preloaded library cannot stop the raw clock, which nodes read straight from the C library. So pauses with the clocks are tested in the simulator only.
+
+**Tests.** `SteppedClocksTest`, `ClusterTimeTest`, and the simulator's weather for clocks.
