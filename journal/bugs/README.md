@@ -134,7 +134,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An empty node said that it was ready while its replicas were being repaired](empty-voter-says-ready.md)
 - [`enqueue` of one job did not say that it might be saved, nor under which ID](enqueue-hides-unknown-id.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](enqueue-misreads-lines.md)
-- [Every token can read every queue's policy](every-token-reads-the-map.md)
+- [Every token could read every queue's policy](every-token-reads-the-map.md)
 - [A shared concurrency was exceeded just after a split](evicted-type-frees-shared-slots.md)
 - [A blocked job that expired passed on a turn that it never had](expired-job-passes-turn.md)
 - [The expiry metric went by the wrong authority](expiring-authority-goes-unreported.md)

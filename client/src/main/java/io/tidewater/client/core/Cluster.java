@@ -3,6 +3,7 @@ package io.tidewater.client.core;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class Cluster {
   private long requestCount;
   private int turn;
   private int seeks;
+  private @Nullable Long mapView;
   private int unansweredSeeks;
   private boolean changed;
   private boolean hasFirstUse;
@@ -199,12 +201,29 @@ final class Cluster {
         .toList();
   }
 
+  ControlRequest.FetchMap mapRequest(long requestId, long waitMillis) {
+    return new ControlRequest.FetchMap(requestId, topology.map().version(), waitMillis, mapView);
+  }
+
+  /** Once the token's rights have changed, only a map from scratch has what they now cover. */
+  private Topology topologyAfter(ControlReply.MapUpdate update) {
+    if (Objects.equals(update.view(), mapView)) {
+      return update.applyTo(topology);
+    }
+    Topology anew = update.applyTo(new Topology(ClusterMap.NONE));
+    if (anew.map().version() < topology.map().version()) {
+      return topology;
+    }
+    mapView = update.view();
+    return anew;
+  }
+
   void learn(Reply reply) {
     if (!(reply instanceof ControlReply.MapUpdate update)) {
       return;
     }
     unansweredSeeks = 0;
-    Topology next = update.applyTo(topology);
+    Topology next = topologyAfter(update);
     if (!next.equals(topology)) {
       topology =
           next.finishedSplits().isEmpty()

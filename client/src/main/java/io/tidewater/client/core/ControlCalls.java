@@ -97,10 +97,7 @@ final class ControlCalls implements Part {
   }
 
   private CompletableFuture<Topology> refreshMap(long versionMin) {
-    return ask(
-            id -> new ControlRequest.FetchMap(id, cluster.topology().map().version(), 0),
-            Caller.PATIENT,
-            versionMin)
+    return ask(id -> cluster.mapRequest(id, 0), Caller.PATIENT, versionMin)
         .thenApply(update -> cluster.topology());
   }
 

@@ -1,6 +1,5 @@
 package io.tidewater.client.core;
 
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 
@@ -19,7 +18,7 @@ class MapFetch extends Call {
 
   @Override
   final Message request(long requestId) {
-    return new ControlRequest.FetchMap(requestId, cluster.topology().map().version(), 0);
+    return cluster.mapRequest(requestId, 0);
   }
 
   @Override

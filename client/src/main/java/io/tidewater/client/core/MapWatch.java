@@ -2,7 +2,6 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
@@ -136,8 +135,7 @@ final class MapWatch implements Part {
 
     @Override
     Message request(long requestId) {
-      return new ControlRequest.FetchMap(
-          requestId, cluster.topology().map().version(), WAIT_MILLIS);
+      return cluster.mapRequest(requestId, WAIT_MILLIS);
     }
 
     @Override

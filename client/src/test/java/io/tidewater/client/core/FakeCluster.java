@@ -302,7 +302,8 @@ final class FakeCluster implements Dialer, Clock {
               null,
               null,
               null,
-              stamp()));
+              stamp(),
+              null));
     }
   }
 }

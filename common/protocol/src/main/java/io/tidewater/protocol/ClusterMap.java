@@ -2,8 +2,11 @@ package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,34 @@ public record ClusterMap(
 
   public ClusterMap withVersion(long other) {
     return Records.with(ClusterMap.class, this, "version", other);
+  }
+
+  /** With nothing that names another queue. */
+  public ClusterMap within(Predicate<String> queues) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        members,
+        controlNodes,
+        shards,
+        only(policies, name -> queues.test(name.queue())),
+        only(queueWidths, queues),
+        forming,
+        splits,
+        controlLeaving,
+        foundingNodes,
+        removed,
+        definitions,
+        usedQueues == null ? null : only(usedQueues, queues),
+        lettersMarkedFromMillis);
+  }
+
+  static <K, V> Map<K, V> only(Map<K, V> all, Predicate<K> wanted) {
+    Map<K, V> some = new LinkedHashMap<>(all);
+    some.keySet().removeIf(wanted.negate());
+    return Collections.unmodifiableMap(some);
   }
 
   public Map<String, Long> used() {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,28 @@ public record MapDelta(
 
   public MapDelta with(Definitions.@Nullable Change others) {
     return Records.with(MapDelta.class, this, "definitions", others);
+  }
+
+  /** As {@link ClusterMap#within}. */
+  public MapDelta within(Predicate<String> queues) {
+    return new MapDelta(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        members,
+        controlNodes,
+        shards,
+        ClusterMap.only(policies, name -> queues.test(name.queue())),
+        ClusterMap.only(queueWidths, queues),
+        forming,
+        splits,
+        controlLeaving,
+        foundingNodes,
+        removed,
+        definitions,
+        usedQueues == null ? null : ClusterMap.only(usedQueues, queues),
+        lettersMarkedFromMillis);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

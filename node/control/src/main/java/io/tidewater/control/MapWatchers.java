@@ -115,6 +115,7 @@ final class MapWatchers {
             cache.finishedSplits(),
             cutOff ? true : null,
             cache.formatWait(),
-            platform.clock().monotonicMillis()));
+            platform.clock().monotonicMillis(),
+            /* view= */ null));
   }
 }

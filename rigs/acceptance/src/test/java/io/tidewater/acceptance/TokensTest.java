@@ -9,6 +9,7 @@ import io.tidewater.cli.LocalCluster;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.server.security.TokenFile;
 import io.tidewater.transport.Addresses;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
@@ -32,7 +34,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.SqsException;
@@ -245,20 +246,55 @@ class TokensTest {
   }
 
   @Test
-  void aTokenOfOneQueueCanListThePolicies() {
-    as(SUPPORT).get("/v1/policies").ok();
+  void aTokenReadsOnlyItsOwnQueuesPoliciesOnEveryInterface() throws InterruptedException {
+    Api admin = as(cluster.access().token());
+    admin.call("PUT", "/v1/policies/foreign/before", "{'weight':2}").ok();
+    admin.enqueue("foreign-and-used", "t", 1);
+    String address = cluster.addresses().getFirst();
+    try (Tidewater client = Tidewater.builder(address).token(PRODUCER).tls(tls).connect();
+        SqsClient producer = sqs("producer", PRODUCER);
+        SqsClient dev = sqs("dev", cluster.access().token())) {
+      // These reach the client as steps of its map.
+      admin.call("PUT", "/v1/limits/foreign-limit", "{'concurrency':2}").ok();
+      admin.call("PUT", "/v1/policies/foreign/after", "{'limit':'foreign-limit'}").ok();
+      admin.call("PUT", "/v1/policies/mail/own", "{'weight':2}").ok();
+      Api.eventually(() -> assertThat(dev.listQueues().toString()).contains("foreign-and-used"));
+
+      assertThat(client.admin().policies()).containsKey(new TypeName("mail", "own"));
+      assertThat(client.admin().async().cachedTopology().join().map().toString())
+          .doesNotContain("foreign");
+      assertThat(as(PRODUCER).get("/v1/policies").ok().toString())
+          .contains("mail")
+          .doesNotContain("foreign");
+      assertThat(as(PRODUCER).get("/v1/stats?types=true").ok().toString())
+          .doesNotContain("foreign");
+      assertThat(producer.listQueues().toString()).contains("/mail").doesNotContain("foreign");
+      as(PRODUCER).get("/v1/policies/foreign/after").error(403);
+      as(PRODUCER).get("/v1/limits").error(403);
+      as(PRODUCER).get("/v1/schedules").error(403);
+      assertThat(as(SCRAPER).get("/v1/policies").ok().toString()).contains("foreign");
+    }
   }
 
   @Test
-  @ExpectedToFail(value = "every-token-reads-the-map", withExceptions = AssertionError.class)
-  void butLearnsNoneOfAnotherQueue() {
-    as(OWNER).call("PUT", "/v1/policies/owned/private", "{'weight':2}").ok();
-    String address = cluster.addresses().getFirst();
-    try (Tidewater client = Tidewater.builder(address).token(PRODUCER).tls(tls).connect()) {
-      assertThat(client.admin().policies().keySet())
-          .noneMatch(name -> name.queue().equals("owned"));
-    } finally {
-      as(OWNER).call("DELETE", "/v1/policies/owned/private", "");
+  void aTokenWhoseRightsChangeReadsThePoliciesOfItsPresentQueues() throws Exception {
+    Api admin = as(cluster.access().token());
+    admin.call("PUT", "/v1/policies/former/t", "{'weight':2}").ok();
+    admin.call("PUT", "/v1/policies/latter/t", "{'weight':2}").ok();
+    String secret = "a-secret-whose-rights-change";
+    for (String queue : List.of("former", "latter")) {
+      Path file = directory.resolve("tokens.json");
+      TokenFile before = TokenFile.read(file);
+      var entry =
+          new TokenFile.Entry(
+              "mover", secret, List.of(queue), List.of(), List.of(), List.of(), List.of());
+      var others = before.tokens().stream().filter(token -> !token.name().equals("mover"));
+      new TokenFile(before.clusterSecret(), Stream.concat(others, Stream.of(entry)).toList())
+          .write(file);
+
+      Api.eventually(() ->
+          assertThat(as(secret).get("/v1/policies").ok().findValuesAsString("queue"))
+              .containsExactly(queue));
     }
   }
 

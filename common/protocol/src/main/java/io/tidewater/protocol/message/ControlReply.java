@@ -25,6 +25,8 @@ public sealed interface ControlReply extends Reply {
    * @param finishedSplits children that serve their ranges, though the map has yet to say so
    * @param cutOff present if the node reaches a majority of no shard, and so is fed no jobs
    * @param formatWait present while the cluster lacks the newest format
+   * @param view stands for the part of the map that the client's token may see. Steps of one view
+   *     do not apply to a map of another
    */
   @Tag(65)
   record MapUpdate(
@@ -36,7 +38,8 @@ public sealed interface ControlReply extends Reply {
       @Extension(value = 145, advisory = true) @Nullable List<Integer> finishedSplits,
       @Extension(value = 190, advisory = true) @Nullable Boolean cutOff,
       @Extension(value = 400, advisory = true) @Nullable FormatWait formatWait,
-      @Extension(value = 521, advisory = true) @Nullable Long clockMillis)
+      @Extension(value = 521, advisory = true) @Nullable Long clockMillis,
+      @Extension(value = 4610, advisory = true) @Nullable Long view)
       implements ControlReply, Stamped {
     public MapUpdate(
         long requestId,
@@ -44,7 +47,7 @@ public sealed interface ControlReply extends Reply {
         @Nullable ClusterMap whole,
         List<MapDelta> deltas,
         Map<Integer, Integer> leaders) {
-      this(requestId, node, whole, deltas, leaders, null, null, null, null);
+      this(requestId, node, whole, deltas, leaders, null, null, null, null, null);
     }
 
     /** The same object if nothing is new. */

@@ -40,9 +40,19 @@ public sealed interface ControlRequest extends Request {
    * @param knownVersion 0 for none
    * @param waitMillis how long to wait, up to a minute, for a later version than that. One that
    *     moves no queue is held until the request is about a second old
+   * @param view that of the known version, as in {@link ControlReply.MapUpdate}
    */
   @Tag(50)
-  record FetchMap(long requestId, long knownVersion, long waitMillis) implements ControlRequest {}
+  record FetchMap(
+      long requestId,
+      long knownVersion,
+      long waitMillis,
+      @Extension(value = 4611, advisory = true) @Nullable Long view)
+      implements ControlRequest {
+    public FetchMap(long requestId, long knownVersion, long waitMillis) {
+      this(requestId, knownVersion, waitMillis, null);
+    }
+  }
 
   /**
    * A worker's first request, answered as {@link FetchMap} is. While workers come in a crowd the

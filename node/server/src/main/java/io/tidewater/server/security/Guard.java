@@ -9,6 +9,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
@@ -50,6 +51,7 @@ public final class Guard implements Link {
 
   private final Token token;
   private final LeaseSeals seals;
+  private final MapScreen map;
   private final long owner;
   private final Link client;
   private final BiConsumer<Link, Message> node;
@@ -60,6 +62,7 @@ public final class Guard implements Link {
   public Guard(Pass pass, Link client, BiConsumer<Link, Message> node) {
     this.token = pass.token;
     this.seals = pass.seals;
+    map = new MapScreen(token);
     owner = JobKey.hashOf(token.name());
     this.client = client;
     this.node = node;
@@ -97,6 +100,8 @@ public final class Guard implements Link {
   private void pass(Message message) {
     if (message instanceof ShardRequest.Lookup lookup && lookup.queues().isEmpty()) {
       node.accept(this, lookup.in(queuesFor(lookup)));
+    } else if (message instanceof ControlRequest.FetchMap fetch) {
+      node.accept(this, map.anewIfOfAnotherView(fetch));
     } else if (message instanceof ShardRequest.Sweep sweep) {
       node.accept(this, sweep.ownedBy(owner));
     } else if (message instanceof WorkerRequest.Subscribe s) {
@@ -236,7 +241,7 @@ public final class Guard implements Link {
       return message;
     }
     UnaryOperator<Reply> mend = mends.remove(reply.requestId());
-    return Screen.apply(token, seals, mend == null ? reply : mend.apply(reply));
+    return Screen.apply(token, seals, map, mend == null ? reply : mend.apply(reply));
   }
 
   @Override

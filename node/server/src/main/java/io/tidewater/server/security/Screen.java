@@ -1,11 +1,8 @@
 package io.tidewater.server.security;
 
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
-import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlReply;
@@ -18,7 +15,7 @@ import java.util.List;
 final class Screen {
   private Screen() {}
 
-  static Reply apply(Token token, LeaseSeals seals, Reply reply) {
+  static Reply apply(Token token, LeaseSeals seals, MapScreen map, Reply reply) {
     return switch (reply) {
       case WorkerReply.Deliveries deliveries ->
           new WorkerReply.Deliveries(
@@ -27,7 +24,7 @@ final class Screen {
               deliveries.slackMillis(),
               deliveries.clockMillis());
       case ShardReply.Page page -> page(token, page);
-      case ControlReply.MapUpdate update -> withoutSchedules(update);
+      case ControlReply.MapUpdate update -> map.screen(update);
       case ControlReply.Stats stats -> stats(token, stats);
       case ControlReply.Past past ->
           new ControlReply.Past(past.requestId(), past.history().within(token::allowsAnything));
@@ -71,29 +68,5 @@ final class Screen {
                 .toList(),
             stats.salvaged(),
             stats.countsLag()));
-  }
-
-  /** Every client is sent the map, and a schedule holds a payload. */
-  private static ControlReply.MapUpdate withoutSchedules(ControlReply.MapUpdate update) {
-    ClusterMap whole = update.whole();
-    return new ControlReply.MapUpdate(
-        update.requestId(),
-        update.node(),
-        whole == null ? null : whole.with(whole.defined().withoutSchedules()),
-        update.deltas().stream().map(Screen::withoutSchedules).toList(),
-        update.leaders(),
-        update.finishedSplits(),
-        update.cutOff(),
-        update.formatWait(),
-        update.clockMillis());
-  }
-
-  private static MapDelta withoutSchedules(MapDelta delta) {
-    Definitions.Change change = delta.definitions();
-    return change == null
-        ? delta
-        : delta.with(
-            new Definitions.Change(
-                change.put().withoutSchedules(), change.limitsDeleted(), List.of()));
   }
 }

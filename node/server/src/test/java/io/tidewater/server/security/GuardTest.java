@@ -10,6 +10,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
@@ -39,6 +40,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -59,6 +61,15 @@ class GuardTest {
       Stream.of(rights).forEach(right -> grants.put(right, Set.of(queue)));
       var pass = new Guard.Pass(new Token("t", "s", grants), new LeaseSeals(SECRET));
       guard = new Guard(pass, this, (_, message) -> passed.add(message));
+    }
+
+    ControlReply.MapUpdate update(ClusterMap map) {
+      guard.send(new ControlReply.MapUpdate(1, 1, map, List.of(), Map.of()));
+      return (ControlReply.MapUpdate) heard.removeLast();
+    }
+
+    ClusterMap see(ClusterMap map) {
+      return Objects.requireNonNull(update(map).whole());
     }
 
     LeaseToken lease(String queue) {
@@ -121,11 +132,31 @@ class GuardTest {
     var job = new NewJob("", "pay", "t", 0, 0, Map.of(), new byte[] {1});
     var scheduled = new Definitions.Scheduled(new Schedule("", "UTC", 1_000, job), 0);
     var defined = new Definitions(Map.of(), Map.of("secret", scheduled));
-    Client client = new Client("mail", Right.WORK);
-    client.guard.send(
-        new ControlReply.MapUpdate(1, 1, ClusterMap.NONE.with(defined), List.of(), Map.of()));
-    var update = (ControlReply.MapUpdate) client.heard.getLast();
-    assertThat(update.whole()).isEqualTo(ClusterMap.NONE.with(Definitions.NONE));
+    ClusterMap map = ClusterMap.NONE.with(defined);
+    assertThat(new Client("mail", Right.WORK).see(map)).isEqualTo(ClusterMap.NONE);
+    assertThat(new Client("*", Right.ADMIN).see(map).defined()).isEqualTo(Definitions.NONE);
+  }
+
+  @Test
+  void theMapShowsSharedLimitsOnlyToAnAdminOfEveryQueue() {
+    var defined = new Definitions(Map.of("database", new Limit(0, 2)), Map.of());
+    ClusterMap map = ClusterMap.NONE.with(defined);
+    assertThat(new Client("*", Right.READ).see(map)).isEqualTo(ClusterMap.NONE);
+    assertThat(new Client("mail", Right.ADMIN).see(map)).isEqualTo(ClusterMap.NONE);
+    assertThat(new Client("*", Right.ADMIN).see(map)).isEqualTo(map);
+  }
+
+  @Test
+  void aClientThatKnowsTheMapOfOtherRightsIsSentItWhole() {
+    Client before = new Client("mail", Right.WORK);
+    Client after = new Client("pay", Right.WORK);
+    var fetch = new ControlRequest.FetchMap(2, 7, 0, before.update(ClusterMap.NONE).view());
+
+    before.guard.receive(fetch);
+    after.guard.receive(fetch);
+
+    assertThat(before.passed).containsExactly(fetch);
+    assertThat(after.passed).containsExactly(new ControlRequest.FetchMap(2, 0, 0));
   }
 
   @Test
