@@ -1,5 +1,7 @@
 # A backup under load left a hole in an order key's line
 
+**Closed.** After its eighth round, `backup` now names the keys that it could not check, and exits 1.
+
 **Found by** an independent, model-run test of order keys and backups.
 
 **How it showed.** A worker completed edits 1 and 2 of 30 keys during a backup. The restored cluster ran 1 and then 3, so the older edit overwrote the newer.
@@ -24,4 +26,4 @@ Now a backup asks each shard at the start where its later jobs will begin, and s
 
 **The limit.** There are at most eight rounds, so that a message which never stops moving cannot hold up the backup. What the last one finds is kept unchecked.
 
-`BackedUpLinesTest.norIfTheyMoveEightTimes` is expected to fail: the backup has edits 1 and 3.
+In `BackedUpLinesTest.aKeyWhoseJobsMoveEightTimesIsNamedAndNoOther` the backup has edits 1 and 3, and says so.

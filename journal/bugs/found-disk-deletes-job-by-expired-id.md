@@ -1,5 +1,7 @@
 # A lost disk that turned up deleted waiting jobs by their remembered IDs
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test of salvage.
 
 **How it showed.** 50 jobs completed on two disks that were then lost, and waited again after `accept-risk`. Once `remember_ms` was over, a producer used their IDs for new work, and was told `duplicate`. When one disk turned up, all 50 were gone.

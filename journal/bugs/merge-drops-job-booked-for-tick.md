@@ -1,5 +1,7 @@
 # A merge deleted a producer's job that had a tick's ID and due time
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test of backups and merges. Five jobs were saved ahead of time under coming ticks' IDs, and the other cluster completed those ticks. After a merge none of the five ran.
 
 **Cause.** `Kin` knows a tick from below format 6 by its ID and due time. It assumed that no producer could choose that time, which holds only once it has passed.

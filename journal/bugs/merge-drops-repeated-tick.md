@@ -1,5 +1,7 @@
 # A merge deleted a saved job that had the ID of a completed tick
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test of the plan for a disaster.
 
 **How it showed.** Five ticks completed in the old cluster. After the restore they were enqueued again by ID in the new one. The old cluster's backup was merged, and none of the five ran or became a dead letter.

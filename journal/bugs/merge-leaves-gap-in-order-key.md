@@ -1,5 +1,7 @@
 # A merge ran a key's older job again, and left out the newer
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test on real processes.
 
 **How it showed.** A restored cluster completed edits 1 and 2 of a key. The old cluster's backup was merged when only edit 2 was still recorded or remembered. The key ran 1, 2, 1.

@@ -14,7 +14,10 @@ A restore has to compare a job with every letter, so it takes only as many IDs a
 
 **A wrong first fix** read every letter's status in order to choose. No node died, but the redrive of 70,000 letters gave no count within a minute.
 
-**Left.** A search still reads each letter's entry in the tables of IDs. Past the budget, letters of one ID that were merged from two clusters and overlapped in time hold it from the death of the later job, which need not be the later death.
+**Left.** A search still reads each letter's entry in the tables of IDs.
+
+**Merged letters.** Past the budget, a later letter that a merge had brought could stand for the one that held the ID, so that a repeat was saved. A merged letter [now holds no ID](../import-only-adds.md), and a search that seats one is made again with that ID's statuses.
+That is the slow reading above, but only for an ID with such a letter. `theLatestStillHoldsItsIdBesideLaterOnesThatAMergeHasBrought` failed before.
 
 **Also.** A damaged job was matched by its order key's hash, and so put the key's other IDs of the same batch in doubt. It is now matched by its own ID.
 

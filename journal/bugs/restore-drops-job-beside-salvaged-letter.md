@@ -1,5 +1,7 @@
 # A restore dropped a waiting job beside a salvaged letter of a later edit
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test of salvage.
 
 **How it showed.** 50 jobs were edited, died and were redriven on two disks that were then lost. After `accept-risk` one disk turned up, and the cluster rightly had 50 waiting jobs and 50 salvaged letters. A restore of its backup gave only the letters.

@@ -1,5 +1,7 @@
 # A restore dropped a dead letter beside a salvaged remembered ID
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Fixed in part. Found by** an independent, model-run test of salvage.
 
 **How it showed.** 20 jobs completed on two disks that were then lost. After `accept-risk` they ran again and died. One disk turned up, and the letters rightly stayed. A plain restore of a backup had none of them.

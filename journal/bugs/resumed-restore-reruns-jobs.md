@@ -1,5 +1,7 @@
 # A resumed restore ran the jobs of its last parts again
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** reading the manual, which admitted it. It was the cost of [an earlier fix](merge-reruns-finished-jobs.md).
 
 **Cause.** A restore recorded its place every five seconds, and only between parts. Jobs after that place were sent again, and came back if they had finished.

@@ -1,5 +1,7 @@
 # A salvage deleted a dead letter that a merge had displaced
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test of salvage.
 
 **How it showed.** 20 jobs were edited in two clusters and merged. The later edits completed under `remember_ms`, and the earlier were `displaced` dead letters. With one copy, the loss of the index took all 20.

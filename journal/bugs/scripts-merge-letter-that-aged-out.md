@@ -1,6 +1,8 @@
 # A script merges a job whose dead letter has just aged out, and the model refuses its return
 
-**Open, in the scripts' runner. Found by** model script 88036000350 with `--any-pairs --disasters`. It fails at c47a851a too.
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
+**Found by** model script 88036000350 with `--any-pairs --disasters`. It fails at c47a851a too.
 
 **How it showed.** A job was backed up while it waited, and then died under a `keep_dead_ms` of 200. The step `merge` took about as long. Afterwards a poll got the job, which the model had as dead or gone.
 

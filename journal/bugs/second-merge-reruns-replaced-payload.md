@@ -1,5 +1,7 @@
 # A second merge ran a replaced payload after its replacement
 
+**Closed**, with all that it left, by [an import only adds](../import-only-adds.md). The rest describes the design before that.
+
 **Found by** an independent, model-run test of backups and merges. A merge gave running jobs payload v2, the cluster replaced that with v3, and the next merge brought v2 back.
 
 **Cause.** Only v2's record told of the other cluster's edit, and v3 dropped that record. v3's lineage was built on the job's first record, and so did not replace v2.

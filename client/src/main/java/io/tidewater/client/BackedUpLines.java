@@ -2,7 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.message.ShardRequest.Restore;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.wire.Codec;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ final class BackedUpLines implements Closeable {
 
   /** A job that never stops moving must not keep the backup from ending. */
   private static final int ROUNDS_MAX = 8;
+
+  static final int KEYS_NAMED_MAX = 100;
 
   record Page(List<JobView> jobs) {}
 
@@ -56,18 +59,28 @@ final class BackedUpLines implements Closeable {
     }
   }
 
-  /** Gives the pages in their first order. Before that it gives empty ones, as a sign of life. */
-  void drain(Source source, Backups.PartVisitor out) throws IOException {
+  /** A hash of the job's queue and order key. */
+  static long lineOf(JobView view) {
+    return JobKey.hashOf(view.key().hash() + "/" + view.job().queue());
+  }
+
+  /**
+   * Gives the pages in their first order. Before that it gives empty ones, as a sign of life.
+   * Returns the first order keys that were still moving in the last round, and so may have holes.
+   */
+  List<String> drain(Source source, Backups.PartVisitor out) throws IOException {
     try (var gone = new Departures(folder);
         var keysLeft = new FiledSet(folder)) {
       int checkedPages = 0;
       for (int number = 0; number < ROUNDS_MAX; number++) {
+        boolean hasAnyLeft;
         try (var doubted = new FiledSet(folder)) {
-          if (!new Round(number, source, gone, keysLeft, doubted).run(checkedPages, out)) {
-            break;
-          }
+          hasAnyLeft = new Round(number, source, gone, keysLeft, doubted).run(checkedPages, out);
         }
         checkedPages = pageStarts.size();
+        if (!hasAnyLeft) {
+          break;
+        }
         source.readSuccessors(
             gone,
             page -> {
@@ -75,10 +88,26 @@ final class BackedUpLines implements Closeable {
               out.visit(List.of());
             });
       }
+      return giveAll(checkedPages, keysLeft, out);
     }
-    for (long start : pageStarts) {
-      out.visit(read(start));
+  }
+
+  private List<String> giveAll(int checkedPages, FiledSet keysLeft, Backups.PartVisitor out)
+      throws IOException {
+    Set<String> unchecked = new TreeSet<>();
+    for (int i = 0; i < pageStarts.size(); i++) {
+      List<JobView> page = read(pageStarts.get(i));
+      for (JobView view : page) {
+        if (view.isInLine()
+            && unchecked.size() < KEYS_NAMED_MAX
+            && (i >= checkedPages
+                || keysLeft.contains(FiledSet.hashOf(view.key().hash(), ROUNDS_MAX - 1)))) {
+          unchecked.add(Objects.requireNonNull(OrderedId.keyOf(view.job().id())));
+        }
+      }
+      out.visit(page);
     }
+    return List.copyOf(unchecked);
   }
 
   /**
@@ -136,8 +165,8 @@ final class BackedUpLines implements Closeable {
       for (int i = jobs.size() - 1; i >= 0; i--) {
         JobView view = jobs.get(i);
         if (keysLeft.contains(FiledSet.hashOf(view.key().hash(), number - 1))
-            && !linesMet.contains(Restore.lineOf(view))) {
-          linesMet.add(Restore.lineOf(view));
+            && !linesMet.contains(lineOf(view))) {
+          linesMet.add(lineOf(view));
           ends.put(view.key(), view);
         }
       }
@@ -152,10 +181,11 @@ final class BackedUpLines implements Closeable {
     /** Those of the jobs that share a line with a suspect, of this page or a later one. */
     private List<JobView> inLinesOf(List<JobView> suspects, List<JobView> jobs) throws IOException {
       for (JobView view : suspects) {
-        doubtedLines.add(Restore.lineOf(view));
+        doubtedLines.add(lineOf(view));
       }
-      Set<Long> lines = doubtedLines.among(Restore.linesOf(jobs));
-      return jobs.stream().filter(view -> lines.contains(Restore.lineOf(view))).toList();
+      Set<Long> lines =
+          doubtedLines.among(jobs.stream().map(BackedUpLines::lineOf).distinct().toList());
+      return jobs.stream().filter(view -> lines.contains(lineOf(view))).toList();
     }
   }
 

@@ -43,13 +43,15 @@ final class BackupFile {
   /** One {@link Start}, any number of {@link Jobs}, and an {@link End}. */
   sealed interface Part {}
 
+  /** The random number tells two backups of one cluster apart. */
   @Tag(1)
   record Start(
       long clusterId,
       Map<TypeName, Policy> policies,
       Map<String, Limit> limits,
       Map<String, Schedule> schedules,
-      @Extension(value = 1626, advisory = true) @Nullable Map<String, Long> usedQueues)
+      @Extension(value = 1626, advisory = true) @Nullable Map<String, Long> usedQueues,
+      @Extension(value = 4400, advisory = true) @Nullable Long random)
       implements Part {}
 
   @Tag(2)

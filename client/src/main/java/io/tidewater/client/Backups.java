@@ -2,11 +2,11 @@ package io.tidewater.client;
 
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
-import io.tidewater.client.core.Restores;
+import io.tidewater.client.core.Import;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.RestoreLimits;
+import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,17 +16,14 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a cluster's jobs and settings to a file, and from there into another cluster. Blocking.
@@ -36,10 +33,37 @@ public final class Backups {
   /**
    * What a backup holds.
    *
-   * @param jobs unfinished jobs, dead letters, remembered IDs and the records of finished jobs
+   * @param jobs unfinished jobs and dead letters
    * @param damaged jobs that were left out, as their only copy cannot be read
+   * @param uncheckedKeys the first order keys whose jobs kept moving, so that it may lack one that
+   *     lay between two that it has
    */
-  public record Summary(long jobs, long damaged) {}
+  public record Summary(long jobs, long damaged, List<String> uncheckedKeys) {
+    /** What is wrong with the backup, which can be restored all the same. Mostly nothing. */
+    public List<String> flaws() {
+      List<String> flaws = new ArrayList<>();
+      if (damaged > 0) {
+        flaws.add(damaged + " jobs were left out, as their only copy is damaged");
+      }
+      if (!uncheckedKeys.isEmpty()) {
+        flaws.add(
+            "the jobs of these order keys kept moving, and the backup may lack some of them: "
+                + Text.printable(String.join(", ", uncheckedKeys))
+                + (uncheckedKeys.size() < BackedUpLines.KEYS_NAMED_MAX
+                    ? ""
+                    : ", and perhaps more"));
+      }
+      return flaws;
+    }
+  }
+
+  /** A restore or a merge that the cluster can take. Both calls return the number of jobs. */
+  interface Load {
+    /** Reads the rest of the backup, and changes nothing. */
+    long check() throws IOException;
+
+    long run(LongConsumer progress) throws IOException;
+  }
 
   private final Engine engine;
   private final Admin admin;
@@ -55,7 +79,7 @@ public final class Backups {
     this.differences = differences;
   }
 
-  /** Has merges name each setting that the cluster keeps, though the backup's differs. */
+  /** Has merges name each of the backup's settings that the cluster lacks, or has otherwise. */
   public Backups onDifference(Consumer<String> listener) {
     return new Backups(engine, admin, Objects.requireNonNull(listener, "listener"));
   }
@@ -106,12 +130,11 @@ public final class Backups {
             map.policies(),
             map.defined().limits(),
             admin.schedules(),
-            map.usedQueues()));
+            map.usedQueues(),
+            new SecureRandom().nextLong()));
 
     try (var export = new Export(engine, admin, out, scratch, progress)) {
-      Summary all = export.run();
-      BackupFile.write(out, new BackupFile.End(all.jobs()));
-      return all;
+      return export.run();
     }
   }
 
@@ -127,10 +150,14 @@ public final class Backups {
   }
 
   /**
-   * Restores a backup, and returns how many jobs it held. It checks the whole file before it
-   * changes anything, and refuses the cluster that the backup was taken from.
+   * Restores a backup into an empty cluster, and returns how many unfinished jobs and dead letters
+   * it held. It checks the whole file before it changes anything.
    *
-   * @param merge allows a cluster that has jobs, as after a restore that was cut short
+   * <p>The cluster is closed until the restore has ended, and refuses other calls as {@code
+   * restoring}. If this throws and leaves it so, call it again, or call {@link #abandonRestore}.
+   *
+   * @param merge adds the jobs to any cluster instead, as salvaged dead letters, and changes
+   *     nothing else. {@link Admin#redrive} runs them
    * @param progress hears how many jobs have been restored
    */
   public long restore(Path file, boolean merge, LongConsumer progress) throws IOException {
@@ -139,100 +166,51 @@ public final class Backups {
     }
     try (InputStream in = Files.newInputStream(file)) {
       return restore(in, merge, progress);
-    } catch (RestoreProgress.OtherBackupException e) {
-      return restore(file, merge, progress);
     }
   }
 
   /** Throws as a restore of this backup would, but changes nothing. Returns its number of jobs. */
   public long check(InputStream in, boolean merge) throws IOException {
-    RestoredSettings settings = checkTarget(BackupFile.readStart(in), merge);
-    settings.differences().forEach(differences);
-    return forEachPart(in, settings::checkSpares);
+    return loadOf(in, merge).check();
   }
 
   /**
    * Restores a backup that can be read only once. Each part is checked before it is restored, so
-   * the jobs that come before any damage stay in the cluster. A merge of the same backup goes on
-   * from there.
+   * the jobs that come before any damage stay in the cluster.
    */
-  public long restore(InputStream stream, boolean merge, LongConsumer progress) throws IOException {
-    DigestInputStream in = new DigestInputStream(stream, sha256());
-    BackupFile.Start start = BackupFile.readStart(in);
-    RestoredSettings settings = checkTarget(start, merge);
-    settings.differences().forEach(differences);
+  public long restore(InputStream in, boolean merge, LongConsumer progress) throws IOException {
+    return loadOf(in, merge).run(progress);
+  }
 
+  /**
+   * Opens a cluster that an unfinished restore has left closed. The jobs that it has so far then
+   * run. Returns false if it was open already.
+   */
+  public boolean abandonRestore() {
+    boolean wasClosed = ClosedForRestore.backupOf(presentMap()) != null;
+    // Also if it seems open, as an earlier call's edit may not yet be in force.
+    admin.deletePolicy(ClosedForRestore.POLICY.queue(), ClosedForRestore.POLICY.type());
+    return wasClosed;
+  }
+
+  private Load loadOf(InputStream in, boolean merge) throws IOException {
+    var backup = new BackupReader(in);
+    if (!merge) {
+      return new Restore(engine, admin, backup, presentMap());
+    }
+    var load = new Merge(engine, backup, presentMap());
+    load.differences(admin.schedules()).forEach(differences);
+    return load;
+  }
+
+  /** Saves parts in the cluster: that is closed for the named backup, or with null in a merge. */
+  static PartVisitor sender(Engine engine, @Nullable String backup) {
     long sender = new SecureRandom().nextLong();
-    Restores restores =
-        engine.await(
-            () -> engine.call(core -> CompletableFuture.completedFuture(core.restore(sender))));
-    RestoreProgress done = new RestoreProgress(admin, start.clusterId(), merge);
-    long[] restored = {0};
-    try (var lines = new RestoredLines(engine, restores, temporaryFolder())) {
-      forEachPart(
-          in,
-          jobs -> {
-            settings.checkSpares(jobs);
-            String digest = digestSoFar(in);
-            Long since = done.covers(digest) ? Long.valueOf(done.coveredSinceMillis()) : null;
-            // Settings come first, so that no job runs outside its limits. A merge that goes on
-            // from a later part leaves them as they have been set since.
-            if (since == null && done.isAtStart()) {
-              settings.setLimitsAndPolicies();
-            }
-            lines.save(settings.withoutFreedIds(jobs), since, done.nameOfPart(digest), merge);
-            done.reached(digest);
-            restored[0] += jobs.size();
-            progress.accept(restored[0]);
-          });
-      done.checkEnd();
-      if (done.isAtStart()) {
-        settings.setLimitsAndPolicies();
-      }
-      settings.setSchedules();
-      Map<String, Long> used = start.usedQueues();
-      if (used != null) {
-        engine.await(() -> admin.async().recordUses(used));
-      }
-    } catch (IOException | RuntimeException e) {
-      try {
-        done.save();
-      } catch (TidewaterException unsaved) {
-        e.addSuppressed(unsaved);
-      }
-      throw e;
-    }
-    done.clear();
-    return restored[0];
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
-  }
-
-  /** Each digest starts the next, so that it covers all bytes so far. */
-  private static String digestSoFar(DigestInputStream in) {
-    byte[] digest = in.getMessageDigest().digest();
-    in.getMessageDigest().update(digest);
-    return HexFormat.of().formatHex(digest);
-  }
-
-  private RestoredSettings checkTarget(BackupFile.Start start, boolean merge) {
-    ClusterMap map = presentMap();
-    if (map.clusterId() == start.clusterId()) {
-      throw refusal("this backup was taken from this very cluster; restore it into a new one");
-    }
-    ClusterStats stats = admin.stats(false);
-    if (!merge && stats.unfinished() + stats.dead() > 0) {
-      throw refusal("the cluster has jobs already; restore into an empty one, or merge");
-    }
-    var settings = new RestoredSettings(admin, start, map, merge);
-    settings.check();
-    return settings;
+    Import parts =
+        engine.await(() ->
+            engine.call(
+                core -> CompletableFuture.completedFuture(core.startImport(sender, backup))));
+    return part -> engine.await(() -> engine.call(core -> parts.save(part)));
   }
 
   static TidewaterException refusal(String reason) {
@@ -241,25 +219,5 @@ public final class Backups {
 
   interface PartVisitor {
     void visit(List<JobView> jobs) throws IOException;
-  }
-
-  private static long forEachPart(InputStream in, PartVisitor visitor) throws IOException {
-    long count = 0;
-    BackupFile.Part part = BackupFile.read(in);
-    for (; part instanceof BackupFile.Jobs jobs; part = BackupFile.read(in)) {
-      List<JobView> views = jobs.jobs().stream().map(BackupFile.Kept::toView).toList();
-      for (JobView view : views) {
-        String problem = RestoreLimits.problemOf(view);
-        if (problem != null) {
-          throw refusal("a job of queue " + view.job().queue() + ": " + problem);
-        }
-      }
-      visitor.visit(views);
-      count += jobs.jobs().size();
-    }
-    if (!part.equals(new BackupFile.End(count))) {
-      throw new IOException("the backup is damaged: some of its parts are missing");
-    }
-    return count;
   }
 }

@@ -7,7 +7,6 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Selection;
-import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -39,7 +38,8 @@ final class Export implements BackedUpLines.Source, Closeable {
   /** A cursor for the jobs that were added since the backup began. */
   private String laterJobs = "";
 
-  private long written;
+  private long records;
+  private long jobs;
   private long damaged;
 
   /** The folder is for temporary files. */
@@ -66,16 +66,16 @@ final class Export implements BackedUpLines.Source, Closeable {
           lines.add(page.stream().filter(JobView::isInLine).toList());
           write(page.stream().filter(view -> !view.isInLine()).toList());
         });
-    lines.drain(this, this::write);
+    List<String> uncheckedKeys = lines.drain(this, this::write);
     if (ticks.hasSchedules()) {
       long now = admin.stats(false).timeMillis();
-      Backups.PartVisitor copyTicks = page -> write(ticks.noteCopied(page, now));
-      ticks.forEachOwed(now, copyTicks);
-      forEachPage(Operation.EXPORT, laterJobs, copyTicks);
+      ticks.forEachOwed(now, this::write);
+      forEachPage(Operation.EXPORT, laterJobs, page -> write(ticks.noteCopied(page, now)));
     }
     // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
     forEachPage(Operation.EXPORT_FINISHED, "", this::write);
-    return new Backups.Summary(written, damaged);
+    BackupFile.write(out, new BackupFile.End(records));
+    return new Backups.Summary(jobs, damaged, uncheckedKeys);
   }
 
   private void noteCopied(List<JobView> page) throws IOException {
@@ -104,10 +104,10 @@ final class Export implements BackedUpLines.Source, Closeable {
               return gone.isCarriedOnBy(view);
             }
             if (!gone.isCarriedOnBy(view)) {
-              linesPassed.add(Restore.lineOf(view));
+              linesPassed.add(BackedUpLines.lineOf(view));
               return false;
             }
-            boolean followsGap = linesPassed.contains(Restore.lineOf(view));
+            boolean followsGap = linesPassed.contains(BackedUpLines.lineOf(view));
             if (followsGap) {
               keysWithGaps.add(view.key().hash());
             }
@@ -157,12 +157,12 @@ final class Export implements BackedUpLines.Source, Closeable {
   }
 
   private void write(List<JobView> page) throws IOException {
-    List<BackupFile.Kept> jobs =
-        page.stream().filter(view -> !view.job().id().isEmpty()).map(BackupFile.Kept::of).toList();
-    BackupFile.write(out, new BackupFile.Jobs(jobs));
-    written += jobs.size();
-    damaged += page.size() - jobs.size();
-    progress.accept(written);
+    List<JobView> readable = page.stream().filter(view -> !view.job().id().isEmpty()).toList();
+    BackupFile.write(out, new BackupFile.Jobs(readable.stream().map(BackupFile.Kept::of).toList()));
+    records += readable.size();
+    jobs += readable.stream().filter(JobView::isWhole).count();
+    damaged += page.size() - readable.size();
+    progress.accept(jobs);
   }
 
   @Override

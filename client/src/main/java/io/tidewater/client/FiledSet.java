@@ -2,7 +2,6 @@ package io.tidewater.client;
 
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
-import io.tidewater.protocol.Lineage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,7 +53,7 @@ final class FiledSet implements Closeable {
 
   /** The same through redrives and salvages, but not for a later job with its ID. */
   static long hashOf(Job job) {
-    return hashOf(JobKey.hashOf("/" + job.queue() + "/" + job.id()), Lineage.of(job).first());
+    return hashOf(JobKey.hashOf("/" + job.queue() + "/" + job.id()), job.identity());
   }
 
   boolean isEmpty() {

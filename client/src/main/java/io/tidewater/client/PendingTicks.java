@@ -51,12 +51,19 @@ final class PendingTicks {
   List<JobView> noteCopied(List<JobView> page, long throughMillis) throws IOException {
     List<JobView> fresh = new ArrayList<>();
     for (JobView view : page) {
-      if (isPending(view, throughMillis) && !copied.contains(FiledSet.hashOf(view.job()))) {
+      if (isPending(view, throughMillis)
+          && !copied.contains(FiledSet.hashOf(view.job()))
+          && !copied.contains(hashAtAnyTime(view.job()))) {
         copied.add(FiledSet.hashOf(view.job()));
         fresh.add(view);
       }
     }
     return fresh;
+  }
+
+  /** A tick that was copied while it was owed makes its job at a time of its own. */
+  private static long hashAtAnyTime(Job job) {
+    return FiledSet.hashOf(job.enqueuedAt(0, 0));
   }
 
   private boolean isPending(JobView view, long throughMillis) {
@@ -81,6 +88,9 @@ final class PendingTicks {
           // The shard has split.
           left.put(page.lastHash() + 1, new Span(last, after));
           last = page.lastHash();
+        }
+        for (Job owed : page.owed()) {
+          copied.add(hashAtAnyTime(owed));
         }
         visitor.visit(page.owed().stream().map(PendingTicks::asWaiting).toList());
         after = page.afterMillis();

@@ -5,67 +5,47 @@ import static io.tidewater.client.Backups.refusal;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.FormatWait;
-import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Schedule;
-import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.wire.Codec;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** What a backup's policies, limits and schedules do to a cluster. A merge only fills gaps. */
+/** Gives a cluster a backup's policies, limits and schedules. It lifts no pause. */
 final class RestoredSettings {
-  private static final Codec<Schedule> SCHEDULES = Codec.of(Schedule.class);
-
   private final Admin admin;
   private final BackupFile.Start backup;
   private final ClusterMap map;
-  private final boolean merge;
-  private final PolicyMerge merger;
 
   /** Those that are to change, as they will be. */
   private final Map<TypeName, Policy> policies;
 
-  RestoredSettings(Admin admin, BackupFile.Start backup, ClusterMap map, boolean merge) {
+  RestoredSettings(Admin admin, BackupFile.Start backup, ClusterMap map) {
     this.admin = admin;
     this.backup = backup;
     this.map = map;
-    this.merge = merge;
-    Map<TypeName, Policy> brought = new HashMap<>(backup.policies());
-    // These are about the other cluster itself, and not about its jobs.
-    brought.remove(FormatWait.HOLD);
-    brought.keySet().removeIf(RestoredSettings::isProgress);
-    if (merge) {
-      // So is a queue's deletion, which would free the IDs of this cluster's jobs.
-      brought.replaceAll((name, policy) -> SqsLabels.withoutDeletions(policy));
-      brought.values().removeIf(Policy.EMPTY::equals);
-    }
-    merger = new PolicyMerge(map.policies(), brought, name -> hasJobs(admin, name));
-    policies = merge ? merger.changed() : keepingPauses(brought, map.policies());
+    policies = keepingPauses(policiesOf(backup), map.policies());
   }
 
-  private static boolean isProgress(TypeName name) {
+  /** Without those that are about the other cluster itself, and not about its jobs. */
+  static Map<TypeName, Policy> policiesOf(BackupFile.Start backup) {
+    Map<TypeName, Policy> policies = new HashMap<>(backup.policies());
+    policies.keySet().removeIf(name -> name.equals(FormatWait.HOLD) || isOfRestore(name));
+    return policies;
+  }
+
+  private static boolean isOfRestore(TypeName name) {
     return name.queue().equals(PolicyChange.RESTORE_QUEUE);
   }
 
-  /** Throws if the cluster would refuse them, or they would harm its jobs. */
+  /** Throws if the cluster would refuse them. */
   void check() {
     policies.forEach(this::checkValid);
     checkRoomForPolicies();
     checkDefinitions();
-    if (merge) {
-      policies.keySet().forEach(this::checkSparesOwnJobs);
-    }
   }
 
   private void checkValid(TypeName name, Policy policy) {
@@ -86,7 +66,7 @@ final class RestoredSettings {
     all.putAll(policies);
     long bytes =
         all.entrySet().stream()
-            .filter(each -> !isProgress(each.getKey()))
+            .filter(each -> !isOfRestore(each.getKey()))
             .mapToLong(each -> PolicyChange.bytesOf(each.getKey(), each.getValue()))
             .sum();
     if (bytes > PolicyChange.POLICY_BYTES_MAX) {
@@ -98,9 +78,10 @@ final class RestoredSettings {
 
   private void checkDefinitions() {
     Map<String, Limit> limits = new HashMap<>(map.defined().limits());
-    limits.putAll(toSet(backup.limits(), limits));
+    limits.putAll(backup.limits());
     Map<String, Schedule> schedules = new HashMap<>(admin.schedules());
-    toSet(backup.schedules(), schedules)
+    backup
+        .schedules()
         .forEach((name, schedule) -> {
           String problem = schedule.check();
           if (problem != null) {
@@ -118,125 +99,20 @@ final class RestoredSettings {
     }
   }
 
-  private void checkSparesOwnJobs(TypeName name) {
-    String setting = merger.harmToCluster(name);
-    if (setting != null && hasJobs(admin, name)) {
-      throw refusal(
-          "the backup's policy for %s/%s would put the cluster's jobs under its %s; set that first"
-              .formatted(name.queue(), name.type(), setting));
-    }
-  }
-
-  /** Dead letters come last, so that a job which dies meanwhile is not missed. */
-  private static boolean hasJobs(Admin admin, TypeName name) {
-    var jobs = Selections.type(name.queue(), name.type().equals(TypeName.ANY) ? "" : name.type());
-    return admin.purge(jobs).dryRun(true).run() > 0
-        || admin.deleteDead(jobs).dryRun(true).run() > 0;
-  }
-
-  /** Throws if the cluster's settings would harm any of these jobs of the backup. */
-  void checkSpares(List<JobView> jobs) {
-    for (JobView view : jobs) {
-      String setting = merge ? merger.harmTo(view) : null;
-      if (setting != null) {
-        throw refusal(
-            "the backup's jobs of %s/%s would get the cluster's %s; clear it or match the backup's"
-                .formatted(view.job().queue(), view.job().type(), setting));
-      }
-    }
-  }
-
-  /**
-   * A merge brings no queue's deletion, and so must not bring the holds that one has ended. Nor
-   * does a plain restore, as the merge that finishes it must number the jobs alike.
-   */
-  List<JobView> withoutFreedIds(List<JobView> jobs) {
-    return jobs.stream()
-        .flatMap(view -> isOfDeletedQueue(view) ? withoutHold(view) : Stream.of(view))
-        .toList();
-  }
-
-  private static Stream<JobView> withoutHold(JobView view) {
-    if (view.state() == JobView.State.DEAD && view.sequel() == null) {
-      return Stream.of(Records.with(JobView.class, view, "sequel", JobView.Sequel.QUEUE_DELETED));
-    }
-    return view.state() == JobView.State.REMEMBERED ? Stream.of() : Stream.of(view);
-  }
-
-  private boolean isOfDeletedQueue(JobView view) {
-    Policy queue = backup.policies().get(new TypeName(view.job().queue(), TypeName.ANY));
-    return queue != null
-        && view.job().enqueuedAtMillis() < SqsLabels.number(queue, SqsLabels.LAST_DELETED);
-  }
-
-  /** Names the settings that the cluster keeps, though the backup's differ. */
-  List<String> differences() {
-    if (!merge) {
-      return List.of();
-    }
-    List<String> names = new ArrayList<>(merger.differences());
-    map.defined()
-        .limits()
-        .forEach((name, own) -> {
-          Limit other = backup.limits().get(name);
-          if (other != null && !other.equals(own)) {
-            names.add("limit " + name);
-          }
-        });
-    admin
-        .schedules()
-        .forEach((name, own) -> {
-          Schedule other = backup.schedules().get(name);
-          if (other != null && !Arrays.equals(SCHEDULES.encode(other), SCHEDULES.encode(own))) {
-            names.add("schedule " + name);
-          }
-        });
-    return names.stream().sorted().toList();
-  }
-
   void setLimitsAndPolicies() {
-    toSet(backup.limits(), admin.limits()).forEach(admin::putLimit);
-    // Those that shrink make room for the others. Types precede queues, or a merge that finishes
-    // this would take a queue's settings for the cluster's own.
+    backup.limits().forEach(admin::putLimit);
+    // Those that shrink make room for the others.
     policies.entrySet().stream()
-        .sorted(
-            Comparator.comparing(
-                    (Map.Entry<TypeName, Policy> each) -> growthOf(each, map.policies()) >= 0)
-                .thenComparing(each -> each.getKey().type().equals(TypeName.ANY)))
-        .forEachOrdered(each -> set(each.getKey(), each.getValue()));
-  }
-
-  /** A merge fails sooner than undo an edit that was made after its check. */
-  private void set(TypeName name, Policy policy) {
-    Policy expected = merge ? map.policies().getOrDefault(name, Policy.EMPTY) : null;
-    try {
-      replace(name, expected, policy);
-    } catch (TidewaterException e) {
-      if (!e.code().equals(PolicyChange.CONFLICT)) {
-        throw e;
-      }
-      // A resend meets its own first try. Unlike a read, this also waits until that is in force.
-      replace(name, policy, policy);
-    }
-  }
-
-  private void replace(TypeName name, @Nullable Policy expected, Policy policy) {
-    admin.changePolicy(
-        name.queue(),
-        name.type(),
-        new PolicyChange(policy, PolicyChange.DELETE.clear(), expected, true));
+        .sorted(Comparator.comparing(each -> growthOf(each, map.policies()) >= 0))
+        .forEachOrdered(each ->
+            admin.changePolicy(
+                each.getKey().queue(),
+                each.getKey().type(),
+                PolicyChange.restoring(each.getValue())));
   }
 
   void setSchedules() {
-    toSet(backup.schedules(), admin.schedules()).forEach(admin::putSchedule);
-  }
-
-  private <T> Map<String, T> toSet(Map<String, T> restored, Map<String, T> present) {
-    Map<String, T> chosen = new HashMap<>(restored);
-    if (merge) {
-      chosen.keySet().removeAll(present.keySet());
-    }
-    return chosen;
+    backup.schedules().forEach(admin::putSchedule);
   }
 
   private static Map<TypeName, Policy> keepingPauses(

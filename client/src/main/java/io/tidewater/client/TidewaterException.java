@@ -37,7 +37,7 @@ public abstract sealed class TidewaterException extends RuntimeException {
   /**
    * The cause, for programs: {@code invalid}, {@code quota_exhausted}, {@code unavailable}, {@code
    * unauthorized}, {@code forbidden}, {@code misconfigured}, {@code wrong_cluster}, {@code closed},
-   * {@code interrupted}, or one that belongs to an administrative call.
+   * {@code interrupted}, {@code restoring}, or one that belongs to an administrative call.
    */
   public String code() {
     return code;

@@ -12,34 +12,48 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BackedUpLinesTest {
+  private final List<Integer> edits = new ArrayList<>();
+
   @Test
   void aKeyHasNoHoleThoughItsJobsMoveSevenTimes(@TempDir Path folder) throws IOException {
-    assertThat(editsBackedUp(new MovingLine(7), folder)).containsExactly(3);
+    uncheckedKeysOf(new MovingLine(7), folder);
+    assertThat(edits).containsExactly(3);
   }
 
   @Test
-  @ExpectedToFail(value = "backup-leaves-gap-in-order-key", withExceptions = AssertionError.class)
-  void norIfTheyMoveEightTimes(@TempDir Path folder) throws IOException {
-    assertThat(editsBackedUp(new MovingLine(8), folder))
-        .isIn(List.of(3), List.of(2, 3), List.of(1, 2, 3));
+  void aKeyThatIsStillInTheLastRoundIsNotNamed(@TempDir Path folder) throws IOException {
+    assertThat(uncheckedKeysOf(new MovingLine(6), folder)).isEmpty();
+    assertThat(edits).containsExactly(3);
   }
 
-  private static List<Integer> editsBackedUp(MovingLine line, Path folder) throws IOException {
-    List<Integer> edits = new ArrayList<>();
+  @Test
+  void aKeyWhoseJobsMoveEightTimesIsNamedAndNoOther(@TempDir Path folder) throws IOException {
+    assertThat(uncheckedKeysOf(new MovingLine(8), folder)).containsExactly("key");
+    assertThat(edits).containsExactly(1, 3);
+  }
+
+  private List<String> uncheckedKeysOf(MovingLine line, Path folder) throws IOException {
     try (var lines = new BackedUpLines(folder)) {
+      lines.add(List.of(MovingLine.STILL));
       lines.add(line.jobs);
-      lines.drain(line, page -> page.forEach(view -> edits.add((int) view.job().payload()[0])));
+      return lines.drain(
+          line,
+          page ->
+              page.stream()
+                  .filter(view -> view.job().type().equals("edit"))
+                  .forEach(view -> edits.add((int) view.job().payload()[0])));
     }
-    return edits;
   }
 
   /** Three edits move on after each reading. In the last, two finish once the first is copied. */
   private static final class MovingLine implements BackedUpLines.Source {
+    static final JobView STILL = still(OrderedId.whole("still", "job"));
+
     private final int movesMax;
     private int moves;
     private List<JobView> jobs = after(0);
@@ -53,7 +67,9 @@ final class BackedUpLinesTest {
       if (moves < movesMax && keys.contains(jobs.get(0).key())) {
         jobs = after(++moves);
       }
-      return jobs.stream().filter(view -> keys.contains(view.key())).toList();
+      return Stream.concat(Stream.of(STILL), jobs.stream())
+          .filter(view -> keys.contains(view.key()))
+          .toList();
     }
 
     @Override
@@ -69,6 +85,11 @@ final class BackedUpLinesTest {
 
     private static List<JobView> after(int moves) {
       return IntStream.rangeClosed(1, 3).mapToObj(number -> edit(number, moves)).toList();
+    }
+
+    private static JobView still(String id) {
+      var job = new Job(id, "q0", "other", 0, 0, Map.of(), new byte[0]);
+      return new JobView(new JobKey(JobKey.hashOf(id), 0), job, JobView.State.WAITING, 0, 0, "");
     }
 
     private static JobView edit(int number, int moves) {

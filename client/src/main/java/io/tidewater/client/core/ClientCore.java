@@ -253,9 +253,14 @@ public final class ClientCore {
                 request, shard, firstHash, lastHash, afterMillis, throughMillis));
   }
 
-  /** Starts a restore. The sender is a random number, by which shards know its resends. */
-  public Restores restore(long sender) {
-    return new Restores(shardCalls, this::topology, sender);
+  /**
+   * Starts a restore or a merge.
+   *
+   * @param sender a random number, by which shards know its resends
+   * @param backup as in {@link ShardRequest.Restore}
+   */
+  public Import startImport(long sender, @Nullable String backup) {
+    return new Import(shardCalls, this::topology, sender, backup);
   }
 
   /** A page of the workers of a queue, or of all if its name is empty. The first has no cursor. */

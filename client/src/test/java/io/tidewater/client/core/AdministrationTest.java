@@ -39,7 +39,7 @@ final class AdministrationTest {
   void aRestoreThatWasPutOffAndThenMeetsTheQuotaIsRefused() {
     Delivery job = FakeCluster.delivery(1, 1);
     var view = new JobView(job.lease().key(), job.job(), JobView.State.WAITING, 0, 0, "");
-    CompletableFuture<Boolean> saved = cluster.core.restore(9).save(List.of(view), null, null);
+    CompletableFuture<Boolean> saved = cluster.core.startImport(9, null).save(List.of(view));
     Arrival<ShardRequest.Restore> first = cluster.expect(ShardRequest.Restore.class, 10);
     first.answer(new Refusal.Redirect(first.message().requestId(), 0, 0));
     Arrival<ShardRequest.Restore> second = cluster.expect(ShardRequest.Restore.class, 200);

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     to the policy
  * @param version null, or this took the place of the job's first payload, and has this number
  * @param redrivenFromMillis when its payload was first enqueued, if it has been redriven since
- * @param lineage only where its content does not show that: in a stand-in, and in a copy of a
- *     payload that replaced another
+ * @param lineage marks a stand-in. Earlier releases also gave one to some jobs
  * @param sequence only for a job with an {@linkplain OrderedId order key}. It rises with each job
  *     of that key, and is below 2^53
  * @param ownerMillis only for a later payload: when its job's own record was enqueued, by which a
@@ -209,14 +208,9 @@ public record Job(
         millis);
   }
 
-  /** This later payload, made to say whose place it has taken, for when it goes on alone. */
-  public Job replacing(Job earlier, long clusterId) {
-    return with(Lineage.of(earlier).replacedBy(Lineage.of(this), clusterId)).withOwner(null);
-  }
-
   /**
-   * Tells a payload from all others with its ID, through any redrives and restores. It is stored,
-   * so the way in which it is computed must never change.
+   * Tells a payload from all others with its ID, through any redrives and restores. Earlier
+   * releases stored it, so the way in which it is computed must never change.
    */
   public long identity() {
     HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(originMillis()).putString(type);

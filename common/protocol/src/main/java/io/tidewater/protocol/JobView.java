@@ -173,6 +173,11 @@ public record JobView(
         placeMillis);
   }
 
+  /** Whether it is unfinished or dead, and not just what a finished job has left. */
+  public boolean isWhole() {
+    return end == null && state != State.REMEMBERED;
+  }
+
   /** Whether it is unfinished, and has an order key. */
   public boolean isInLine() {
     return OrderedId.isOne(job.id())
@@ -193,7 +198,10 @@ public record JobView(
     ANOTHER_JOB,
     /** By {@code run_again}, so the letter's payload never starts again either. */
     REPLACEMENT,
-    /** SQS has deleted its queue. The letter holds no ID, but is still that ID's latest job. */
+    /**
+     * SQS has deleted its queue, or a merge has brought it. The letter holds no ID, but may still
+     * be that ID's latest job.
+     */
     QUEUE_DELETED
   }
 
@@ -203,9 +211,12 @@ public record JobView(
     FAILED,
     /** It did not start in time. */
     EXPIRED,
-    /** A restore or a salvage met a later job with its ID. */
+    /** A restore or a salvage met another unfinished job with its ID. */
     DISPLACED,
-    /** It was read from files that had been given up, and may have finished since. */
+    /**
+     * It was read from files that had been given up, or merged from a backup, and may have finished
+     * since.
+     */
     SALVAGED
   }
 

@@ -25,7 +25,7 @@ public record PolicyChange(
     @Extension(value = 2333, advisory = true) @Nullable Boolean nameInUse) {
   public static final String CONFLICT = "conflict";
 
-  /** An unfinished restore keeps its place in a policy of this queue. */
+  /** A policy of this queue {@linkplain ClosedForRestore closes the cluster} for a restore. */
   public static final String RESTORE_QUEUE = "tidewater.restore";
 
   /** All policies together, so that the map fits in a frame. Those of that queue count apart. */

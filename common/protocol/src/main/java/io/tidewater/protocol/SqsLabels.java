@@ -21,9 +21,6 @@ public final class SqsLabels {
 
   public static final String DELAY = "sqs:DelaySeconds";
 
-  /** Every created queue has a delay. This one reads as 0, but shows a merge that nobody set it. */
-  public static final String UNSET_DELAY = "00";
-
   public static final long DELAY_SECONDS_MAX = 900;
 
   private SqsLabels() {}

@@ -90,7 +90,7 @@ class FinishedJobsTest {
         cluster.enqueue("own" + i / 20);
         complete("own" + i / 20, 100);
       }
-      merge("old" + i, i);
+      restore("old" + i, i);
     }
     cluster.world.runFor(10_000);
 
@@ -116,6 +116,7 @@ class FinishedJobsTest {
       complete("own" + i, 100);
     }
     cluster.host(2).drive().setLatencyMicros(20_000);
+    cluster.closeFor(ShardUser.BACKUP);
     for (long next = 1; next <= 2_000; ) {
       long[] serials = LongStream.range(next, next + 50).toArray();
       // A backup has one shard after another, so its times start again and again.
@@ -123,9 +124,10 @@ class FinishedJobsTest {
           LongStream.of(serials)
               .mapToObj(i -> recordOf("old" + i, i % 200 * 10 + i / 200))
               .toList();
-      var request = new ShardRequest.Restore(next, 1, 9, next, serials, records);
+      var request = new ShardRequest.Restore(next, 1, 9, next, serials, records, ShardUser.BACKUP);
       next += ((ShardReply.Page) cluster.ask("", _ -> request)).count();
     }
+    cluster.closeFor(null);
     cluster.world.runFor(10_000);
 
     for (int node = 1; node <= 2; node++) {
@@ -147,12 +149,16 @@ class FinishedJobsTest {
             cluster.host(1).wallMillis() + HOUR, null, (id + " ".repeat(10_000)).getBytes(UTF_8)));
   }
 
-  private void merge(String id, long atMillis) {
+  private void restore(String id, long atMillis) {
     JobView record = recordOf(id, atMillis);
     long[] serial = {atMillis + 1};
+    cluster.closeFor(ShardUser.BACKUP);
     cluster.ask(
         id,
-        shard -> new ShardRequest.Restore(serial[0], shard, 9, serial[0], serial, List.of(record)));
+        shard ->
+            new ShardRequest.Restore(
+                serial[0], shard, 9, serial[0], serial, List.of(record), ShardUser.BACKUP));
+    cluster.closeFor(null);
   }
 
   @Test

@@ -14,8 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard goes on from an earlier stage of a job, and a later stage turns up as a dead letter. */
 class JobBesideLetterTest {
@@ -91,17 +89,6 @@ class JobBesideLetterTest {
     }
   }
 
-  @ParameterizedTest(name = "the letter comes first: {0}")
-  @ValueSource(booleans = {false, true})
-  void soDoesTheSalvageOfAnOnlyCopy(boolean letterFirst) {
-    List<JobView> both = jobAndLetterOfItsEdit(false);
-    var onlyCopy = new ShardUser();
-
-    onlyCopy.salvage((letterFirst ? both.reversed() : both).toArray(JobView[]::new));
-
-    assertThat(onlyCopy.contents()).containsExactlyInAnyOrder("first WAITING", "edited DEAD");
-  }
-
   @Test
   void aMergeGivesARunningJobNoPayloadOfASalvagedLetter() {
     List<JobView> backup = jobAndLetterOfItsEdit(false);
@@ -109,7 +96,7 @@ class JobBesideLetterTest {
     target.restore(backup.getFirst());
     target.record(target.lease("doc"), ShardUser.HOUR);
 
-    target.restore(backup);
+    target.merge(backup);
 
     assertThat(target.contents()).containsExactly("first LEASED", "edited DEAD");
   }
@@ -128,9 +115,6 @@ class JobBesideLetterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restore-drops-job-beside-salvaged-letter",
-      withExceptions = AssertionError.class)
   void aRestoreKeepsAJobBesideASalvagedLetterThatWasRedrivenAndDied() {
     jobAndLetterOfItsEdit(false);
     survivor.run("doc", Action.FAIL_PERMANENTLY);

@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job ends in a history that is lost, and again in the shard, before the lost disk turns up. */
 class LateSalvageTest {
@@ -113,9 +112,6 @@ class LateSalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restore-drops-letter-beside-salvaged-id",
-      withExceptions = AssertionError.class)
   void aRestoreKeepsALostLetterOfAJobThatHasCompletedSince() {
     survivor.cluster.setPolicies(
         Map.of(new TypeName("q", "*"), Policy.EMPTY.withKeepFinished(ShardUser.HOUR)));

@@ -107,7 +107,7 @@ class LatestJobTest {
     user.sweep(Operation.DELETE_DEAD, ALL);
     JobKey second = run(Action.COMPLETE).key();
 
-    user.restore(backup);
+    user.merge(backup);
     assertThat(user.contents()).hasSize(1);
     assertThat(lookUp(user, null)).containsExactly(second);
 
@@ -122,7 +122,7 @@ class LatestJobTest {
     user.sweep(Operation.DELETE_DEAD, ALL);
     JobKey second = run(Action.FAIL_PERMANENTLY).key();
 
-    user.restore(backup);
+    user.merge(backup);
 
     assertThat(lookUp(user, null)).containsExactly(second);
   }

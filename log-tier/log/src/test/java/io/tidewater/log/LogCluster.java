@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.lead.Reporter;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.EnqueueResult;
@@ -28,6 +29,7 @@ import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,7 @@ final class LogCluster {
   private List<ClusterMap.Member> members = List.of();
   private int preferredLeader = 1;
   private @Nullable Definitions definitions;
+  private @Nullable String closedFor;
   private long clusterId = 1;
   private int format = ClusterMap.FORMAT_MAX;
   private @Nullable Long lettersMarkedFromMillis;
@@ -115,7 +118,7 @@ final class LogCluster {
                     members,
                     nodes,
                     shards,
-                    policies,
+                    allPolicies(),
                     Map.of(),
                     forming,
                     splits,
@@ -145,6 +148,20 @@ final class LogCluster {
   void setPolicies(Map<TypeName, Policy> policies) {
     this.policies = policies;
     publish(topology.map().shards(), List.of());
+  }
+
+  /** Closes the cluster for the restore of the named backup, or with null opens it. */
+  void closeFor(@Nullable String backup) {
+    closedFor = backup;
+    publish(topology.map().shards(), topology.map().splits());
+  }
+
+  private Map<TypeName, Policy> allPolicies() {
+    Map<TypeName, Policy> all = new HashMap<>(policies);
+    if (closedFor != null) {
+      all.put(ClosedForRestore.POLICY, ClosedForRestore.policyFor(closedFor));
+    }
+    return all;
   }
 
   /** Splits the one shard in half. Requests then play the control group's part in finishing it. */

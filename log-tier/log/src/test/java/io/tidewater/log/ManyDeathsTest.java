@@ -83,9 +83,24 @@ class ManyDeathsTest {
   @Test
   void aMergeKnowsEachOfThem() {
     List<JobView> letters = user.sweep(Operation.EXPORT, only(keys.subList(60, 63)));
-    user.restore(letters);
+    user.merge(letters);
     assertThat(letters).hasSize(3);
     assertThat(user.sweep(Operation.LIST_DEAD, ShardUser.ALL).size()).isEqualTo(DEATHS);
+  }
+
+  @Test
+  void theLatestStillHoldsItsIdBesideLaterOnesThatAMergeHasBrought() {
+    JobView own = user.sweep(Operation.EXPORT, only(List.of(keys.getLast()))).getFirst();
+    long time = own.job().enqueuedAtMillis();
+    user.merge(
+        List.of(
+            own.withJob(own.job().enqueuedAt(time + 1, time + 1)),
+            own.withJob(own.job().enqueuedAt(time + 2, time + 2))));
+    cluster.enqueueBacklog("still-later", 3_000);
+    cluster.world.runFor(5_000);
+    cluster.rememberRareIdsFor(ShardUser.HOUR);
+
+    assertThat(user.enqueue("a", "again")).isEqualTo(EnqueueResult.Status.DUPLICATE);
   }
 
   private static Selection only(List<JobKey> some) {

@@ -223,8 +223,8 @@ class SalvagedLettersTest {
     List<Drive.Snapshot> disks = loseDisks();
     assertThat(user.enqueue("doc", "new work")).isEqualTo(EnqueueResult.Status.DUPLICATE);
     if (dies) {
-      JobView job = user.show("doc");
-      user.restore(new JobView(job.key(), job.job(), JobView.State.DEAD, 1, job.atMillis(), ""));
+      cluster.lead(1);
+      user.run("doc", Outcome.Action.FAIL_PERMANENTLY);
     }
 
     putBack(disks);
@@ -251,19 +251,19 @@ class SalvagedLettersTest {
   }
 
   @Test
-  void aRememberedIdIsHeldAndEndsTheSalvagedLetterOfItsJob() {
+  void aRememberedIdIsHeldAndRemovesNoSalvagedLetter() {
     cluster.rememberRareIdsFor(HOUR);
     stopSurvivor();
     user.enqueue("doc", "done");
     JobView letter = JobViews.inDoubt(user.show("doc"), cluster.host(1).wallMillis());
     user.run("doc", Outcome.Action.COMPLETE);
     List<Drive.Snapshot> disks = loseDisks();
-    user.restore(letter);
+    user.merge(List.of(letter));
     checkCount(1);
 
     putBack(disks);
 
-    checkCount(0);
+    checkCount(1);
     assertThat(user.enqueue("doc", "again")).isEqualTo(EnqueueResult.Status.DUPLICATE);
   }
 

@@ -12,6 +12,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -20,12 +21,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays producer, dispatcher and operator for jobs of the type "rare" in a cluster of one shard.
  */
 final class ShardUser {
   static final long HOUR = 3_600_000;
+  static final String BACKUP = "a backup";
   static final Selection ALL = between(0, Long.MAX_VALUE);
 
   final LogCluster cluster;
@@ -140,14 +144,41 @@ final class ShardUser {
         .toList();
   }
 
-  /** One job to a request, as where others lie between them. */
-  void restore(List<JobView> jobs) {
-    jobs.forEach(this::restore);
+  /** All that a backup holds. */
+  List<JobView> backUp() {
+    return Stream.of(Operation.EXPORT, Operation.EXPORT_FINISHED)
+        .flatMap(operation -> sweep(operation, ALL).stream())
+        .toList();
   }
 
-  Reply restore(JobView job) {
-    ShardRequest request = restoring(job);
-    return cluster.ask("", _ -> request);
+  /** Closes the cluster meanwhile. */
+  void restore(List<JobView> jobs) {
+    cluster.closeFor(BACKUP);
+    assertThat(send(jobs, BACKUP)).noneMatch(Refusal.class::isInstance);
+    cluster.closeFor(null);
+  }
+
+  void restore(JobView job) {
+    restore(List.of(job));
+  }
+
+  void merge(List<JobView> backup) {
+    assertThat(send(backup, null)).noneMatch(Refusal.class::isInstance);
+  }
+
+  /** One job to a request, as where others lie between them. */
+  List<Reply> send(List<JobView> jobs, @Nullable String backup) {
+    List<Reply> replies = new ArrayList<>();
+    for (JobView job : jobs) {
+      long[] serial = {++serials};
+      replies.add(
+          cluster.ask(
+              job.job().id(),
+              shard ->
+                  new ShardRequest.Restore(
+                      serial[0], shard, 9, serial[0], serial, List.of(job), backup)));
+    }
+    return replies;
   }
 
   void salvage(JobView... jobs) {

@@ -1,11 +1,17 @@
 package io.tidewater.cli;
 
+import io.tidewater.client.Admin;
 import io.tidewater.client.Backups;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.TidewaterException;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,45 +36,111 @@ final class BackupCommands {
       try (var _ = new Progress("backed up", count::get)) {
         summary = client.admin().backups().write(file, count::set);
       }
-      output.print(
+      JsonObject counts =
           json ->
               json.writeNumberProperty("backed_up", summary.jobs())
-                  .writeNumberProperty("damaged", summary.damaged()),
+                  .writeNumberProperty("damaged", summary.damaged());
+      output.print(
+          counts.and(Output.strings("unchecked_keys", summary.uncheckedKeys())),
           String.format(Locale.ROOT, "%,d jobs backed up", summary.jobs()));
-      if (summary.damaged() > 0) {
-        output.note(summary.damaged() + " jobs were left out, as their only copy is damaged");
-      }
-      return summary.damaged() == 0;
+      summary.flaws().forEach(output::note);
+      return summary.flaws().isEmpty();
     }
   }
 
   @Command(
       name = "restore",
-      header = "Load a backup into a new cluster.",
-      description = "It refuses the cluster that the backup was taken from.")
+      header = "Load a backup into an empty cluster, or merge it into any.",
+      description =
+          "The cluster is closed until the restore ends. If that is cut short, run it again.")
   static final class Restore extends ClientCommand {
-    @Parameters(paramLabel = "FILE", description = "What `tidewater backup` wrote.")
-    private Path file = Path.of("");
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "What `tidewater backup` wrote.")
+    private @Nullable Path file;
 
     @Option(
         names = "--merge",
-        description = "Allow a cluster that has jobs, as after a restore that was cut short.")
+        description =
+            "Add its jobs as salvaged dead letters, and change nothing else. The cluster stays open.")
     private boolean merge;
+
+    @Option(
+        names = "--abandon",
+        description = "Give up an unfinished restore: open the cluster with the jobs that it has.")
+    private boolean abandon;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      if (abandon ? file != null || merge : file == null) {
+        throw UserError.misuse("give either a FILE, or --abandon alone");
+      }
+      return super.call();
+    }
 
     @Override
     boolean run(Tidewater client) throws IOException {
-      AtomicLong count = new AtomicLong();
-      try (var _ = new Progress("restored", count::get)) {
-        client
-            .admin()
-            .backups()
-            .onDifference(name -> output.note("the cluster keeps its own " + name))
-            .restore(file, merge, count::set);
+      if (file == null) {
+        abandon(client.admin());
+      } else if (merge) {
+        merge(client.admin(), file);
+      } else {
+        restore(client.admin(), file);
+      }
+      return true;
+    }
+
+    private void abandon(Admin admin) {
+      boolean wasClosed = admin.backups().abandonRestore();
+      output.print(
+          json -> json.writeBooleanProperty("abandoned", wasClosed),
+          wasClosed
+              ? "The cluster is open. It may lack some of the backup's jobs and settings."
+              : "No restore was unfinished.");
+    }
+
+    private void restore(Admin admin, Path backup) throws IOException {
+      long jobs;
+      try {
+        jobs = load(admin.backups(), backup, "restored");
+      } catch (IOException | TidewaterException e) {
+        if (ClosedForRestore.backupOf(admin.topology().map()) != null) {
+          output.note("The restore has failed, and " + ClosedForRestore.REASON + ".");
+        }
+        throw e;
       }
       output.print(
-          json -> json.writeNumberProperty("restored", count.get()),
-          String.format(Locale.ROOT, "%,d jobs restored", count.get()));
-      return true;
+          json -> json.writeNumberProperty("restored", jobs),
+          String.format(Locale.ROOT, "%,d jobs restored", jobs));
+    }
+
+    private void merge(Admin admin, Path backup) throws IOException {
+      Backups backups =
+          admin
+              .backups()
+              .onDifference(
+                  name -> output.note("not taken from the backup: " + Text.printable(name)));
+      long jobs = load(backups, backup, "merged");
+      long waiting = admin.stats(false).salvagedCount();
+      String command = "tidewater dead redrive --salvaged" + cluster().asArguments();
+      String text =
+          String.format(
+              Locale.ROOT, "%,d jobs merged; %,d wait as salvaged dead letters", jobs, waiting);
+      output.print(
+          json ->
+              json.writeNumberProperty("restored", jobs)
+                  .writeNumberProperty("salvaged", waiting)
+                  .writeStringProperty("run_with", command),
+          waiting == 0
+              ? text
+              : text
+                  + ".\nSome may have finished since the backup. To run them all:\n\n    "
+                  + command);
+    }
+
+    private long load(Backups backups, Path backup, String verb) throws IOException {
+      AtomicLong count = new AtomicLong();
+      try (var _ = new Progress(verb, count::get)) {
+        return backups.restore(backup, merge, count::set);
+      }
     }
   }
 }

@@ -18,6 +18,10 @@ abstract class ClientCommand implements Callable<Integer> {
     }
   }
 
+  ClusterOptions cluster() {
+    return cluster;
+  }
+
   Duration timeout() {
     return cluster.timeout();
   }

@@ -60,4 +60,15 @@ public final class ClusterOptions {
   public Duration timeout() {
     return timeout;
   }
+
+  /** What another command needs in order to reach this cluster, for a shell. It has no token. */
+  String asArguments() {
+    return " --servers "
+        + quoted(String.join(",", servers))
+        + (authority == null ? "" : " --tls-ca " + quoted(authority.toString()));
+  }
+
+  private static String quoted(String word) {
+    return word.matches("[\\w.,:/-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
 }

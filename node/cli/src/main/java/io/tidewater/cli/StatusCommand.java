@@ -4,6 +4,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.Refusals;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
@@ -63,6 +64,10 @@ final class StatusCommand extends ClientCommand {
             topology.map().copies()));
     List<String> unowned = unownedHashes(stats, topology);
     sections.add(String.join("\n", unowned));
+    boolean isClosed = ClosedForRestore.backupOf(topology.map()) != null;
+    if (isClosed) {
+      sections.add("No job is taken or started: " + ClosedForRestore.REASON + ".");
+    }
     sections.add(troubles(stats));
     if (topology.formatDelay() != null) {
       sections.add("The upgrade is unfinished:  " + topology.formatDelay() + ".");
@@ -80,6 +85,7 @@ final class StatusCommand extends ClientCommand {
         StatsForms.of(stats, topology).and(StatsForms.typesOf(types, now)),
         String.join("\n\n", sections));
     return unowned.isEmpty()
+        && !isClosed
         && stats.shardsMissing().isEmpty()
         && leadersCommit(stats)
         && Refusals.describe(stats) == null;

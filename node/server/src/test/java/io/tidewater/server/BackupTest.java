@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.client.Admin;
 import io.tidewater.client.Backups;
@@ -20,10 +21,8 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsLabels;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.server.Sample.Fate;
 import io.tidewater.server.Sample.Item;
 import java.io.ByteArrayInputStream;
@@ -46,7 +45,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,7 +58,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -161,7 +158,7 @@ class BackupTest {
   }
 
   @Test
-  void aJobThatDiesAndIsRedrivenDuringTheBackupComesBackOnce() throws Exception {
+  void aJobThatDiesAndIsRedrivenDuringTheBackupRunsOnce() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
       Tidewater client = old.client();
@@ -187,25 +184,26 @@ class BackupTest {
       restore(fresh, out.toByteArray(), false);
 
       assertThat(fresh.client().admin().listDead(Selections.all(), 10, null).jobs())
-          .extracting(JobView::lastError)
-          .isEmpty();
+          .extracting(view -> view.job().id(), JobView::cause)
+          .containsExactly(tuple("job", JobView.Cause.DISPLACED));
+      assertThat(fresh.client().admin().stats(false).unfinished()).isEqualTo(10_002);
     }
   }
 
-  private static void enqueue(Tidewater client, int count, IntFunction<JobRequest> job) {
+  static void enqueue(Tidewater client, int count, IntFunction<JobRequest> job) {
     IntStream.range(0, count)
         .mapToObj(i -> client.submit(job.apply(i).toNewJob()))
         .toList()
         .forEach(receipt -> receipt.join().orThrow());
   }
 
-  private static byte[] backUp(DatedNode node) throws IOException {
+  static byte[] backUp(DatedNode node) throws IOException {
     var out = new ByteArrayOutputStream();
     node.client().admin().backups().write(out, _ -> {});
     return out.toByteArray();
   }
 
-  private static long restore(DatedNode node, byte[] backup, boolean merge) throws IOException {
+  static long restore(DatedNode node, byte[] backup, boolean merge) throws IOException {
     return node.client()
         .admin()
         .backups()
@@ -286,7 +284,7 @@ class BackupTest {
     }
   }
 
-  private static void report(Tidewater client, String queue, Outcome.Action action, long millis) {
+  static void report(Tidewater client, String queue, Outcome.Action action, long millis) {
     var lease =
         client.leases().lease(queue, List.of(), 1, 30_000, 30_000).jobs().join().getFirst().lease();
     client.leases().report(List.of(new Outcome(lease, action, "", millis))).join();
@@ -368,315 +366,8 @@ class BackupTest {
     }
   }
 
-  @ParameterizedTest(name = "with the same backup: {0}")
-  @ValueSource(booleans = {true, false})
-  void aMergeFinishesARestoreThatWasCutShort(boolean same) throws Exception {
-    int jobs = 14_000;
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      enqueue(old.client(), jobs, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
-          .hasMessageContaining("cut short");
-      long finished = completeAll(fresh);
-      assertThat(finished).isBetween(8_000L, jobs - 1L);
-
-      if (same) {
-        assertThat(restore(fresh, whole, true)).isEqualTo(jobs);
-      } else {
-        old.client().enqueue(JobRequest.of("t", "newer").id("j6000").runAgainIfRunning());
-        after.backups().restore(Files.write(folder.resolve("later"), backUp(old)), true, _ -> {});
-      }
-
-      assertThat(after.purge(Selections.all()).run()).isEqualTo(same ? jobs - finished : jobs);
-      assertThat(after.policies()).isEmpty();
-    }
-  }
-
-  @Test
-  void itGoesOnAtTheRightJobThoughADeletedQueueHadFreedIds() throws Exception {
-    int jobs = 14_000;
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      Policy remembering = Policy.EMPTY.withRemember(3_600_000L);
-      set(old, "default", "freed", remembering);
-      enqueue(old.client(), 100, i -> JobRequest.of("freed", "").id("freed" + i));
-      completeAll(old);
-      String now = Long.toString(old.client().admin().stats(false).timeMillis());
-      set(old, "default", "*", Policy.EMPTY.withLabels(Map.of(SqsLabels.LAST_DELETED, now)));
-      enqueue(old.client(), jobs, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      // Like a process that is killed, it leaves only the shards' notes of its progress.
-      LongConsumer kill =
-          restored -> {
-            if (restored > 8_000) {
-              throw new InternalError("killed");
-            }
-          };
-      assertThatThrownBy(
-              () -> after.backups().restore(new ByteArrayInputStream(whole), false, kill))
-          .hasMessage("killed");
-      long finished = completeAll(fresh);
-
-      restore(fresh, whole, true);
-
-      assertThat(after.purge(Selections.all()).run()).isEqualTo(jobs - finished);
-    }
-  }
-
-  private static long completeAll(DatedNode node) {
-    long count = node.client().admin().stats(false).unfinished();
-    for (long left = count; left > 0; ) {
-      List<Outcome> outcomes =
-          node
-              .client()
-              .leases()
-              .lease("default", List.of(), 1_000, 60_000, 1_000)
-              .jobs()
-              .join()
-              .stream()
-              .map(job -> Outcome.of(job.lease(), Outcome.Action.COMPLETE))
-              .toList();
-      node.client().leases().report(outcomes).join();
-      left -= outcomes.size();
-    }
-    return count;
-  }
-
-  @Test
-  void aMergeUndoesNoPauseNorWhatWasSetSinceTheRestoreThatItFinishes() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      label(old, "default", 1, 1);
-      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
-          .hasMessageContaining("cut short");
-      Policy since = Policy.EMPTY.withPaused(true).withLease(7_000L);
-      after.changePolicy("default", "t0", PolicyChange.restoring(since));
-
-      restore(fresh, whole, true);
-      assertThat(after.policy("default", "t0").own()).isEqualTo(since);
-      restore(fresh, whole, true);
-      assertThat(after.policy("default", "t0").own().paused()).isTrue();
-    }
-  }
-
-  private static void set(DatedNode node, String queue, String type, Policy policy) {
+  static void set(DatedNode node, String queue, String type, Policy policy) {
     node.client().admin().changePolicy(queue, type, PolicyChange.restoring(policy));
-  }
-
-  @Test
-  void aMergeOnlyAddsSettings() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      Admin after = live.client().admin();
-      NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
-      Policy brief = Policy.EMPTY.withKeepDead(5_000L).withLease(7_000L);
-      set(old, "q", "*", brief);
-      set(old, "q", "t", brief);
-      old.client().admin().putLimit("db", new Limit(5, 9));
-      old.client().admin().putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
-      Policy own = Policy.EMPTY.withKeepDead(86_400_000L).withConcurrency(1);
-      set(live, "q", "*", own);
-      after.putLimit("db", new Limit(5, 1));
-      after.putSchedule("yearly", new Schedule("0 0 1 8 *", "UTC", 0, tick));
-      Map<String, Schedule> schedules = after.schedules();
-
-      List<String> kept = new ArrayList<>();
-      after
-          .backups()
-          .onDifference(kept::add)
-          .restore(new ByteArrayInputStream(backUp(old)), true, _ -> {});
-
-      assertThat(kept)
-          .containsExactly(
-              "keep_dead_ms of q/*", "keep_dead_ms of q/t", "limit db", "schedule yearly");
-      assertThat(after.policy("q", "*").own()).isEqualTo(own.withLease(7_000L));
-      assertThat(after.policy("q", "t").own()).isEqualTo(Policy.EMPTY.withLease(7_000L));
-      assertThat(after.limits()).containsEntry("db", new Limit(5, 1));
-      assertThat(after.schedules()).usingRecursiveComparison().isEqualTo(schedules);
-    }
-  }
-
-  @ParameterizedTest(name = "the letter is in the backup: {0}")
-  @ValueSource(booleans = {false, true})
-  void aMergeIsRefusedIfOneSideWouldDeleteTheOthersLetters(boolean backedUp) throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      Tidewater keeper = (backedUp ? old : live).client();
-      keeper.enqueue(JobRequest.of("t", "").queue("q"));
-      report(keeper, "q", Outcome.Action.FAIL_PERMANENTLY, 0);
-      set(backedUp ? live : old, "q", "*", Policy.EMPTY.withKeepDead(5_000L));
-      var before = live.client().admin().policies();
-
-      assertThatThrownBy(() -> restore(live, backUp(old), true))
-          .hasMessageContaining("keep_dead_ms");
-
-      assertThat(live.client().admin().policies()).isEqualTo(before);
-    }
-  }
-
-  @ParameterizedTest(name = "the cluster has a job of the type: {0}")
-  @ValueSource(booleans = {false, true})
-  void aMergeBringsATypesOwnSettingsButChangesNoneUnderAJob(boolean inUse) throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      Policy alike = Policy.EMPTY.withPaused(true).withKeepDead(86_400_000L);
-      set(old, "q", "*", Policy.EMPTY.withConcurrency(8));
-      set(old, "q", "t", alike.withConcurrency(1));
-      set(live, "q", "*", alike.withConcurrency(8));
-      live.client().enqueue(JobRequest.of(inUse ? "t" : "other", "").queue("q"));
-
-      restore(live, backUp(old), true);
-
-      assertThat(live.client().admin().policy("q", "t").own())
-          .isEqualTo(inUse ? alike : alike.withConcurrency(1));
-    }
-  }
-
-  @Test
-  void aMergeIsRefusedIfLettersWouldLoseTheirTypesOwnTime() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      Policy day = Policy.EMPTY.withKeepDead(86_400_000L);
-      set(old, "q", "t", day);
-      old.client().enqueue(JobRequest.of("t", "").queue("q"));
-      report(old.client(), "q", Outcome.Action.FAIL_PERMANENTLY, 0);
-      set(live, "q", "*", Policy.EMPTY.withKeepDead(864_000_000L));
-      byte[] backup = backUp(old);
-
-      assertThatThrownBy(() -> restore(live, backup, true)).hasMessageContaining("keep_dead_ms");
-
-      set(live, "q", "t", day);
-      restore(live, backup, true);
-    }
-  }
-
-  @Test
-  void aMergeIsRefusedIfItWouldLoosenTheBackupsOrderKeys() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      old.client().enqueue(JobRequest.of("t", "").queue("q").orderKey("k"));
-      set(live, "q", "*", Policy.EMPTY.withKeyConcurrency(5));
-
-      assertThatThrownBy(() -> restore(live, backUp(old), true))
-          .hasMessageContaining("key_concurrency");
-    }
-  }
-
-  @Test
-  void theProgressOfARestoreStaysInItsCluster() throws Exception {
-    try (DatedNode half = start("half");
-        DatedNode fresh = start("fresh")) {
-      assertThat(restorePartlyInto(half)).isNotEmpty();
-
-      restore(fresh, backUp(half), false);
-
-      assertThat(fresh.client().admin().policies()).isEmpty();
-    }
-  }
-
-  @Test
-  void aMergeLiftsNoPauseThatATypeInherits() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      old.client()
-          .admin()
-          .changePolicy("mail", "urgent", PolicyChange.restoring(Policy.EMPTY.withPaused(false)));
-      after.changePolicy("mail", "*", PolicyChange.restoring(Policy.EMPTY.withPaused(true)));
-
-      restore(fresh, backUp(old), true);
-
-      assertThat(after.topology().policyOf("mail", "urgent").paused()).isTrue();
-      after.deletePolicy("mail", "*");
-      assertThat(after.topology().policyOf("mail", "urgent").paused()).isFalse();
-    }
-  }
-
-  @Test
-  void aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
-          .hasMessageContaining("cut short");
-      assertThat(after.purge(Selections.all()).run()).isPositive();
-
-      restore(fresh, whole, true);
-
-      assertThat(after.stats(false).unfinished()).isEqualTo(14_000);
-    }
-  }
-
-  /** Gives the whole backup, whose jobs are of the queue "late". */
-  private byte[] restorePartlyInto(DatedNode node) throws Exception {
-    try (DatedNode old = start("old")) {
-      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").queue("late").id("j" + i));
-      byte[] whole = backUp(old);
-      assertThatThrownBy(() -> restore(node, Arrays.copyOf(whole, whole.length * 3 / 4), true))
-          .hasMessageContaining("cut short");
-      return whole;
-    }
-  }
-
-  @Test
-  void afterAnUpgradeAMergeRunsNoFinishedJobAgain() throws Exception {
-    try (DatedNode upgraded = startSample()) {
-      Tidewater client = upgraded.client();
-      byte[] whole = restorePartlyInto(upgraded);
-      report(client, "late", Outcome.Action.COMPLETE, 0);
-
-      restore(upgraded, whole, true);
-
-      assertThat(client.admin().purge(Selections.queue("late")).run()).isEqualTo(13_999);
-    }
-  }
-
-  @ParameterizedTest(name = "of queue {0}")
-  @ValueSource(strings = {"other", "default"})
-  void aPurgeOfOtherJobsMakesNoMergeRunFinishedOnesAgain(String queue) throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
-          .hasMessageContaining("cut short");
-      long finished = completeAll(fresh);
-      fresh.client().enqueue(JobRequest.of("new", "").queue(queue));
-      assertThat(after.purge(Selections.queue(queue)).run()).isOne();
-
-      restore(fresh, whole, true);
-
-      assertThat(after.purge(Selections.all()).run()).isEqualTo(14_000 - finished);
-    }
-  }
-
-  @Test
-  void aMergeBringsBackWhatASingleStepPurgedUnlessALaterRestoreHas() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length / 2), false))
-          .hasMessageContaining("cut short");
-      after.async().step(Operation.PURGE, Selections.all(), false, 500, null).join();
-      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), true))
-          .hasMessageContaining("cut short");
-      long finished = completeAll(fresh);
-
-      restore(fresh, whole, true);
-
-      assertThat(finished + after.purge(Selections.all()).run()).isEqualTo(14_000);
-    }
   }
 
   private static void label(DatedNode node, String queue, int types, int chars) {
@@ -686,23 +377,22 @@ class BackupTest {
   }
 
   @Test
-  void aMergeIsRefusedOnlyIfThePoliciesDoNotFitInTheEndAndThenChangesNothing() throws Exception {
+  void aRestoreIsRefusedOnlyIfThePoliciesDoNotFitInTheEndAndThenChangesNothing() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
       label(old, "a", 60, 30_000);
       label(fresh, "z", 100, 30_000);
       var before = fresh.client().admin().policies();
-      assertThatThrownBy(() -> restore(fresh, backUp(old), true)).hasMessageContaining("policies");
+      assertThatThrownBy(() -> restore(fresh, backUp(old), false)).hasMessageContaining("policies");
       assertThat(fresh.client().admin().policies().keySet()).isEqualTo(before.keySet());
 
       label(old, "z", 100, 1);
-      assertThatThrownBy(() -> restore(fresh, backUp(old), true)).hasMessageContaining("policies");
       restore(fresh, backUp(old), false);
       assertThat(fresh.client().admin().policies()).hasSize(160);
 
       // This fits only because what both have counts once.
       label(old, "new", 1, 1);
-      restore(fresh, backUp(old), true);
+      restore(fresh, backUp(old), false);
       assertThat(fresh.client().admin().policies()).hasSize(161);
     }
   }
@@ -729,35 +419,8 @@ class BackupTest {
       }
       var backup = new ByteArrayInputStream(backUp(old));
 
-      assertThatThrownBy(() -> live.client().admin().backups().check(backup, true))
+      assertThatThrownBy(() -> live.client().admin().backups().check(backup, false))
           .hasMessageContaining("bytes of schedules");
-    }
-  }
-
-  @Test
-  void aMergeAfterAKilledRestoreRunsNoFinishedJobAgain() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Admin after = fresh.client().admin();
-      enqueue(old.client(), 6_000, i -> JobRequest.of("t", "").id("j" + i));
-      byte[] whole = backUp(old);
-      // An error leaves the restore no chance to record its progress.
-      assertThatThrownBy(() ->
-              after
-                  .backups()
-                  .restore(
-                      new ByteArrayInputStream(whole),
-                      false,
-                      _ -> {
-                        throw new OutOfMemoryError("killed");
-                      }))
-          .hasMessage("killed");
-      long finished = completeAll(fresh);
-
-      restore(fresh, whole, true);
-
-      assertThat(finished).isPositive();
-      assertThat(after.purge(Selections.all()).run()).isEqualTo(6_000 - finished);
     }
   }
 
@@ -798,7 +461,7 @@ class BackupTest {
   }
 
   @Test
-  void aMergeBesideWorkersLeavesNoHoleForJobsThatFinishedAfterTheyWereCopied() throws Exception {
+  void jobsThatFinishedAfterTheyWereCopiedLeaveNoHole() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
       Tidewater client = old.client();
@@ -808,8 +471,8 @@ class BackupTest {
       var out = new ByteArrayOutputStream();
       client.admin().backups().write(out, completingAfterThree(old, 2));
 
-      var backup = new ByteArrayInputStream(out.toByteArray());
-      fresh.client().admin().backups().restore(backup, true, completingAfterThree(fresh, 1));
+      restore(fresh, out.toByteArray(), false);
+      report(fresh.client(), "o", Outcome.Action.COMPLETE, 0);
 
       assertThat(nextOf(fresh, "o").type()).isEqualTo("t2");
     }
@@ -998,46 +661,6 @@ class BackupTest {
   }
 
   @Test
-  void aDelayThatNobodySetGivesWayToTheBackups() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live");
-        HttpClient http = HttpClient.newHttpClient()) {
-      String address = live.client().admin().topology().map().members().getFirst().http();
-      for (String queue : List.of("bare", "zero")) {
-        set(old, queue, "*", Policy.EMPTY.withLabels(Map.of("sqs:DelaySeconds", "600")));
-        String body =
-            "{\"QueueName\":\"%s\",\"Attributes\":{%s}}"
-                .formatted(queue, queue.equals("zero") ? "\"DelaySeconds\":\"0\"" : "");
-        http.send(
-            HttpRequest.newBuilder(URI.create(address))
-                .header("X-Amz-Target", "AmazonSQS.CreateQueue")
-                .POST(HttpRequest.BodyPublishers.ofString(body))
-                .build(),
-            HttpResponse.BodyHandlers.discarding());
-      }
-
-      restore(live, backUp(old), true);
-
-      Admin after = live.client().admin();
-      assertThat(SqsLabels.delayMillis(after.policy("bare", "*").own())).isEqualTo(600_000);
-      assertThat(SqsLabels.delayMillis(after.policy("zero", "*").own())).isZero();
-    }
-  }
-
-  @Test
-  void aMessageThatCameFirstDoesNotKeepOutTheBackupsRetention() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode live = start("live")) {
-      set(old, "mail", "*", Policy.EMPTY.withLabels(Map.of("sqs:MessageRetentionPeriod", "60")));
-      live.client().enqueue(JobRequest.of("t", "").queue("mail"));
-
-      restore(live, backUp(old), true);
-
-      assertThat(live.client().admin().policy("mail", "*").own().retentionSeconds()).isEqualTo(60);
-    }
-  }
-
-  @Test
   void aClusterThatIsBehindWithItsTicksIsBackedUpWithAllOfThem() throws Exception {
     NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
     Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(50));
@@ -1074,13 +697,6 @@ class BackupTest {
     checkTicksOwedAtTheQuota(ServerConfig.alone(folder.resolve("old"), 128 << 20));
   }
 
-  @Test
-  @ExpectedToFail(value = "backup-drops-owed-ticks", withExceptions = AssertionError.class)
-  void alsoBelowFormatSix() throws Exception {
-    var config = ServerConfig.alone(folder.resolve("old"), 128 << 20);
-    checkTicksOwedAtTheQuota(Records.with(ServerConfig.class, config, "holdsFormat", true));
-  }
-
   private void checkTicksOwedAtTheQuota(ServerConfig config) throws Exception {
     NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
     Instant later = Sample.WRITTEN_AT.plus(Duration.ofHours(5));
@@ -1108,93 +724,22 @@ class BackupTest {
   }
 
   @Test
-  void aMergeSuppliesTheLabelsThatAQueueLacks() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      set(old, "mail", "*", Policy.EMPTY.withLabels(Map.of("sqs:DelaySeconds", "600", "a", "1")));
-      set(fresh, "mail", "*", Policy.EMPTY.withLabels(Map.of("sqs:Used", "true", "a", "2")));
-
-      restore(fresh, backUp(old), true);
-
-      assertThat(fresh.client().admin().policies().values())
-          .extracting(Policy::labels)
-          .containsExactly(Map.of("sqs:DelaySeconds", "600", "sqs:Used", "true", "a", "2"));
-    }
-  }
-
-  @Test
-  void aMergeBringsNoDeletionOfAQueueNorTheIdsThatItFreed() throws Exception {
-    try (DatedNode old = startSample();
-        DatedNode fresh = start("fresh")) {
-      NewJob freed =
-          Sample.ITEMS.stream()
-              .filter(item -> item.fate() == Fate.REMEMBERED)
-              .findFirst()
-              .orElseThrow()
-              .toNewJob();
-      String now = Long.toString(old.client().admin().stats(false).timeMillis());
-      var deleted = Map.of("sqs:DeletedAt", now, "sqs:LastDeletedAt", now, "sqs:DeletedBy", "a");
-      var recreated = Map.of("sqs:LastDeletedAt", now, "a", "1");
-      set(old, "gone", "*", Policy.EMPTY.withLabels(deleted));
-      set(old, freed.queue(), "*", Policy.EMPTY.withLabels(recreated));
-      set(fresh, freed.queue(), "*", Policy.EMPTY.withLabels(Map.of("b", "2")));
-
-      restore(fresh, backUp(old), true);
-
-      var policies = fresh.client().admin().policies();
-      assertThat(policies)
-          .doesNotContainKey(new TypeName("gone", "*"))
-          .containsEntry(
-              new TypeName(freed.queue(), "*"),
-              Policy.EMPTY.withLabels(Map.of("a", "1", "b", "2")));
-      assertThat(fresh.client().submit(freed).join().status()).isEqualTo(Receipt.Status.SAVED);
-    }
-  }
-
-  @ParameterizedTest(name = "the cluster has the letter already: {0}")
-  @ValueSource(booleans = {false, true})
-  void aDeletedQueuesDeadLetterHoldsItsIdOnlyIfItDidSoHere(boolean isHere) throws Exception {
+  void aDeletedQueuesDeadLetterHoldsNoIdAfterARestore() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
       Policy remembering = Policy.EMPTY.withRemember(3_600_000L);
       set(old, "default", "*", remembering);
       JobRequest job = JobRequest.of("t", "").id("j");
       old.client().enqueue(job);
-      var leases = old.client().leases();
-      var run = leases.lease("default", List.of(), 1, 60_000, 20_000).jobs().join().getFirst();
-      leases.report(List.of(Outcome.of(run.lease(), Outcome.Action.FAIL_PERMANENTLY))).join();
-      if (isHere) {
-        restore(fresh, backUp(old), false);
-      }
-      String after = Long.toString(run.job().enqueuedAtMillis() + 1);
+      report(old.client(), "default", Outcome.Action.FAIL_PERMANENTLY, 0);
+      long enqueuedAt = old.client().admin().lookUp("j").orElseThrow().job().enqueuedAtMillis();
+      String after = Long.toString(enqueuedAt + 1);
       set(old, "default", "*", remembering.withLabels(Map.of(SqsLabels.LAST_DELETED, after)));
 
-      restore(fresh, backUp(old), true);
+      restore(fresh, backUp(old), false);
 
       assertThat(fresh.client().admin().stats(false).dead()).isEqualTo(1);
-      assertThat(fresh.client().enqueue(job).status())
-          .isEqualTo(isHere ? Receipt.Status.DUPLICATE : Receipt.Status.SAVED);
-    }
-  }
-
-  @Test
-  void aMergeGoesOnIfAPolicyAlreadyIsWhatItWouldSet() throws Exception {
-    try (DatedNode old = start("old");
-        DatedNode fresh = start("fresh")) {
-      Policy policy = Policy.EMPTY.withLease(5_000L);
-      set(old, "mail", "*", policy);
-      old.client().admin().putLimit("db", new Limit(5, 2));
-      fresh.client().admin().putLimit("db", new Limit(6, 2));
-
-      // The policy is set after the merge's check, as by a try whose answer is lost.
-      fresh
-          .client()
-          .admin()
-          .backups()
-          .onDifference(_ -> set(fresh, "mail", "*", policy))
-          .restore(new ByteArrayInputStream(backUp(old)), true, _ -> {});
-
-      assertThat(fresh.client().admin().policies().values()).containsExactly(policy);
+      assertThat(fresh.client().enqueue(job).status()).isEqualTo(Receipt.Status.SAVED);
     }
   }
 
@@ -1219,41 +764,14 @@ class BackupTest {
         old.client().leases().report(outcomes).join();
         left -= outcomes.size();
       }
-      List<Long> counts = new ArrayList<>();
+      var out = new ByteArrayOutputStream();
+      List<Integer> sizes = new ArrayList<>();
 
-      old.client().admin().backups().write(OutputStream.nullOutputStream(), counts::add);
+      old.client().admin().backups().write(out, _ -> sizes.add(out.size()));
 
-      assertThat(counts).endsWith(200L).anyMatch(count -> count > 0 && count < 150);
-      assertThat(restore(fresh, backUp(old), false)).isEqualTo(200);
-    }
-  }
-
-  @ParameterizedTest(name = "by a record: {0}")
-  @ValueSource(booleans = {false, true})
-  void aTickThatTwoClustersMadeIsOneJob(boolean byRecord) throws Exception {
-    NewJob tick = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0]);
-    Instant due = Sample.WRITTEN_AT.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(1));
-    for (String name : List.of("old", "live")) {
-      try (DatedNode node = DatedNode.start(folder.resolve(name), due.minusSeconds(3_600))) {
-        node.client().admin().putSchedule("daily", new Schedule("0 0 * * *", "UTC", 0, tick));
-      }
-    }
-    try (DatedNode old = DatedNode.start(folder.resolve("old"), due.plusSeconds(60));
-        DatedNode live = DatedNode.start(folder.resolve("live"), due.plusSeconds(60))) {
-      set(
-          live,
-          "q",
-          "*",
-          byRecord
-              ? Policy.EMPTY.withKeepFinished(3_600_000L)
-              : Policy.EMPTY.withRemember(3_600_000L));
-      report(live.client(), "q", Outcome.Action.COMPLETE, 0);
-
-      assertThat(restore(live, backUp(old), true)).isOne();
-
-      String id = Schedule.jobIdOf("daily", due.toEpochMilli());
-      assertThat(live.client().admin().lookUp(id).map(JobView::state))
-          .isEqualTo(byRecord ? Optional.of(JobView.State.COMPLETED) : Optional.empty());
+      assertThat(sizes).anyMatch(bytes -> bytes > 64 << 10 && bytes < 150 * (64 << 10));
+      restore(fresh, out.toByteArray(), false);
+      assertThat(fresh.client().admin().stats(false).finished().records()).isEqualTo(200);
     }
   }
 
@@ -1284,7 +802,7 @@ class BackupTest {
 
       assertThatThrownBy(() -> before.backups().write(file, _ -> {}))
           .isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> before.backups().restore(file, true, _ -> {}))
+      assertThatThrownBy(() -> before.backups().restore(file, false, _ -> {}))
           .hasMessageContaining("very cluster");
       for (byte[] bad : List.of(flipped, Arrays.copyOf(whole, whole.length - 11), new byte[0])) {
         Path other = Files.write(folder.resolve("bad"), bad);

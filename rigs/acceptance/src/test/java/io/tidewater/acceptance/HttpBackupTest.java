@@ -49,8 +49,7 @@ class HttpBackupTest {
         assertThat(before.get("/v1/backup").error(503)).contains("already");
       }
       byte[] whole = downloadOnceFree(old);
-      assertThat(
-              restore(old, "", BodyPublishers.ofByteArray(Arrays.copyOf(whole, 1_000))).error(400))
+      assertThat(restore(old, "", BodyPublishers.ofByteArray(whole)).error(400))
           .contains("very cluster");
 
       byte[] cut = Arrays.copyOf(whole, whole.length / 2);
@@ -70,9 +69,15 @@ class HttpBackupTest {
         assertThat(quitter.getInputStream().readAllBytes())
             .asString()
             .startsWith("HTTP/1.1 400")
-            .contains("merge=true");
+            .contains("send the backup again");
       }
+      assertThat(after.get("/v1/stats").ok().get("restoring").asBoolean()).isTrue();
+      assertThat(after.post("/v1/jobs", "{'jobs':[{'type':'t'}]}").error(503)).contains("restore");
+      assertThat(after.get("/v1/backup").error(503)).contains("restore");
       BodyPublisher chunked = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(whole));
+      assertThat(restore(fresh, "", chunked).ok()).isEqualTo(Api.json("{'restored':62}"));
+      assertThat(after.call("DELETE", "/v1/restore", "").ok())
+          .isEqualTo(Api.json("{'abandoned':false}"));
       assertThat(restore(fresh, "?merge=true", chunked).ok())
           .isEqualTo(Api.json("{'restored':62}"));
 

@@ -21,7 +21,6 @@ public sealed interface ShardReply extends Reply {
    * @param cursor empty once the shard has no more
    * @param skipped how many selected dead letters a redrive has left, or damaged records a backup,
    *     if any
-   * @param linesJoined see {@link ShardRequest.Restore}
    */
   @Tag(21)
   record Page(
@@ -29,14 +28,8 @@ public sealed interface ShardReply extends Reply {
       int count,
       List<JobView> jobs,
       byte[] cursor,
-      @Extension(value = 1305, advisory = true) @Nullable Integer skipped,
-      @Extension(value = 2111, advisory = true) @Nullable List<Long> linesJoined)
+      @Extension(value = 1305, advisory = true) @Nullable Integer skipped)
       implements ShardReply {
-    public Page(
-        long requestId, int count, List<JobView> jobs, byte[] cursor, @Nullable Integer skipped) {
-      this(requestId, count, jobs, cursor, skipped, null);
-    }
-
     public Page(long requestId, int count, List<JobView> jobs, byte[] cursor) {
       this(requestId, count, jobs, cursor, null);
     }

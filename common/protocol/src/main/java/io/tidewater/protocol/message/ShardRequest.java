@@ -305,12 +305,10 @@ public sealed interface ShardRequest extends Request {
    * {@link Enqueue}. Answered by {@link ShardReply.Page}, whose count says how many of the first
    * jobs were dealt with; the rest are sent again.
    *
-   * @param purgedSinceMillis the jobs have been restored since then, so only those are taken that a
-   *     purge may have removed. From cluster format 4
-   * @param linesJoined those of the jobs' lines to which this restore has added a job, as earlier
-   *     replies have said. The jobs that follow it run too, even if they have completed
+   * @param backup the name of the backup for which the cluster is {@linkplain
+   *     io.tidewater.protocol.ClosedForRestore closed}. Null in a merge or a salvage
    */
-  @Tag(220)
+  @Tag(4400)
   record Restore(
       long requestId,
       int shard,
@@ -318,30 +316,11 @@ public sealed interface ShardRequest extends Request {
       long floor,
       long[] serials,
       List<JobView> jobs,
-      @Extension(261) @Nullable Long purgedSinceMillis,
-      @Extension(value = 1200, advisory = true) @Nullable Part part,
-      @Extension(value = 2110, advisory = true) @Nullable List<Long> linesJoined)
+      @Nullable String backup)
       implements ShardRequest {
-    /**
-     * The part of a backup that the jobs are from.
-     *
-     * @param name the same in every run of one restore, in which a job also has the same serial
-     * @param isMerge the cluster may have jobs that did not come with this backup
-     */
-    public record Part(long name, boolean isMerge) {}
-
     public Restore(
         long requestId, int shard, long sender, long floor, long[] serials, List<JobView> jobs) {
-      this(requestId, shard, sender, floor, serials, jobs, null, null, null);
-    }
-
-    /** A hash of the job's queue and order key. */
-    public static long lineOf(JobView view) {
-      return JobKey.hashOf(view.key().hash() + "/" + view.job().queue());
-    }
-
-    public static List<Long> linesOf(List<JobView> jobs) {
-      return jobs.stream().filter(JobView::isInLine).map(Restore::lineOf).distinct().toList();
+      this(requestId, shard, sender, floor, serials, jobs, null);
     }
 
     public Restore {

@@ -17,7 +17,6 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.Tenants;
@@ -222,7 +221,7 @@ final class Admission {
     long dueAt = Math.max(delayMillis == 0 ? now : now + delayMillis + 1, job.dueAtMillis());
     // Salvage tells the newer of two records by this time.
     long enqueuedAt = replaced == null ? now : Math.max(now, replaced.enqueuedAtMillis() + 1);
-    Job stored = withMergedEdits(Job.of(job, enqueuedAt, dueAt), replaced);
+    Job stored = Job.of(job, enqueuedAt, dueAt);
     EnqueueResult obstacle =
         refusal != null
             ? refusal
@@ -237,7 +236,7 @@ final class Admission {
     if (replaced == null) {
       add(stored, sameId);
     } else {
-      transitions.apply(replaced, new Replace(stored, proposals.nextSequence(), stored.lineage()));
+      transitions.apply(replaced, new Replace(stored, proposals.nextSequence()));
     }
     if (job.runsAgain()) {
       idHolders.followLetters(sameId, Sequel.REPLACEMENT);
@@ -266,16 +265,6 @@ final class Admission {
     return name == null ? result : result.named(name);
   }
 
-  /** The record that tells of another cluster's edits is dropped when its payload is replaced. */
-  private Job withMergedEdits(Job job, @Nullable JobRef replaced) {
-    Lineage merged = replaced == null ? null : replaced.statusOrInitial().lineage();
-    if (merged == null) {
-      return job;
-    }
-    long clusterId = transitions.policies().topology().map().clusterId();
-    return job.with(merged.replacedBy(Lineage.of(job), clusterId));
-  }
-
   /** A job keeps its place in line. */
   private static @Nullable String whyNotReplace(JobRef old, NewJob job) {
     String cannot = "if_running cannot change a job's ";
@@ -296,16 +285,13 @@ final class Admission {
   /**
    * Makes a tick's job, unless a producer has used its ID. Nobody could retry it, so no queue's
    * quota refuses it. One that is {@code inDoubt} may have run, and becomes a salvaged dead letter.
-   * That has no tick's lineage, or it would keep out the job itself if that were found.
    */
   void admitScheduled(
       NewJob job, long tickMillis, boolean inDoubt, ScopedId id, IdMatches jobsWithId) {
     List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
     if (idHolders.among(sameId) == null) {
       long now = clock.wallMillis();
-      Job made =
-          Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()))
-              .with(inDoubt ? null : Lineage.ofTick(tickMillis, job.type()));
+      Job made = Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()));
       if (!inDoubt) {
         add(made, sameId);
       } else if (sameId.isEmpty()) {

@@ -2,7 +2,6 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,13 +49,8 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
     return ofStandIn != null ? ofStandIn : (newest == null ? job : newest).enqueuedAtMillis();
   }
 
-  boolean hasTimeOf(Job other) {
-    long time = other.enqueuedAtMillis();
-    return time == job.enqueuedAtMillis() || time == enqueuedAtMillis();
-  }
-
-  /** What {@link #loadWithLineage} reads. */
-  int lengthWithLineage() {
+  /** What {@link #loadForRemoval} reads. */
+  int lengthForRemoval() {
     return length() + (job.version() == null ? 0 : job.length());
   }
 
@@ -92,34 +86,6 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
 
   private Stream<JobRef> records() {
     return newest == null || job.version() == null ? Stream.of(job) : Stream.of(job, newest);
-  }
-
-  /** Like {@link #load}, for copies that a merge must know as the same jobs. */
-  static void loadWithLineage(
-      Proposals proposals,
-      StoreReads reads,
-      ClusterMap map,
-      List<CurrentJob> jobs,
-      Consumer<Map<Long, Job>> done) {
-    List<JobRef> replaced =
-        jobs.stream().map(CurrentJob::job).filter(job -> job.version() != null).toList();
-    List<JobRef> records = new ArrayList<>(replaced);
-    jobs.stream().flatMap(job -> Stream.ofNullable(job.newest)).forEach(records::add);
-    loadRecords(
-        proposals,
-        reads,
-        records,
-        read -> {
-          Map<Long, Job> loaded = newestOf(jobs, read);
-          for (JobRef job : replaced) {
-            Job own = read.get(job.sequence());
-            if (own != null) {
-              loaded.computeIfPresent(
-                  job.sequence(), (_, newest) -> newest.replacing(own, map.clusterId()));
-            }
-          }
-          done.accept(loaded);
-        });
   }
 
   private static Map<Long, Job> newestOf(List<CurrentJob> jobs, Map<Long, Job> read) {

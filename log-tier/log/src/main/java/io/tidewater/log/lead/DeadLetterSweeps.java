@@ -55,7 +55,6 @@ final class DeadLetterSweeps {
 
   void delete(SweepStep step, List<CurrentJob> chosen) {
     List<JobRef> letters = chosen.stream().map(CurrentJob::job).toList();
-    step.notePurgeOf(letters);
     CurrentJob.loadForRemoval(
         proposals,
         reads,
@@ -102,10 +101,9 @@ final class DeadLetterSweeps {
   }
 
   void redrive(SweepStep step, List<CurrentJob> chosen) {
-    CurrentJob.loadWithLineage(
+    CurrentJob.load(
         proposals,
         reads,
-        policies.get().topology().map(),
         chosen,
         loaded -> {
           boolean awaitsMend = loaded.size() < chosen.size() && !isOnlyCopy.getAsBoolean();

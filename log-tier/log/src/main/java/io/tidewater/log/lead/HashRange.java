@@ -168,9 +168,7 @@ public final class HashRange {
       proposals.setRange(range);
     }
     if (!range.hasResumedIn(group.epoch())) {
-      range =
-          range.resuming(
-              new Changes.Resumption(group.epoch(), firstOfTerm, null), clock.wallMillis());
+      range = range.resuming(new Changes.Resumption(group.epoch(), firstOfTerm, null));
       proposals.setRange(range);
     }
     followMap();

@@ -155,11 +155,16 @@ final class Lookups {
     call.reply(new ShardReply.Page(call.id(), shown.size(), shown, new byte[0]));
   }
 
-  /** Whether a finished job is a later one than a dead letter, which a merge may have numbered. */
+  /**
+   * Whether a finished job is a later one than a dead letter, which an import may have numbered. A
+   * salvaged letter may also be a copy of the very job that has finished.
+   */
   private static boolean follows(JobView finished, JobView other) {
+    long lead = finished.job().enqueuedAtMillis() - other.job().enqueuedAtMillis();
     return other.state() == JobView.State.DEAD
         && (finished.key().sequence() > other.key().sequence()
-            || finished.job().enqueuedAtMillis() > other.job().enqueuedAtMillis());
+            || lead > 0
+            || (lead == 0 && other.cause() == JobView.Cause.SALVAGED));
   }
 
   /** A blocked job is shown with the ID of the one that it waits behind. */
@@ -350,11 +355,7 @@ final class Lookups {
                   .toList();
           done.accept(views);
         };
-    if (exports) {
-      CurrentJob.loadWithLineage(proposals, reads, policies.get().topology().map(), jobs, reply);
-    } else {
-      CurrentJob.load(proposals, reads, jobs, reply);
-    }
+    CurrentJob.load(proposals, reads, jobs, reply);
   }
 
   /** Its payload was replaced or removed during the read, which is no damage. */

@@ -85,12 +85,8 @@ final class Moves {
           found -> {
             List<CurrentJob> jobs =
                 batch.stream().map(next -> leasedBy(next, found)).filter(Objects::nonNull).toList();
-            CurrentJob.loadWithLineage(
-                proposals,
-                reads,
-                policies.get().topology().map(),
-                jobs,
-                loaded -> find(batch, now -> decide(batch, now, loaded)));
+            CurrentJob.load(
+                proposals, reads, jobs, loaded -> find(batch, now -> decide(batch, now, loaded)));
           });
     }
   }

@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.log.life.JobPolicy;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.lines.Line;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
@@ -27,9 +28,11 @@ public final class Policies {
   private final List<String> queuesWithQuota;
   private final Set<String> queuesThatKeepFinished = new HashSet<>();
   private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
+  private final @Nullable String closedFor;
 
   public Policies(Topology topology) {
     this.topology = topology;
+    closedFor = ClosedForRestore.backupOf(topology.map());
     topology
         .map()
         .policies()
@@ -63,6 +66,15 @@ public final class Policies {
 
   public Topology topology() {
     return topology;
+  }
+
+  /** See {@link ClosedForRestore#backupOf}. */
+  @Nullable String closedFor() {
+    return closedFor;
+  }
+
+  boolean isClosed() {
+    return closedFor != null;
   }
 
   JobPolicy of(JobRef job) {

@@ -432,19 +432,6 @@ public final class Proposals {
     notes.apply(note, clock.monotonicMillis());
   }
 
-  /** One note serves all of an entry's jobs. */
-  void notePlace(Note.RestoredPart place) {
-    notes.apply(place, clock.monotonicMillis());
-    Note.RestoredPart span = notes.restoredParts().spanOf(place);
-    List<Note> logged = open().notes;
-    if (!logged.isEmpty()
-        && logged.getLast() instanceof Note.RestoredPart last
-        && notes.restoredParts().spanOf(last).equals(span)) {
-      logged.removeLast();
-    }
-    logged.add(span);
-  }
-
   void recordOutcome(Changes.OutcomeBlock block) {
     open().outcomes.add(block);
     open().statusBytes += SMALL_CHANGE_BYTES;

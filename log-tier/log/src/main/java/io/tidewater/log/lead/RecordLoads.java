@@ -68,10 +68,9 @@ final class RecordLoads {
       find(
           batch,
           jobs ->
-              CurrentJob.loadWithLineage(
+              CurrentJob.load(
                   proposals,
                   reads,
-                  policies.get().topology().map(),
                   List.copyOf(jobs.values()),
                   loaded -> find(batch, now -> deliver(batch, jobs, loaded, now))));
     }

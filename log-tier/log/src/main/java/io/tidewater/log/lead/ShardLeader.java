@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.lead.ImportRules.Source;
 import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.limits.Issuer;
 import io.tidewater.log.limits.StoppedIssuer;
@@ -17,6 +18,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.InForce;
@@ -161,6 +163,7 @@ public final class ShardLeader implements Issuer.Host {
   private final EndingPayloads endingPayloads;
   private final FifoDelays fifoDelays;
   private @Nullable Listener relay;
+  private boolean wasClosed;
 
   /**
    * Starts leading. Every entry of earlier terms has been applied.
@@ -337,6 +340,7 @@ public final class ShardLeader implements Issuer.Host {
     if (relay == null && store.range() != null && !lacksMap()) {
       bounds.open();
       fronts.open();
+      followClosure();
       relay = relays.apply(this);
       store.listen(relay);
     }
@@ -364,6 +368,12 @@ public final class ShardLeader implements Issuer.Host {
       call.redirect();
       return;
     }
+    if (policies().isClosed()
+        && !(request instanceof ShardRequest.Restore || request instanceof ShardRequest.Settle)) {
+      // A deposed leader may not have heard that the cluster has opened.
+      proposals.afterCommit(() -> call.reply(ClosedForRestore.refusal(call.id())));
+      return;
+    }
     switch (request) {
       case ShardRequest.Enqueue enqueue -> enqueues.receive(call, enqueue);
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
@@ -372,12 +382,7 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Cancel cancel ->
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
-      case ShardRequest.Restore restore -> {
-        clock.inheritJobs();
-        boolean salvaged = client instanceof SalvagerLink;
-        newRestores(salvaged)
-            .receive(salvaged ? call : call.answeredThrough(relay::afterDrops), restore);
-      }
+      case ShardRequest.Restore restore -> serveImport(client, call, restore);
       case ShardRequest.ListTicks ticks ->
           new TickListing(
                   proposals,
@@ -428,6 +433,15 @@ public final class ShardLeader implements Issuer.Host {
 
   public void topologyChanged() {
     issuer.followMap();
+    followClosure();
+  }
+
+  /** The relay has passed over every job that came while the cluster was closed. */
+  private void followClosure() {
+    if (wasClosed && !policies().isClosed() && relay != null) {
+      relay.rescan();
+    }
+    wasClosed = policies().isClosed();
   }
 
   public void applied(long index) {
@@ -445,10 +459,12 @@ public final class ShardLeader implements Issuer.Host {
     issuer.tick();
     leaseCounts.tick();
     fences.tick();
-    if (relay != null) {
+    if (relay != null && !policies().isClosed()) {
       schedules.tick();
       expiry.tick();
       aging.tick();
+    }
+    if (relay != null) {
       turns.tick();
       blockedAges.tick();
       fifoDelays.tick();
@@ -576,6 +592,7 @@ public final class ShardLeader implements Issuer.Host {
   /** False while a decision about the job is in flight, which the listener will hear of. */
   public boolean mayRelay(JobRef job) {
     return hashRange.mayRelay(job.hash())
+        && !policies().isClosed()
         && !proposals.isChanging(job.sequence())
         && !withheld.contains(job);
   }
@@ -628,21 +645,11 @@ public final class ShardLeader implements Issuer.Host {
     return Objects.requireNonNull(relay);
   }
 
-  private Restores newRestores(boolean salvaged) {
-    boolean isLate = salvaged;
-    var merger =
-        new Merger(proposals, transitions, turns, clock, idHolders, this::relay, salvaged, isLate);
-    return new Restores(
-        group,
-        store,
-        reads,
-        proposals,
-        transitions,
-        policies,
-        clock,
-        hashRange::serves,
-        this::isOnlyCopy,
-        merger,
-        salvaged);
+  private void serveImport(Link client, Call call, ShardRequest.Restore request) {
+    clock.inheritJobs();
+    Source ofBackup = request.backup() == null ? Source.MERGE : Source.RESTORE;
+    Source source = client instanceof SalvagerLink ? Source.SALVAGE : ofBackup;
+    var rules = new ImportRules(source, proposals, transitions, this::relay, clock);
+    new ImportCall(call, request, rules, group, store, hashRange::serves, this::isOnlyCopy).serve();
   }
 }

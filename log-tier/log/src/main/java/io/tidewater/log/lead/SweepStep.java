@@ -208,14 +208,6 @@ final class SweepStep {
     };
   }
 
-  /** It comes before their removal in the log, so that no merge takes these jobs to have run. */
-  void notePurgeOf(List<JobRef> jobs) {
-    if (!jobs.isEmpty()) {
-      Changes.Range range = Objects.requireNonNull(proposals.range());
-      proposals.setRange(range.purging(jobs, clock.wallMillis()));
-    }
-  }
-
   /** Follows each job's change, so as to commit with it. */
   void countOne() {
     count++;

@@ -228,7 +228,7 @@ final class Sweeps {
         if (loads(request, current.job())) {
           bytes +=
               switch (request.operation()) {
-                case EXPORT, REDRIVE, PURGE, DELETE_DEAD -> current.lengthWithLineage();
+                case PURGE, DELETE_DEAD -> current.lengthForRemoval();
                 default -> current.length();
               };
         }

@@ -6,7 +6,6 @@ import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
-import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ShardReply.TickPage;
@@ -71,8 +70,7 @@ record TickListing(Proposals proposals, byte[] laterJobs, Map<String, Scheduled>
       NewJob asked = scheduled.schedule().job().withId(Schedule.jobIdOf(name, at));
       long hash = JobKey.hashOf(asked.id());
       if (hash >= request.firstHash() && hash <= lastHash) {
-        Job job =
-            Job.of(asked, at, at + asked.delayMillis()).with(Lineage.ofTick(at, asked.type()));
+        Job job = Job.of(asked, at, at + asked.delayMillis());
         owed.add(job);
         bytes += job.weightBytes();
       }

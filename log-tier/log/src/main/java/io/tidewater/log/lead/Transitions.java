@@ -26,8 +26,6 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.Lineage;
-import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
 import java.util.Map;
@@ -117,7 +115,7 @@ final class Transitions {
     propose(job, decision, null);
   }
 
-  /** For a removal. Its stand-in names no payload, so that a restore brings the job back. */
+  /** For a removal. */
   void propose(CurrentJob job, String id, @Nullable Job record, Decision decision) {
     Job standIn =
         record == null ? standInFor(job, id) : SqsMessage.namedLike(record, standInFor(job, id));
@@ -126,33 +124,27 @@ final class Transitions {
     hideEarlierRecords(job, id, decision);
   }
 
-  /** For a completion. Its stand-in names the payload, so that a restore leaves the job out. */
+  /** For a completion. */
   void propose(CurrentJob job, Job payload, Decision decision) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
-    Lineage lineage = isWanted ? Lineage.of(toldFromTick(payload)) : null;
     propose(
         job.job(),
         decision,
         isWanted
-            ? SqsMessage.namedLike(payload, standInFor(job, payload.id())).with(lineage)
+            ? SqsMessage.namedLike(payload, standInFor(job, payload.id()))
+                .with(StandIns.OF_COMPLETION)
             : null);
     hideEarlierRecords(job, payload.id(), decision);
-  }
-
-  /** What a producer's job leaves would otherwise look like a tick's from below format 6. */
-  private Job toldFromTick(Job ended) {
-    return ended.lineage() == null && Schedule.tickOf(ended.id()) != null
-        ? ended.with(Lineage.ofNoTick(ended))
-        : ended;
   }
 
   /** A job that leaves no epitaph gets one that has already expired. */
   private void hideEarlierRecords(CurrentJob current, String id, Decision decision) {
     JobRef job = current.job();
     if (decision.change() instanceof Exit exit && exit.epitaph() == null && mayFollowRecord(job)) {
-      // A letter may be from a merge, and older than those records, so it goes by its time.
+      // A letter may be from an import, and older than those records, so it goes by its time.
       JobKey key = job.isDead() ? new JobKey(job.hash(), 0) : job.key();
-      long atMillis = job.isDead() ? job.atMillis() : clock.wallMillis();
+      long diedAt = job.statusOrInitial().isSalvaged() ? job.enqueuedAtMillis() : job.atMillis();
+      long atMillis = job.isDead() ? diedAt : clock.wallMillis();
       proposals.keep(
           JobView.finished(
               key,
@@ -173,7 +165,7 @@ final class Transitions {
       proposals.keep(
           JobView.finished(
               job.key(),
-              toldFromTick(record),
+              record,
               end.cancelled() ? JobView.State.CANCELLED : JobView.State.COMPLETED,
               end.attempts(),
               end.atMillis(),
@@ -242,10 +234,7 @@ final class Transitions {
     }
   }
 
-  /**
-   * A merge orders the jobs of one ID by time, so a stand-in is enqueued when its job was, and due
-   * when its newest payload was.
-   */
+  /** A stand-in is enqueued when its job was, and due when its newest payload was. */
   private static Job standInFor(CurrentJob current, String id) {
     TypeName name = current.job().name();
     long first = current.job().enqueuedAtMillis();

@@ -41,7 +41,6 @@ final class UnfinishedSweeps {
   }
 
   void purge(SweepStep step, List<CurrentJob> jobs) {
-    step.notePurgeOf(jobs.stream().map(CurrentJob::job).toList());
     List<CurrentJob> toLoad = new ArrayList<>();
     for (CurrentJob current : jobs) {
       if (purgeLoads(current.job())) {

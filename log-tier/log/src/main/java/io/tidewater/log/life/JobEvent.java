@@ -4,7 +4,6 @@ import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Sequel;
-import io.tidewater.protocol.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,16 +78,8 @@ public sealed interface JobEvent {
   /** It is the job's turn among those of its order key. */
   record Unblock() implements JobEvent {}
 
-  /**
-   * An enqueue brings a later payload, whose record is to have this number.
-   *
-   * @param lineage see {@link Payload#lineage}
-   */
-  record Replace(Job payload, long sequence, @Nullable Lineage lineage) implements JobEvent {
-    public Replace(Job payload, long sequence) {
-      this(payload, sequence, null);
-    }
-  }
+  /** An enqueue brings a later payload, whose record is to have this number. */
+  record Replace(Job payload, long sequence) implements JobEvent {}
 
   /** Ends a backoff, but not the delay of the job's payload. */
   record RetryNow(long payloadDueAtMillis) implements JobEvent {}
@@ -116,16 +107,13 @@ public sealed interface JobEvent {
   /** A later job or payload takes a dead letter's ID. */
   record Follow(Sequel sequel) implements JobEvent {}
 
-  /** A restore or a salvage brings a later job with its ID. */
+  /** A restore brings a later job with its ID, or no copy of an ordered job can be read. */
   record Displace(String error) implements JobEvent {}
 
-  /** A restore or a salvage brings what has since become of the job. */
+  /** An import brings a whole copy of the damaged job, which takes its place. */
   record Supersede(boolean dispatched) implements JobEvent {}
 
-  /** A merge brings the state that this very job has in another cluster. */
-  record Advance(Whole elsewhere) implements JobEvent {}
-
-  /** A restore or a salvage brings its newest payload, and the state that goes with that. */
+  /** An import brings a whole copy of its newest payload, which is damaged. */
   record Mend(Job payload, long sequence, Whole state) implements JobEvent {}
 
   /** The record is of no more use: another shard has it, or a new job has taken its ID. */

@@ -8,7 +8,6 @@ import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Count;
 import io.tidewater.log.life.Decision.Epitaph;
 import io.tidewater.log.life.Decision.Exit;
-import io.tidewater.log.life.JobEvent.Advance;
 import io.tidewater.log.life.JobEvent.Block;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Complete;
@@ -100,7 +99,6 @@ public final class Lifecycle {
       case Displace(var error) -> die(job, Cause.DISPLACED, error);
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
-      case Advance(var elsewhere) -> advance(job, job, elsewhere);
       case Discard _ -> GONE;
       case Block(var isOvertaken) -> become(new Blocked(job, isOvertaken));
       case Delete _, Redrive _, Follow _, Unblock _ -> REFUSED;
@@ -128,7 +126,6 @@ public final class Lifecycle {
       case Cancel cancel -> cancel(job, cancel);
       case Displace(var error) -> die(job, Cause.DISPLACED, error);
       case Supersede _ -> exit(null, null, null);
-      case Advance(var elsewhere) -> advance(job, job.next(), elsewhere);
       case Discard _ -> GONE;
       // A job with an order key has no later payloads.
       case Replace _, Mend _, Delete _, Redrive _, Follow _ -> REFUSED;
@@ -149,7 +146,6 @@ public final class Lifecycle {
       case Displace(var error) -> die(job, Cause.DISPLACED, error);
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
-      case Advance _ -> REFUSED;
       case Discard _ -> GONE;
       case RetryNow _, Redelay _, Delete _, Redrive _, Follow _, Block _, Unblock _ -> REFUSED;
     };
@@ -182,7 +178,6 @@ public final class Lifecycle {
       case Redrive(var payload) -> exit(endingOf(job), null, redriven(job, payload));
       case Supersede _ -> exit(endingOf(job), null, null);
       case Mend mend -> PayloadRules.mend(mend);
-      case Advance _ -> REFUSED;
       case Discard _ -> GONE;
       case Replace _, RetryNow _, Redelay _, Cancel _, Displace _, Block _, Unblock _ -> REFUSED;
     };
@@ -218,36 +213,6 @@ public final class Lifecycle {
   private boolean isOverdue(Waiting job) {
     Long expiresAt = job.expiresAtMillis(policy.expiresInMillis());
     return expiresAt != null && expiresAt <= nowMillis;
-  }
-
-  private Decision advance(Unfinished job, Waiting own, Whole elsewhere) {
-    if (!isFurther(elsewhere, own)) {
-      return REFUSED;
-    }
-    Long version = job.payload().version();
-    Whole next =
-        version == null
-            ? elsewhere
-            : elsewhere.with(elsewhere.payload().inRecord(version, job.payload().lineage()));
-    return become(
-        job instanceof Blocked blocked && next instanceof Waiting waiting
-            ? new Blocked(waiting, blocked.isOvertaken())
-            : next);
-  }
-
-  private boolean isFurther(Whole elsewhere, Waiting own) {
-    int lead = elsewhere.past().attempts() - own.past().attempts();
-    if (elsewhere instanceof Dead dead) {
-      // An expiry goes by this cluster's policy alone.
-      return dead.cause() == Cause.FAILED;
-    }
-    // The backoff after a failure that is known here may have been ended on purpose.
-    return lead > 0
-        || (lead == 0
-            && elsewhere instanceof Waiting other
-            && !PayloadRules.waitsOutALease(other)
-            && other.dueAtMillis() > Math.max(nowMillis, own.dueAtMillis())
-            && !(other.backsOffAt(nowMillis) && other.past().error().equals(own.past().error())));
   }
 
   private Decision die(Unfinished job, Cause cause, String error) {

@@ -1,6 +1,5 @@
 package io.tidewater.log.life;
 
-import io.tidewater.protocol.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,45 +9,34 @@ import org.jspecify.annotations.Nullable;
  * @param expiresInMillis a copy of the record's, so that finding it takes no read
  * @param fellDueAtMillis what its expiry counts from, where the job's due time does not say
  * @param begun a worker has begun it. It may be half done, so it no longer expires
- * @param lineage a copy of the record's, if a merge brought it or a payload that it replaced. The
- *     job's own record does not know of those edits. From cluster format 6
  */
 public record Payload(
     @Nullable Long version,
     @Nullable Long expiresInMillis,
     @Nullable Long fellDueAtMillis,
-    boolean begun,
-    @Nullable Lineage lineage) {
+    boolean begun) {
   public Payload {
     fellDueAtMillis = begun ? null : fellDueAtMillis;
-  }
-
-  public Payload(
-      @Nullable Long version,
-      @Nullable Long expiresInMillis,
-      @Nullable Long fellDueAtMillis,
-      boolean begun) {
-    this(version, expiresInMillis, fellDueAtMillis, begun, null);
   }
 
   public static Payload first(@Nullable Long expiresInMillis) {
     return new Payload(null, expiresInMillis, null, false);
   }
 
-  public Payload inRecord(long sequence, @Nullable Lineage recorded) {
-    return new Payload(sequence, expiresInMillis, fellDueAtMillis, begun, recorded);
+  public Payload inRecord(long sequence) {
+    return new Payload(sequence, expiresInMillis, fellDueAtMillis, begun);
   }
 
   public Payload expiringFrom(long millis) {
-    return new Payload(version, expiresInMillis, millis, begun, lineage);
+    return new Payload(version, expiresInMillis, millis, begun);
   }
 
   Payload asBegun() {
-    return new Payload(version, expiresInMillis, null, true, lineage);
+    return new Payload(version, expiresInMillis, null, true);
   }
 
   /** Its expiry counts from when the job is next due. */
   Payload withClockReset() {
-    return new Payload(version, expiresInMillis, null, false, lineage);
+    return new Payload(version, expiresInMillis, null, false);
   }
 }

@@ -53,13 +53,12 @@ public final class PayloadRules {
 
   private static Payload payloadOf(Replace replace, @Nullable Long fellDueAtMillis) {
     Long expiresIn = replace.payload().expiresInMillis();
-    return new Payload(
-        replace.sequence(), expiresIn, fellDueAtMillis, /* begun= */ false, replace.lineage());
+    return new Payload(replace.sequence(), expiresIn, fellDueAtMillis, /* begun= */ false);
   }
 
   static Decision mend(Mend mend) {
     Whole state = mend.state();
-    Payload mended = state.payload().inRecord(mend.sequence(), state.payload().lineage());
+    Payload mended = state.payload().inRecord(mend.sequence());
     return take(mend.payload(), state.with(mended));
   }
 
@@ -95,11 +94,6 @@ public final class PayloadRules {
     Waiting rerun = rerunFrom(job, endMillis, null);
     Hold hold = new Hold(endMillis, /* isSnooze= */ false);
     return new Waiting(rerun.dueAtMillis(), hold, rerun.past(), rerun.payload());
-  }
-
-  /** Whether it came from {@link #rerunElsewhere}. Any other hold starts its expiry afresh. */
-  static boolean waitsOutALease(Waiting job) {
-    return job.hold() != null && !job.hold().isSnooze() && job.payload().fellDueAtMillis() != null;
   }
 
   static Waiting rerunHeldUntil(Unfinished job, long untilMillis) {

@@ -112,8 +112,7 @@ public final class LostFinishes {
 
   private void record(@Nullable OldHistory unchecked) {
     var resumption = new Resumption(epoch, store.nextSequence(), unchecked);
-    Changes.Range range =
-        Objects.requireNonNull(store.range()).resuming(resumption, platform.clock().wallMillis());
+    Changes.Range range = Objects.requireNonNull(store.range()).resuming(resumption);
     uncommitted++;
     propose(new long[0], range, () -> uncommitted--);
   }

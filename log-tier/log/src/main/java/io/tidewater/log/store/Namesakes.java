@@ -3,11 +3,14 @@ package io.tidewater.log.store;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.protocol.JobView.Sequel;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
@@ -61,7 +64,7 @@ public final class Namesakes {
     FIRST_WANTED
   }
 
-  private record Seat(String id, int lane, boolean isForSalvaged, Role role) {}
+  private record Seat(String id, int lane, boolean isForSalvaged, boolean isForFreed, Role role) {}
 
   private record Holder(Match match, long rank, boolean standsForOthers) {}
 
@@ -78,6 +81,11 @@ public final class Namesakes {
   private final Roaring64NavigableMap gone = new Roaring64NavigableMap();
   private final Roaring64NavigableMap needed = new Roaring64NavigableMap();
   private final Roaring64NavigableMap salvaged = new Roaring64NavigableMap();
+
+  /** The IDs that have a letter whose ID is freed, which only its status tells from the others. */
+  private final Set<String> mixedIds = new HashSet<>();
+
+  private boolean hasFoundMixedId;
   private long bytes;
 
   Namesakes(Wanted wanted, Statuses statuses, long bytesMax) {
@@ -101,13 +109,15 @@ public final class Namesakes {
       return;
     }
     presumed.addLong(sequence);
-    offer(match, Role.LAST_ADDED, sequence);
-    offer(match, Role.LAST_ENQUEUED, match.row.slot().enqueuedAtMillis());
+    boolean isFreed = mixedIds.contains(match.id) && isFreed(statuses.addTo(match.row));
+    offer(match, seatOf(match, isFreed, Role.LAST_ADDED), sequence);
+    offer(match, seatOf(match, isFreed, Role.LAST_ENQUEUED), match.row.slot().enqueuedAtMillis());
     if (wanted.firstOf != null) {
-      Holder first = seats.get(seatOf(match, Role.FIRST_WANTED));
+      Seat seat = seatOf(match, isFreed, Role.FIRST_WANTED);
+      Holder first = seats.get(seat);
       if ((first != null && first.match.sequence() < sequence)
           || wanted.firstOf.test(statuses.addTo(match.row))) {
-        offer(match, Role.FIRST_WANTED, -sequence);
+        offer(match, seat, -sequence);
       }
     }
   }
@@ -120,13 +130,20 @@ public final class Namesakes {
         BYTES_PER_MATCH + 2L * (match.id.length() + (status == null ? 0 : status.errorChars()));
   }
 
-  private Seat seatOf(Match match, Role role) {
-    return new Seat(match.id, match.row.slot().lane(), salvaged.contains(match.sequence()), role);
+  private Seat seatOf(Match match, boolean isFreed, Role role) {
+    boolean isSalvaged = salvaged.contains(match.sequence());
+    return new Seat(match.id, match.row.slot().lane(), isSalvaged, isFreed, role);
   }
 
-  private void offer(Match match, Role role, long rank) {
+  /** A merged letter holds no ID, and so cannot stand for an earlier one that does. */
+  private static boolean isFreed(Rows.Stored row) {
+    Status status = row.status();
+    return status != null && status.sequel() == Sequel.QUEUE_DELETED;
+  }
+
+  private void offer(Match match, Seat seat, long rank) {
     seats.merge(
-        seatOf(match, role),
+        seat,
         new Holder(match, rank, false),
         (old, _) ->
             new Holder(old.rank > rank ? old.match : match, Math.max(old.rank, rank), true));
@@ -136,6 +153,7 @@ public final class Namesakes {
   void endRead() throws IOException {
     for (Match seated : seats.values().stream().map(Holder::match).distinct().toList()) {
       hold(seated);
+      hasFoundMixedId |= isFreed(held.getLast().row) && mixedIds.add(seated.id);
     }
   }
 
@@ -148,7 +166,7 @@ public final class Namesakes {
    * emptied for another read.
    */
   boolean confirm(ShardStore store) {
-    if (seats.isEmpty() || standForTheRest(store)) {
+    if (seats.isEmpty() || (!hasFoundMixedId && standForTheRest(store))) {
       return true;
     }
     presumed.forEach(sequence -> {
@@ -166,6 +184,7 @@ public final class Namesakes {
     held.clear();
     seats.clear();
     presumed.clear();
+    hasFoundMixedId = false;
     bytes = 0;
     return false;
   }

@@ -101,8 +101,7 @@ class LifecycleTest {
     assertBreaks(
         new Ending(other), new Become(new Ending(new Lease(2, 99, null))), "never renewed");
     assertBreaks(waiting, new Become(new Freed(9)), "through the exit");
-    assertBreaks(
-        waiting, new Become(waiting.with(waiting.payload().inRecord(7, null))), "its payload");
+    assertBreaks(waiting, new Become(waiting.with(waiting.payload().inRecord(7))), "its payload");
     assertBreaks(
         waiting,
         new Become(new Leased(other, Renewals.NONE, null, Past.NONE, leased.payload())),

@@ -4,7 +4,6 @@ import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Exit;
 import io.tidewater.log.life.Decision.Stay;
 import io.tidewater.log.life.Decision.TakePayload;
-import io.tidewater.log.life.JobEvent.Advance;
 import io.tidewater.log.life.JobEvent.Block;
 import io.tidewater.log.life.JobEvent.Cancel;
 import io.tidewater.log.life.JobEvent.Complete;
@@ -121,7 +120,7 @@ final class Lives {
     boolean either = random.nextBoolean();
     Long revision =
         state instanceof Leased job && mostly() ? job.renewals().revision() : oneOf(0L, 2L);
-    return switch (random.nextInt(random.nextInt(4) == 0 ? 22 : 8)) {
+    return switch (random.nextInt(random.nextInt(4) == 0 ? 21 : 8)) {
       case 0, 1 ->
           new Extend(
               run,
@@ -151,11 +150,7 @@ final class Lives {
       case 16 -> new Block(/* isOvertaken= */ true);
       case 17 -> new Unblock();
       case 18 -> new Follow(either ? Sequel.ANOTHER_JOB : Sequel.REPLACEMENT);
-      case 19 -> {
-        Waiting later = Waiting.until(soonOrNow());
-        yield new Advance(either ? later : Dead.of(later, Cause.FAILED, "x", 0));
-      }
-      case 20 -> new Redelay(soonOrNow());
+      case 19 -> new Redelay(soonOrNow());
       default -> new Discard();
     };
   }

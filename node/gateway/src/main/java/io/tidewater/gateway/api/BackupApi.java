@@ -5,6 +5,7 @@ import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import java.io.IOException;
@@ -28,8 +29,11 @@ final class BackupApi {
     // Once the reply has begun it can no longer say that the cluster does not answer.
     return call.cluster()
         .admin()
-        .definitions("")
-        .thenApply(_ -> {
+        .presentTopology()
+        .thenApply(topology -> {
+          if (ClosedForRestore.backupOf(topology.map()) != null) {
+            throw new HttpError(503, ClosedForRestore.CODE, ClosedForRestore.REASON);
+          }
           takeTurn();
           Response.LongBody body = out -> write(backupsOf(call), out);
           return new Response(200, "application/octet-stream", Map.of(), body, turn::release);
@@ -46,11 +50,19 @@ final class BackupApi {
         Thread.ofVirtual().name("tidewater-restore")::start);
   }
 
+  static CompletableFuture<Response> abandon(Call call) {
+    checkRights(call);
+    return CompletableFuture.supplyAsync(
+            backupsOf(call)::abandonRestore, Thread.ofVirtual().name("tidewater-restore")::start)
+        .thenApply(
+            wasClosed -> Response.json(out -> out.writeBooleanProperty("abandoned", wasClosed)));
+  }
+
   private void write(Backups backups, OutputStream out) throws IOException {
     try {
-      long damaged = backups.write(out, _ -> {}).damaged();
-      if (damaged > 0) {
-        throw new IOException(damaged + " jobs were left out, as their only copy is damaged");
+      List<String> flaws = backups.write(out, _ -> {}).flaws();
+      if (!flaws.isEmpty()) {
+        throw new IOException(String.join("; ", flaws));
       }
     } finally {
       turn.release();
@@ -75,16 +87,18 @@ final class BackupApi {
         }
       });
     } catch (IOException e) {
-      throw after(restored.get(), HttpError.invalid(String.valueOf(e.getMessage())));
+      throw after(restored.get(), merge, HttpError.invalid(String.valueOf(e.getMessage())));
     } catch (TidewaterException e) {
-      throw after(restored.get(), Failures.explain(e));
+      throw after(restored.get(), merge, Failures.explain(e));
     } finally {
       turn.release();
     }
   }
 
-  private static HttpError after(long restored, HttpError error) {
-    String rest = "; " + restored + " jobs were restored before that, so try again with merge=true";
+  private static HttpError after(long restored, boolean merge, HttpError error) {
+    String rest =
+        "; %d jobs were restored before that, so send the backup again%s"
+            .formatted(restored, merge ? "" : ", or open the cluster with DELETE /v1/restore");
     return new HttpError(
         error.status(), error.code(), error.message() + (restored > 0 ? rest : ""));
   }

@@ -74,6 +74,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("POST", "/v1/retry-now", BulkApi.RETRY_NOW::run),
         new Endpoint("GET", "/v1/backup", backups::backUp),
         new Endpoint("POST", "/v1/restore", Set.of("merge", "dry_run"), backups::restore),
+        new Endpoint("DELETE", "/v1/restore", BackupApi::abandon),
         new Endpoint("GET", "/v1/history", Set.of("after_ms"), new StatsApi(heavyWork)::history),
         new Endpoint("GET", "/v1/stats", Set.of("types", "partial"), new StatsApi(heavyWork)::get));
   }
@@ -92,7 +93,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
     return switch (path) {
       case "/v1/jobs" -> Route.Kind.ENQUEUE;
       case "/v1/outcomes" -> Route.Kind.OUTCOMES;
-      case "/v1/restore" -> Route.Kind.UPLOAD;
+      case "/v1/restore" -> method.equals("POST") ? Route.Kind.UPLOAD : Route.Kind.OTHER;
       case "/v1/leases" -> Route.Kind.POLL;
       case "/v1/waiting", "/v1/dead" -> Route.Kind.LISTING;
       default -> Route.Kind.OTHER;

@@ -1,5 +1,6 @@
 package io.tidewater.gateway.json;
 
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
@@ -24,6 +25,9 @@ public final class StatsForms {
           if (refusal != null) {
             out.writeStringProperty("refusal", refusal);
             out.writeBooleanProperty("queue_quotas_only", !Refusals.isDiskExhausted(stats));
+          }
+          if (ClosedForRestore.backupOf(members.map()) != null) {
+            out.writeBooleanProperty("restoring", true);
           }
           out.writeNumberProperty("time_ms", stats.timeMillis());
           if (stats.countsLag() != null) {

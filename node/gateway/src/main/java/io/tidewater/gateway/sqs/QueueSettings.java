@@ -247,7 +247,7 @@ record QueueSettings(Policy policy) {
   QueueSettings withAttributes(String queue, Map<String, String> attributes) {
     Map<String, String> labels = labels();
     labels.remove(UsedQueues.DELETED_LABEL);
-    labels.putIfAbsent(SqsLabels.DELAY, SqsLabels.UNSET_DELAY);
+    labels.putIfAbsent(SqsLabels.DELAY, "0");
     Long leaseMillis = null;
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
       String name = attribute.getKey();

@@ -20,6 +20,7 @@ export function showCluster(stats) {
   $('#shards-note').textContent = note(shards);
 
   const troubles = [
+    ...(stats.restoring ? ['The cluster takes and starts no job until its restore ends'] : []),
     ...(stats.refusing ? [stats.refusal] : []),
     ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
     ...(stats.missing_shards.length

@@ -358,9 +358,9 @@ paths:
   /v1/restore:
     post:
       operationId: restore
-      summary: Load a backup of another cluster, of any size
+      summary: Load a backup of any size into an empty cluster, which is closed meanwhile. If it is cut short, send it again
       parameters:
-        - {name: merge, in: query, description: Allow a cluster that has jobs, schema: {type: boolean, default: false}}
+        - {name: merge, in: query, description: Add its jobs to any cluster as salvaged dead letters instead, schema: {type: boolean, default: false}}
         - {name: dry_run, in: query, description: Check the whole backup and change nothing, schema: {type: boolean, default: false}}
       requestBody:
         required: true
@@ -376,9 +376,23 @@ paths:
                 type: object
                 required: [restored]
                 properties:
-                  restored: {type: integer, format: int64}
-                  kept_settings: {type: array, items: {type: string}, description: The cluster's settings that a merge kept though the backup's differ}
+                  restored: {type: integer, format: int64, description: The backup's unfinished jobs and dead letters}
+                  kept_settings: {type: array, items: {type: string}, description: The backup's settings that differ from the cluster's in a merge}
                   dry_run: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: abandonRestore
+      summary: Give up an unfinished restore, and open the cluster with the jobs that it has
+      responses:
+        "200":
+          description: The cluster is open
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [abandoned]
+                properties:
+                  abandoned: {type: boolean, description: False if it was open already}
         default: {$ref: "#/components/responses/Error"}
   /v1/stats:
     get:
@@ -750,6 +764,7 @@ components:
         format_wait: {type: string, description: "While that is not the newest, why not"}
         format_held: {type: boolean, description: "With `format_wait`: an operator holds the format"}
         awaited_nodes: {type: array, items: {type: integer}, description: "With `format_wait`: up to eight nodes that are not known to run this release"}
+        restoring: {type: boolean, description: "Present while the cluster is closed for a restore"}
         counts_lag: {type: boolean, description: "Present if the counts, the totals too, may be over a second old"}
         missing_shards: {type: array, items: {type: integer}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

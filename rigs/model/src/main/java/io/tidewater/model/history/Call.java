@@ -150,7 +150,7 @@ public sealed interface Call {
     RESTORE,
     /** A backup is taken, and kept for a merge. */
     BACKUP,
-    /** As a restore, which then merges the kept backup's copies of the jobs that it knows. */
+    /** As a restore, which then merges the kept backup, and deletes the letters that this adds. */
     MERGE,
     /** In a cluster of one copy, every node gives up its index, and that loss is accepted. */
     SALVAGE,

@@ -3,24 +3,27 @@ package io.tidewater.simulator.scripts;
 import io.tidewater.client.Selections;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.simulator.load.NativeCalls;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code Backups} writes and restores, but with no file, as that class needs threads. */
 record Backup(ClusterMap map, List<JobView> jobs) {
+  private static final String NAME = "script";
+
   static CompletableFuture<Backup> of(Nodes nodes) {
     return nodes
         .call(ClientCore::presentTopology)
@@ -39,6 +42,7 @@ record Backup(ClusterMap map, List<JobView> jobs) {
 
   CompletableFuture<?> restoreInto(Nodes fresh, RandomGenerator random) {
     List<LongFunction<ControlRequest>> settings = new ArrayList<>();
+    settings.add(settingClosure(ClosedForRestore.policyFor(NAME)));
     map.defined()
         .limits()
         .forEach((name, limit) -> settings.add(id -> new ControlRequest.PutLimit(id, name, limit)));
@@ -50,39 +54,35 @@ record Backup(ClusterMap map, List<JobView> jobs) {
     for (LongFunction<ControlRequest> setting : settings) {
       done = done.thenCompose(_ -> fresh.call(core -> core.control(setting)));
     }
-    return done.thenCompose(
-        _ -> fresh.call(core -> core.restore(random.nextLong()).save(jobs, null, null)));
+    // The first run is cut short, and the second sends it all again.
+    List<JobView> first = jobs.subList(0, random.nextInt(jobs.size() + 1));
+    return done.thenCompose(_ -> send(first, NAME, fresh, random))
+        .thenCompose(_ -> send(jobs, NAME, fresh, random))
+        .thenCompose(_ -> fresh.call(core -> core.control(settingClosure(Policy.EMPTY))));
   }
 
+  private static LongFunction<ControlRequest> settingClosure(Policy policy) {
+    return id ->
+        new ControlRequest.ChangePolicy(
+            id, ClosedForRestore.POLICY, PolicyChange.restoring(policy));
+  }
+
+  private static CompletableFuture<?> send(
+      List<JobView> jobs, @Nullable String name, Nodes nodes, RandomGenerator random) {
+    return nodes.call(core -> core.startImport(random.nextLong(), name).save(jobs));
+  }
+
+  /** Checks the letters that it adds, and deletes them, which must leave the cluster as it was. */
   CompletableFuture<?> mergeInto(Nodes nodes, RandomGenerator random) {
-    var part = new ShardRequest.Restore.Part(random.nextLong(), /* isMerge= */ true);
-    return nodes.call(core -> core.restore(random.nextLong()).save(jobs, null, part));
-  }
-
-  /** Without the jobs that a merge rightly brings back, as a later backup forgets them by then. */
-  Backup knownTo(Backup later, long atMillis) {
-    return new Backup(
-        map,
-        jobs.stream()
-            .filter(old ->
-                later.jobs.stream().anyMatch(now -> isSame(old, now) && lasts(now, atMillis)))
-            .toList());
-  }
-
-  /** The jobs of an order key share a hash, so a restore can give one the old key of another. */
-  private static boolean isSame(JobView old, JobView now) {
-    return old.key().equals(now.key())
-        && old.job().queue().equals(now.job().queue())
-        && old.job().id().equals(now.job().id())
-        && old.job().originMillis() == now.job().originMillis();
-  }
-
-  private static boolean lasts(JobView view, long untilMillis) {
-    return switch (view.state()) {
-      // A remembered ID may be that of a deleted dead letter.
-      case CANCELLED, REMEMBERED -> false;
-      case COMPLETED -> Objects.requireNonNull(view.end()).keptUntilMillis() > untilMillis;
-      default -> true;
-    };
+    List<JobView> whole = jobs.stream().filter(JobView::isWhole).toList();
+    return of(nodes)
+        .thenCompose(before ->
+            send(whole, null, nodes, random)
+                .thenCompose(_ -> of(nodes))
+                .thenApply(after -> new MergeCheck(this, before, after).addedLetters()))
+        .thenCompose(keys -> {
+          var deletion = new Sweep(Operation.DELETE_DEAD, Selections.keys(keys), false);
+          return nodes.call(core -> NativeCalls.sweep(core, deletion, null));
+        });
   }
 }

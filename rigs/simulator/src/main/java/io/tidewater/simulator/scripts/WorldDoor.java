@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class WorldDoor implements Door {
   private static final long PATIENCE_MILLIS = 200_000;
   private static final long CATCH_UP_MILLIS = 500;
-  private static final long MERGE_MILLIS_MAX = 1_500;
 
   private final World world;
 
@@ -183,8 +182,6 @@ public final class WorldDoor implements Door {
   }
 
   private CompletableFuture<?> merge(Backup restored) {
-    return Objects.requireNonNullElse(kept, restored)
-        .knownTo(restored, nowNanos() / 1_000_000 + MERGE_MILLIS_MAX)
-        .mergeInto(nodes, world.random());
+    return Objects.requireNonNullElse(kept, restored).mergeInto(nodes, world.random());
   }
 }

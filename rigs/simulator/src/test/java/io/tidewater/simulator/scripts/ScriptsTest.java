@@ -91,10 +91,7 @@ class ScriptsTest {
 
   /** About one seed in 30 has the letter age out between the restore and the merge. */
   @Test
-  @ExpectedToFail(
-      value = "scripts-merge-letter-that-aged-out",
-      withExceptions = AssertionError.class)
-  void aMergeIsGivenNoJobWhoseLetterAgesOutMeanwhile() {
+  void aMergeRunsNoJobWhoseLetterAgesOutMeanwhile() {
     String steps =
         "enqueue\nlook\npoll\nmerge\nset-keep-dead to=50\nbackup\npoll\nbury\nmerge\npoll";
     for (long seed = 88_036_000_494L; seed < 88_036_000_794L; seed++) {

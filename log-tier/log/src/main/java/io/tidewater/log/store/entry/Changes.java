@@ -1,7 +1,6 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.EnqueueResult;
-import io.tidewater.protocol.Job;
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import java.util.Map;
@@ -171,7 +170,7 @@ public record Changes(
    * @param seal see {@link Seals}
    * @param survivals only as 18101d19 stored them
    * @param damagedInEpoch the last in which a leader had a damaged record, if a loss began it
-   * @param purges the latest last. From cluster format 4
+   * @param purges only as releases up to 0.4.0 stored them
    * @param resumption after the latest accepted loss. From cluster format 5
    */
   public record Range(
@@ -198,7 +197,7 @@ public record Changes(
           seal,
           survivals,
           calledOffChild,
-          purges,
+          null,
           damagedInEpoch,
           resumption);
     }
@@ -212,7 +211,7 @@ public record Changes(
           seal,
           survivals,
           calledOffChild,
-          purges,
+          null,
           epoch,
           resumption);
     }
@@ -221,8 +220,7 @@ public record Changes(
       return epoch <= (resumption == null ? 0 : resumption.epoch());
     }
 
-    /** The loss may have taken any job, and so counts as a purge of all. */
-    public Range resuming(Resumption latest, long nowMillis) {
+    public Range resuming(Resumption latest) {
       return new Range(
           firstHash,
           lastHash,
@@ -231,28 +229,9 @@ public record Changes(
           seal,
           survivals,
           calledOffChild,
-          Purge.ofAll(nowMillis),
+          null,
           damagedInEpoch,
           latest);
-    }
-
-    public Range purging(List<JobRef> jobs, long nowMillis) {
-      List<Purge> all = Purge.note(purges == null ? List.of() : purges, jobs, nowMillis);
-      return new Range(
-          firstHash,
-          lastHash,
-          strays,
-          ticked,
-          seal,
-          survivals,
-          calledOffChild,
-          all,
-          damagedInEpoch,
-          resumption);
-    }
-
-    public boolean mayHavePurged(Job job, long sinceMillis) {
-      return purges != null && purges.stream().anyMatch(purge -> purge.covers(job, sinceMillis));
     }
 
     public Range withSeal(long drawn) {
@@ -264,7 +243,7 @@ public record Changes(
           drawn,
           survivals,
           calledOffChild,
-          purges,
+          null,
           damagedInEpoch,
           resumption);
     }
@@ -283,7 +262,7 @@ public record Changes(
           seal,
           survivals,
           calledOffChild,
-          purges,
+          null,
           damagedInEpoch,
           resumption);
     }
@@ -298,14 +277,14 @@ public record Changes(
           seal,
           survivals,
           child,
-          purges,
+          null,
           damagedInEpoch,
           resumption);
     }
 
     /** For the child of a split, which has a history of its own. */
     public Range part(long first, long last) {
-      return new Range(first, last, false, ticked, seal, survivals, null, purges, null, null);
+      return new Range(first, last, false, ticked, seal, survivals, null, null, null, null);
     }
   }
 

@@ -27,8 +27,7 @@ public record Finished(
   /**
    * A restored job has no number, and {@code sequence} is then 0.
    *
-   * @param lineage only of a completed job whose time a redrive or an edit had changed, or that has
-   *     a tick's ID. From cluster format 6
+   * @param lineage only as release 0.4.0 stored it
    */
   record Details(
       long sequence,
@@ -47,7 +46,6 @@ public record Finished(
   public static Finished of(long number, long sequence, JobView view) {
     Job job = view.job();
     JobView.End end = Objects.requireNonNull(view.end());
-    boolean isRetimed = job.lineage() != null || job.redrivenFromMillis() != null;
     var details =
         new Details(
             sequence,
@@ -61,7 +59,7 @@ public record Finished(
             view.lastError(),
             end.run(),
             end.result(),
-            isRetimed && view.state() == State.COMPLETED ? Lineage.of(job) : null);
+            null);
     return new Finished(
         number,
         view.atMillis(),
@@ -87,7 +85,7 @@ public record Finished(
             null,
             null,
             null,
-            all.lineage,
+            null,
             all.standing,
             all.orderSequence,
             null);

@@ -122,13 +122,7 @@ public sealed interface Note
   @Tag(880)
   record TurnsShared(long queueBits) implements Note {}
 
-  /**
-   * One run of a restore has saved a part's jobs whose serials are in this span, and whose hashes
-   * are no higher than {@code lastHash}. From cluster format 6.
-   *
-   * @param joined a bit set of the jobs that a merge has added to their order keys' lines, by their
-   *     serials modulo 4,096
-   */
+  /** Release 0.4.0 noted a restore's progress so. It is read, and ignored. */
   @Tag(1200)
   record RestoredPart(
       long part,

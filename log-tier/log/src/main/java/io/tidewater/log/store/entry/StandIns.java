@@ -6,7 +6,10 @@ import java.util.Map;
 
 /** Tells a stand-in's record from a job's, for when its status is lost. */
 public final class StandIns {
-  /** The lineage of a removal's stand-in. It names no payload, so a restore brings the job back. */
+  /** Marks the stand-in of a completion, where earlier releases named its payload. */
+  public static final Lineage OF_COMPLETION = new Lineage(0, 0, 1, Map.of());
+
+  /** Marks the stand-in of a removal. */
   public static final Lineage OF_REMOVAL = new Lineage(0, 0, 0, Map.of());
 
   /** What a record is. */

@@ -134,9 +134,7 @@ public record Status(
         past.error(),
         past.losses() == 0 ? null : past.losses(),
         payload.expiresInMillis(),
-        payload.version() == null
-            ? null
-            : new Version(payload.version(), rerunAt, null, payload.lineage()),
+        payload.version() == null ? null : new Version(payload.version(), rerunAt, null, null),
         expiryClockOf(payload),
         heldUntilMillis,
         lease == null ? null : lease.lengthMillis(),
@@ -236,7 +234,7 @@ public record Status(
             error,
             sharedLosses,
             expiresInMillis,
-            new Version(version.sequence(), version.rerunAtMillis(), true, version.lineage()),
+            new Version(version.sequence(), version.rerunAtMillis(), true, null),
             fellDueAtMillis,
             heldUntilMillis,
             leaseMillis,
@@ -318,7 +316,7 @@ public record Status(
 
   private Payload payload() {
     boolean begun = fellDueAtMillis != null && fellDueAtMillis == BEGUN;
-    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun, lineage());
+    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun);
   }
 
   /** A worker's error comes with its lease, and any other is the shard's own. */
@@ -430,13 +428,9 @@ public record Status(
     return version == null ? null : version.sequence();
   }
 
-  /** See {@link Payload#lineage}. */
-  public @Nullable Lineage lineage() {
-    return version == null ? null : version.lineage();
-  }
-
+  /** Only release 0.4.0 gave a status a lineage. */
   static int lineageBytesOf(@Nullable Status status) {
-    Lineage lineage = status == null ? null : status.lineage();
+    Lineage lineage = status == null || status.version == null ? null : status.version.lineage();
     return lineage == null ? 0 : 40 + 20 * lineage.editedAtMillis().size();
   }
 

@@ -7,11 +7,9 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +23,6 @@ public final class Search {
   private final Map<String, JobView> best = new TreeMap<>();
   private final Map<String, JobView> bestKept = new TreeMap<>();
   private final Set<String> settled = new HashSet<>();
-  private final NavigableSet<Long> sinceMillis = new TreeSet<>();
-  private final Map<Long, JobView> firstSince = new TreeMap<>();
 
   /**
    * Starts a search as of a moment, which is given by its time and by the next record's number.
@@ -42,19 +38,12 @@ public final class Search {
     this.nowMillis = nowMillis;
   }
 
-  /** Has it also find the first job that was enqueued at that time or later. Calls add up. */
-  public Search reachingBackTo(long enqueuedAtMillis) {
-    sinceMillis.add(enqueuedAtMillis);
-    return this;
-  }
-
   /** Both lists have the oldest first. Blocks. */
   List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, long cacheBytes)
       throws IOException {
     best.clear();
     bestKept.clear();
     settled.clear();
-    firstSince.clear();
     for (List<Finished> batch : unwritten.reversed()) {
       for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
         if (batch.get(i).id().equals(id)) {
@@ -72,9 +61,7 @@ public final class Search {
       }
     }
     // The latest hides the others even once it has expired.
-    return Stream.concat(best.values().stream(), firstSince.values().stream())
-        .filter(this::isKept)
-        .toList();
+    return best.values().stream().filter(this::isKept).toList();
   }
 
   /** After a run: each queue's latest, expired or not, and the kept one that it hides, if any. */
@@ -108,15 +95,9 @@ public final class Search {
       return true;
     }
     best.merge(queue, view, Search::later);
-    long enqueuedAt = view.job().enqueuedAtMillis();
-    Long since = sinceMillis.floor(enqueuedAt);
-    if (since != null) {
-      firstSince.merge(
-          since, view, (first, _) -> enqueuedAt < first.job().enqueuedAtMillis() ? view : first);
-    }
     if (isKept(view)) {
       bestKept.merge(queue, view, Search::later);
-      if (view.key().sequence() != 0 && sinceMillis.lower(enqueuedAt) == null) {
+      if (view.key().sequence() != 0) {
         settled.add(queue);
       }
     }

@@ -23,7 +23,6 @@ public final class Notes {
   private final SenderMarks marks = new SenderMarks();
   private final FormatFourMarks formatFour = new FormatFourMarks(marks);
   private final RecentBulkCalls bulkCalls = new RecentBulkCalls();
-  private final RestoredParts restoredParts = new RestoredParts();
   private final Set<Note.Cancelled> cancelled = new LinkedHashSet<>();
   private final Map<String, Allowance> allowances = new LinkedHashMap<>();
   private final SequencedMap<Long, Note.Reach> reaches = new LinkedHashMap<>();
@@ -69,10 +68,9 @@ public final class Notes {
           reaches.pollFirstEntry();
         }
       }
-      case Note.SqsSend _, Note.RangeEnd _, Note.Successor _ -> {}
+      case Note.SqsSend _, Note.RangeEnd _, Note.Successor _, Note.RestoredPart _ -> {}
       case Note.Used use ->
           uses.compute(use.queue(), (_, _) -> use.atMillis() == 0 ? null : use.atMillis());
-      case Note.RestoredPart part -> restoredParts.apply(part);
       case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
       case Note.TurnsShared(long queueBits) -> turnsShared |= queueBits;
       case Note.Ended ended -> endedBelow = Math.max(endedBelow, ended.below());
@@ -99,10 +97,6 @@ public final class Notes {
   public Note.BulkCall bulkCall(long call) {
     Note.BulkCall known = bulkCalls.get(call);
     return known != null ? known : formatFour.bulkCall(call);
-  }
-
-  public RestoredParts restoredParts() {
-    return restoredParts;
   }
 
   public List<Note.Cancelled> cancelled() {
@@ -147,7 +141,6 @@ public final class Notes {
     List<Note> notes = new ArrayList<>(bulkCalls.all());
     notes.addAll(cancelled);
     notes.addAll(reaches.values());
-    notes.addAll(restoredParts.all());
     notes.addAll(allowances.values());
     uses.forEach((queue, atMillis) -> notes.add(new Note.Used(queue, atMillis)));
     if (droppedBelowRound > 0) {

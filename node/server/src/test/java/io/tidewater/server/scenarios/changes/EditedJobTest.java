@@ -95,7 +95,7 @@ class EditedJobTest {
   }
 
   @Test
-  void aJobThatGivesWayToARestoredOneIsTakenFromItsDispatcher() {
+  void aMergeOfALaterJobWithItsIdTakesNoJobFromItsDispatcher() {
     cluster.enqueue("first");
     runOne();
     cluster.enqueue("doc");
@@ -115,7 +115,7 @@ class EditedJobTest {
     cluster.world.runFor(50);
 
     assertThat(buffered.state()).isEqualTo(JobView.State.DISPATCHED);
-    assertThat(runOne().key()).isNotEqualTo(buffered.key());
+    assertThat(runOne().key()).isEqualTo(buffered.key());
   }
 
   private int shardOf(JobView job) {

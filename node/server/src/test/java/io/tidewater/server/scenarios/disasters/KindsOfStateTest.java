@@ -48,7 +48,7 @@ import org.junit.jupiter.api.Test;
  * answers of a restore and a redrive are tried out.
  */
 class KindsOfStateTest {
-  private static final Set<String> FATES = Set.of("kept", "anew", "dropped", "later", "own", "-");
+  private static final Set<String> FATES = Set.of("kept", "anew", "dropped", "own", "-");
 
   /** These only hold other kinds, or remove them. */
   private static final Set<String> CONTAINERS =
@@ -152,7 +152,7 @@ class KindsOfStateTest {
   private static List<JobState> states() {
     var lease = new Lease(8, 2_000, 30_000L);
     var failed = new Past(2, 1, "broke", 7L, null);
-    Payload edited = Payload.first(JOB.expiresInMillis()).inRecord(3, null);
+    Payload edited = Payload.first(JOB.expiresInMillis()).inRecord(3);
     return List.of(
         new Waiting(3_000, new Waiting.Hold(2_000, false), failed, edited),
         new Waiting(900, null, Past.NONE.withPlace(20L), edited.expiringFrom(20), true),

@@ -20,7 +20,6 @@ import io.tidewater.server.scenarios.SmallCluster;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -79,38 +78,9 @@ class ReturnedJobTest {
     shards.forEach(shard -> sweep(Operation.PURGE, shard));
     restart(cluster.hosts);
 
+    new Rules(cluster).closeFor("backup");
     backup.forEach(this::restore);
-
-    assertThat(startsBefore(first, 1_000, 50)).isLessThan(50);
-  }
-
-  @ParameterizedTest(name = "given back before the backup: {0}")
-  @ValueSource(booleans = {false, true})
-  void alsoInAMergeIntoABacklogThatIsBeingServed(boolean released) {
-    // A place is a time, and a merge adds a job behind those of its own millisecond.
-    cluster.enqueueAtOnce(
-        List.of(new NewJob("j0", SmallCluster.QUEUE, "t", 0, 0, Map.of(), new byte[8])));
-    cluster.world.runFor(1_000);
-    Delivery first = startFirstOf(Backlog.IN_THE_LOG);
-    if (released) {
-      cluster.tellDispatcher(Outcome.of(first.lease(), Action.RELEASE));
-    }
-    assertThat(first.job().id()).isEqualTo("j0");
-    List<JobView> backup =
-        sweep(
-                Operation.EXPORT,
-                Objects.requireNonNull(
-                    cluster.node(1).topology().shardOf(first.lease().key().hash())))
-            .stream()
-            .filter(view -> view.key().equals(first.lease().key()))
-            .toList();
-    cluster.askShard(
-        first.lease().key().hash(),
-        shard -> new ShardRequest.Cancel(1, shard, SmallCluster.QUEUE, first.job().id()),
-        ShardReply.Page.class);
-    assertThat(startsBefore(first, 10, 10)).isEqualTo(10);
-
-    restore(backup);
+    new Rules(cluster).closeFor(null);
 
     assertThat(startsBefore(first, 1_000, 50)).isLessThan(50);
   }
@@ -132,7 +102,7 @@ class ReturnedJobTest {
     ShardReply.Page saved =
         cluster.askShard(
             jobs.getFirst().key().hash(),
-            shard -> new ShardRequest.Restore(1, shard, 9, 1, serials, jobs),
+            shard -> new ShardRequest.Restore(1, shard, 9, 1, serials, jobs, "backup"),
             ShardReply.Page.class);
     assertThat(saved.count()).isEqualTo(jobs.size());
   }

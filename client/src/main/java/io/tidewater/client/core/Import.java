@@ -4,64 +4,50 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.message.ShardRequest.Restore.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One restore. It takes a batch of jobs at a time, and sends the shards their parts side by side.
+ * One restore or merge. It takes a batch of jobs at a time, and sends the shards their parts side
+ * by side.
  */
-public final class Restores {
+public final class Import {
   private static final int REQUEST_BYTES = 512 << 10;
 
   private record Numbered(long serial, JobView view) {}
 
-  private record Batch(
-      long floor, @Nullable Long purgedSinceMillis, @Nullable Part part, Set<Long> linesJoined) {}
-
   private final ShardCalls shards;
   private final Supplier<CompletableFuture<Topology>> topology;
   private final long sender;
+  private final @Nullable String backup;
   private long lastSerial;
 
-  Restores(ShardCalls shards, Supplier<CompletableFuture<Topology>> topology, long sender) {
+  Import(
+      ShardCalls shards,
+      Supplier<CompletableFuture<Topology>> topology,
+      long sender,
+      @Nullable String backup) {
     this.shards = shards;
     this.topology = topology;
     this.sender = sender;
+    this.backup = backup;
   }
 
-  /**
-   * Completes once all are saved. The next call must wait for that.
-   *
-   * @param purgedSinceMillis as in {@link ShardRequest.Restore}
-   * @param linesJoined likewise. It gains those that these jobs join
-   */
-  public CompletableFuture<Boolean> save(
-      List<JobView> jobs,
-      @Nullable Long purgedSinceMillis,
-      @Nullable Part part,
-      Set<Long> linesJoined) {
-    Batch batch = new Batch(lastSerial + 1, purgedSinceMillis, part, linesJoined);
+  /** Completes once all are saved. The next call must wait for that. */
+  public CompletableFuture<Boolean> save(List<JobView> jobs) {
+    long floor = lastSerial + 1;
     List<Numbered> numbered = new ArrayList<>();
     jobs.forEach(job -> numbered.add(new Numbered(++lastSerial, job)));
-    return send(numbered, batch)
+    return send(numbered, floor)
         .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(asRefusalIfFull(thrown)));
   }
 
-  /** For a restore of just one batch. */
-  public CompletableFuture<Boolean> save(
-      List<JobView> jobs, @Nullable Long purgedSinceMillis, @Nullable Part part) {
-    return save(jobs, purgedSinceMillis, part, new HashSet<>());
-  }
-
-  /** Whatever an earlier try has saved, the rest is refused, and a merge finishes it either way. */
+  /** Whatever an earlier try has saved, the rest is refused, and the next step is the same. */
   private static Throwable asRefusalIfFull(Throwable thrown) {
     Failure failure = Failure.of(thrown);
     return failure != null && failure.code().equals(Failure.QUOTA_EXHAUSTED)
@@ -69,7 +55,7 @@ public final class Restores {
         : thrown;
   }
 
-  private CompletableFuture<Boolean> send(List<Numbered> jobs, Batch batch) {
+  private CompletableFuture<Boolean> send(List<Numbered> jobs, long floor) {
     return topology
         .get()
         .thenCompose(map -> {
@@ -82,14 +68,14 @@ public final class Restores {
           }
           return CompletableFuture.allOf(
                   byShard.values().stream()
-                      .map(own -> sendToShard(own, batch))
+                      .map(own -> sendToShard(own, floor))
                       .toArray(CompletableFuture<?>[]::new))
               .thenApply(done -> true);
         });
   }
 
   /** What the shard leaves is sorted again, as it may have split. */
-  private CompletableFuture<Boolean> sendToShard(List<Numbered> jobs, Batch batch) {
+  private CompletableFuture<Boolean> sendToShard(List<Numbered> jobs, long floor) {
     int count = 0;
     for (long bytes = 0; count < jobs.size() && bytes < REQUEST_BYTES; count++) {
       JobView view = jobs.get(count).view;
@@ -98,27 +84,11 @@ public final class Restores {
     }
     long[] serials = jobs.stream().limit(count).mapToLong(Numbered::serial).toArray();
     List<JobView> views = jobs.stream().limit(count).map(Numbered::view).toList();
-    List<Long> joined =
-        ShardRequest.Restore.linesOf(views).stream().filter(batch.linesJoined::contains).toList();
     return shards
         .ask(
             views.get(0).key().hash(),
             (request, shard) ->
-                new ShardRequest.Restore(
-                    request,
-                    shard,
-                    sender,
-                    batch.floor,
-                    serials,
-                    views,
-                    batch.purgedSinceMillis,
-                    batch.part,
-                    joined.isEmpty() ? null : joined))
-        .thenCompose(page -> {
-          if (page.linesJoined() != null) {
-            batch.linesJoined.addAll(page.linesJoined());
-          }
-          return send(jobs.subList(page.count(), jobs.size()), batch);
-        });
+                new ShardRequest.Restore(request, shard, sender, floor, serials, views, backup))
+        .thenCompose(page -> send(jobs.subList(page.count(), jobs.size()), floor));
   }
 }
