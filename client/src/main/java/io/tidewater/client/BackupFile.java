@@ -51,8 +51,18 @@ final class BackupFile {
       Map<String, Limit> limits,
       Map<String, Schedule> schedules,
       @Extension(value = 1626, advisory = true) @Nullable Map<String, Long> usedQueues,
-      @Extension(value = 4400, advisory = true) @Nullable Long random)
-      implements Part {}
+      @Extension(value = 4400, advisory = true) @Nullable Long random,
+      @Extension(value = 4003, advisory = true) @Nullable Long lettersMarkedFromMillis)
+      implements Part {
+    /** Its letters that died before then may lack marks. Null if none does. */
+    @Nullable Long unmarkedBeforeMillis() {
+      // Release 0.3.0 wrote neither, and 0.4.0 named a used queue for any job of format 6.
+      if (usedQueues == null && random == null) {
+        return Long.MAX_VALUE;
+      }
+      return lettersMarkedFromMillis;
+    }
+  }
 
   @Tag(2)
   record Jobs(List<Kept> jobs) implements Part {}

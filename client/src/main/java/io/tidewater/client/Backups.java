@@ -131,7 +131,7 @@ public final class Backups {
             map.defined().limits(),
             admin.schedules(),
             map.usedQueues(),
-            new SecureRandom().nextLong()));
+            new SecureRandom().nextLong(), map.lettersMarkedFromMillis()));
 
     try (var export = new Export(engine, admin, out, scratch, progress)) {
       return export.run();

@@ -58,7 +58,7 @@ final class LogCluster {
   private @Nullable Definitions definitions;
   private @Nullable String closedFor;
   private long clusterId = 1;
-  private int format = ClusterMap.FORMAT_MAX;
+  
   private @Nullable Long lettersMarkedFromMillis;
   private long serials;
 
@@ -112,8 +112,7 @@ final class LogCluster {
         new Topology(
             new ClusterMap(
                     clusterId,
-                    topology.map().version() + 1,
-                    format,
+                    topology.map().version() + 1, ClusterMap.FORMAT_MAX,
                     nodes.size(),
                     members,
                     nodes,
@@ -334,7 +333,7 @@ final class LogCluster {
 
   void setClusterId(long id) {
     clusterId = id;
-    setFormat(format);
+    publish(topology.map().shards(), List.of());
   }
 
   /** Its one dead letter. */
@@ -360,10 +359,7 @@ final class LogCluster {
     world.runFor(10);
   }
 
-  void setFormat(int version) {
-    format = version;
-    publish(topology.map().shards(), List.of());
-  }
+  
 
   /** Reports, as their dispatcher and all at once, that these jobs' first attempts have failed. */
   void failAtOnce(List<String> ids, String error) {

@@ -71,10 +71,8 @@ class SalvagedLettersTest {
         .containsOnly(count);
   }
 
-  @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {5, 6})
-  void onlyTheLettersAreCountedListedAndRedrivenAndTheyKeepTheirDueTimes(int format) {
-    cluster.setFormat(format);
+  @Test
+  void onlyTheLettersAreCountedListedAndRedrivenAndTheyKeepTheirDueTimes() {
     user.enqueue("survives", "survives");
     stopSurvivor();
     user.enqueue("failed", "failed");

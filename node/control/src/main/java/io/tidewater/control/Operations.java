@@ -110,7 +110,11 @@ final class Operations {
             recordUses(uses.usedAtMillis(), draft);
             yield null;
           }
-          case ControlRequest.PutLimit put -> DefinitionOperations.put(put, draft);
+          case ControlRequest.MarkLettersFrom mark -> {
+ draft.markLettersFrom(Math.min(mark.millis(), clock.wallMillis()));
+ yield null;
+ }
+ case ControlRequest.PutLimit put -> DefinitionOperations.put(put, draft);
           case ControlRequest.PutSchedule put ->
               DefinitionOperations.put(put, draft, clock.wallMillis());
           case ControlRequest.GetPolicy _,
@@ -131,7 +135,8 @@ final class Operations {
           case ControlRequest.ListNodes _ -> listNodes(id, topology.map());
           case ControlRequest.SetDuty _,
               ControlRequest.RaiseFormat _,
-              ControlRequest.RecordUses _ ->
+              ControlRequest.RecordUses _,
+ ControlRequest.MarkLettersFrom _ ->
               new ControlReply.Done(id, topology.map().clusterId(), topology.map().version());
         };
   }

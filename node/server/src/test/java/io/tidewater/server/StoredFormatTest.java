@@ -2,6 +2,10 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.client.Admin;
+import io.tidewater.client.Selections;
+import java.time.Duration;
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,24 @@ class StoredFormatTest {
   void aReleasesDataDirectoryOpensWhole(String name, int indexVersion, boolean marksLetters)
       throws Exception {
     checkWhole(Path.of("src/test/resources/formats", name), indexVersion, marksLetters);
+  }
+
+  @Test
+  void aRestoreKeepsWhichLettersMayLackMarks() throws Exception {
+    new SampleCheck(Path.of("src/test/resources/formats/data-0.3.0.zip"), copy).checkWhatIsSpilled();
+    Path backup = copy.resolve("backup");
+    Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(10));
+    try (DatedNode upgraded = DatedNode.start(copy.resolve("data"), later)) {
+      upgraded.client().admin().backups().write(backup, _ -> {});
+    }
+
+    try (DatedNode restored = DatedNode.start(copy.resolve("restored"), later.plusSeconds(600))) {
+      restored.client().admin().backups().restore(backup, /* merge= */ false, _ -> {});
+
+      Admin admin = restored.client().admin();
+      assertThat(admin.redrive(Selections.all()).run()).isZero();
+      assertThat(admin.listDead(Selections.all(), 1_000, null).jobs()).isNotEmpty();
+    }
   }
 
   /** Leaves the archive behind, to be committed with a release. */

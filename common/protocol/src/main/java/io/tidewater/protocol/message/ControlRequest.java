@@ -162,12 +162,16 @@ public sealed interface ControlRequest extends Request {
   @Tag(59)
   record RaiseFormat(long requestId, int formatVersion) implements ForLeader {}
 
-  /**
-   * Adds a backup's used queues to the map's. Answered by {@link ControlReply.Done}. From cluster
-   * format 6.
-   */
+  /** Adds a backup's used queues to the map's. Answered by {@link ControlReply.Done}. */
   @Tag(1625)
   record RecordUses(long requestId, Map<String, Long> usedAtMillis) implements ForLeader {}
+
+  /**
+   * Says that a backup's letters which died before this time, or else before now, {@linkplain
+   * io.tidewater.protocol.ClusterMap#mayLackMarks may lack marks}. Answered by {@link ControlReply.Done}.
+   */
+  @Tag(4001)
+  record MarkLettersFrom(long requestId, long millis) implements ForLeader {}
 
   /** Answered by {@link ControlReply.DefinitionsFound} with that limit alone. Null deletes it. */
   @Tag(62)

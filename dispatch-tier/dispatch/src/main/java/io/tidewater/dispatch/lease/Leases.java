@@ -163,10 +163,7 @@ public final class Leases {
     }
     taker.fillSlot();
     taker.addLease(lease);
-    if (taker.company().size() > 1) {
-      noteCompany(lease);
-      noteCompany(taker.company().oldestSuspect());
-    }
+    
     type.leaseStarted(now);
     waits.add(clock.wallMillis() - job.relayed().dueAtMillis(), 1);
     claim.leaseStarted(lease);
@@ -195,15 +192,7 @@ public final class Leases {
     apply(lease, release, now);
   }
 
-  /** A shard of 0.3.0 otherwise charges the loss, if this dispatcher is lost too. */
-  private void noteCompany(@Nullable Lease lease) {
-    if (lease != null
-        && lease.isSuspect()
-        && lease.markCompany()
-        && (lease.recorded() || lease.extension() != null)) {
-      record(lease);
-    }
-  }
+  
 
   /** A shard may have turned to another dispatcher. A worker's notice of that can be lost. */
   public void mayBeFedElsewhere(long now) {

@@ -80,9 +80,7 @@ public final class Company {
     return leases.size();
   }
 
-  public @Nullable Lease oldestSuspect() {
-    return suspects.isEmpty() ? null : suspects.getFirst();
-  }
+  
 
   public boolean isAway() {
     return leases.isEmpty() && polls == 0;

@@ -47,7 +47,7 @@ public final class Lease extends HeldJob {
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   private boolean timed;
 
-  private boolean hadCompany;
+  
   private boolean renewed;
 
   /** Its job went out with no expiry, so its worker will send no renewal to show that it began. */
@@ -212,16 +212,7 @@ public final class Lease extends HeldJob {
     running = false;
   }
 
-  /** Notes that a crash suspect runs beside another job. Returns whether that is news. */
-  public boolean markCompany() {
-    boolean isNews = !hadCompany;
-    hadCompany = true;
-    return isNews;
-  }
-
-  boolean hadCompany() {
-    return hadCompany || (isSuspect() && taker.mayRunOthersBeside(type()));
-  }
+  
 
   public void awaitStart(StartClaim newClaim) {
     startClaim = newClaim;

@@ -87,7 +87,7 @@ public final class PendingReport {
     return new Report(
         id,
         new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis),
-        lease.hadCompany(),
+        /* sharedLoss= */ false,
         null,
         lease.lengthMillis(),
         begun,

@@ -82,9 +82,6 @@ record Charges(History history, Verdict verdict, Faults faults) {
             losses = Losses.NONE;
           } else if (!wasGivenBack(run)) {
             losses = cost == 0 ? new Losses(losses.least + 1, losses.most + 1) : losses;
-          } else if (mayHaveBeenRecorded(run)) {
-            // A shard of 0.3.0 records a suspect that has company as one loss short of a suspect.
-            losses = new Losses(Math.min(losses.least, LOSSES_OF_A_SUSPECT - 1), losses.most);
           }
         } else if (spared && faults.isCalm(until, until + RUNS_AGAIN_WITHIN)) {
           verdict.expect(
@@ -232,11 +229,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
         .anyMatch(report -> report.status() != Status.STALE);
   }
 
-  private boolean mayHaveBeenRecorded(Run run) {
-    long recordedAfter = faults.leasedAfter(run.delivery()) + Faults.SECOND;
-    return run.reports().stream()
-        .anyMatch(report -> report.action() == Action.EXTEND || report.end() >= recordedAfter);
-  }
+  
 
   private static Stream<Report> endingsOf(Run run) {
     return run.said(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE);

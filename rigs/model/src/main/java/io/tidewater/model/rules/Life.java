@@ -72,7 +72,7 @@ final class Life {
               && slots.isPolled(queue, exchange);
       Stream<Job> replaced = Stream.concat(replace(job, payload, now), when(mayBeOut, rerun));
       return (call.runAgain()
-              ? replaced.map(state::with).flatMap(next -> follow(next, true))
+              ? replaced.map(state::with).map(next -> next.followingLetters(true))
               : Stream.of(state))
           .filter(_ -> exchange.allows(new Answer.Duplicate(job.type())));
     }
@@ -88,15 +88,10 @@ final class Life {
                     || exchange.answer() instanceof Answer.Accepted),
             state),
         when(mayBeFree && exchange.allows(new Answer.Saved()), state.takenBy(fresh))
-            .flatMap(next -> follow(next, call.runAgain())));
+            .map(next -> next.followingLetters(call.runAgain())));
   }
 
-  private Stream<State> follow(State state, boolean replaces) {
-    State marked = state.followingLetters(replaces);
-    return timeline.marksLetters
-        ? Stream.of(marked)
-        : Stream.of(marked, state.followingLetters(false), state).distinct();
-  }
+  
 
   private Stream<Job> replace(Job job, Payload payload, Span now) {
 

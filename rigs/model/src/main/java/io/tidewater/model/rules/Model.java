@@ -49,10 +49,10 @@ public final class Model {
   private final Map<Integer, List<Name>> concerned = new HashMap<>();
 
   private Model(
-      List<Exchange> history, long skewMillis, boolean marksLetters, Consumer<Meeting> meetings) {
+      List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
     this.history = history;
     this.meetings = meetings;
-    timeline = new Timeline(history, skewMillis, marksLetters);
+    timeline = new Timeline(history, skewMillis);
     policies = new Policies(history, timeline);
     slots = new Slots(history, timeline, policies);
     views = new Views(timeline);
@@ -72,10 +72,10 @@ public final class Model {
    * @param skewMillis how far its times may be from any node's
    */
   public static void check(
-      List<Exchange> history, long skewMillis, boolean marksLetters, Consumer<Meeting> meetings) {
+      List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
     List<Exchange> byStart =
         history.stream().sorted(Comparator.comparingLong(Model::earliestNanos)).toList();
-    Model model = new Model(byStart, skewMillis, marksLetters, meetings);
+    Model model = new Model(byStart, skewMillis, meetings);
     ArrayDeque<Exchange> unbegun = new ArrayDeque<>(byStart);
     for (Exchange next :
         history.stream().sorted(Comparator.comparingLong(Exchange::endNanos)).toList()) {

@@ -20,10 +20,10 @@ final class Timeline {
   private final boolean dropping;
   private final List<Exchange> upsets;
 
-  final boolean marksLetters;
+  
 
-  Timeline(List<Exchange> history, long skewMillis, boolean marksLetters) {
-    this.marksLetters = marksLetters;
+  Timeline(List<Exchange> history, long skewMillis) {
+    
     this.skewMillis = skewMillis;
     crowded =
         history.stream().anyMatch(each -> each.call().equals(new Call.Disturb(Upset.CROWDING)));

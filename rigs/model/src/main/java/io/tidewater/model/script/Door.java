@@ -20,10 +20,7 @@ public interface Door {
   /** For how long after an unknown answer the call may still take effect. */
   long lateMillis();
 
-  /** False below cluster format 6, which cannot store that a dead letter's ID has passed on. */
-  default boolean marksLetters() {
-    return true;
-  }
+  
 
   /** What the names of queues must end with. */
   default String queueSuffix() {

@@ -54,7 +54,7 @@ public final class Player {
       Model.check(
           Stream.concat(history.stream(), upsets.stream()).toList(),
           door.skewMillis(),
-          door.marksLetters(),
+          
           meetings::add);
       return new Trial(script, List.copyOf(history), meetings, true, null);
     } catch (Undecided e) {

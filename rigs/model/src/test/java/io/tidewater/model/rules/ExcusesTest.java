@@ -192,7 +192,7 @@ final class ExcusesTest {
   }
 
   private void judge() {
-    Model.check(history, 1, true, _ -> {});
+    Model.check(history, 1, _ -> {});
   }
 
   private void assertLastAnswerIsWrong() {
