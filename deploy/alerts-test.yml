@@ -93,7 +93,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterNodeMissing",severity="critical"}', value: 1}
 
-  - name: a node of 0.2.0 leaves discovery
+  - name: a node leaves discovery while none gives the count
     interval: 1m
     input_series:
       - {series: 'up{job="tidewater",instance="a"}', values: 1x40}

@@ -11,7 +11,7 @@ groups:
           summary: "No node is up and ready"
           runbook: docs/operating/runbooks.md#tidewaterclusterdown
 
-      # Nodes of 0.2.0 do not say how many there should be, so the last day's most stands in.
+      # If no node is left to say how many there should be, the last day's most stands in.
       - alert: TidewaterNodeMissing
         expr: >
           (max(tidewater_cluster_nodes) or max_over_time(count(up{job="tidewater"})[1d:1m]))

@@ -18,4 +18,4 @@
 
 **The look-ups were too slow.** The first test has 24,000 ticks, and twice passed its 180 s on a starved machine. Each 32 ticks took a round of look-ups and then a read, and each of those waited for a commit. Now the backup lists only the owed ticks, and then reads all jobs that were saved since it began. In one run each on a busy machine, that test's backup fell from 24.3 s and 604 parts to 2.6 s and 18. The test had been cut to 7,200 ticks, and has its 24,000 again.
 
-**Still open.** Below format 6 a node of 0.3.0 may lead a shard, and cannot be asked. `BackupTest.alsoBelowFormatSix` is expected to fail.
+**The rest is gone with its cause.** Below format 6 a node of 0.3.0 might lead a shard, and could not be asked. Since 0.5.0 [no such format is served](../one-stop-upgrade.md).

@@ -10,4 +10,6 @@
 
 **Cost.** It needs cluster format 6. A letter that was followed before that is marked only when the next job comes.
 
-**Tests.** `HeldIdTest.aFreedIdStaysFreeWhenThePolicyIsRaisedAndAfterARestore` and `.andWhenItsNextJobHasFinished`. `aFreedIdStaysFreeBelowFormatSixToo` is expected to fail.
+**Tests.** `HeldIdTest.aFreedIdStaysFreeWhenThePolicyIsRaisedAndAfterARestore` and `.andWhenItsNextJobHasFinished`. 
+
+**Since 0.5.0** no format below 6 is served, and [a letter from before it holds no ID](../one-stop-upgrade.md#dead-letters-from-before-format-6) (`UnmarkedLettersTest`).

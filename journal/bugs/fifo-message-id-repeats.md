@@ -14,4 +14,4 @@ Hashing the time of the enqueue into the ID needs no header. It was rejected, as
 
 This entry also covers the find `moved-message-loses-its-id`.
 
-At format 5, `SqsHeldFormatTest.aDuplicateIsAnsweredWithTheNumberOfItsMessage` is expected to fail.
+Format 5 had the bug still, and is [no longer served](../one-stop-upgrade.md). The number of a message that it saved was never stored, which is a limit of the guarantees.

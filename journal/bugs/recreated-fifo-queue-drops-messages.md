@@ -19,4 +19,4 @@ So `DeleteQueue` now ends with a sweep, `FORGET_IDS`, which discards those stand
 
 This entry also covers the find `recreated-standard-queue-drops-messages`.
 
-Nodes of this release that are held at format 5 free the IDs as long as the label stays. Without it they do not, so `SqsHeldFormatTest.aQueueThatIsCreatedAgainRemembersNoIdThoughItsLabelsAreGone` is expected to fail.
+Nodes that were held at format 5 freed the IDs only as long as the label stayed. Since 0.5.0 [no such format is served](../one-stop-upgrade.md), which closes the rest.

@@ -12,4 +12,6 @@
 
 **Tests.** `RedriveTest.itTakesTheNewestPayloadAlsoAfterARestore` and `.itStartsNoEarlierPayloadOnceTheNewestHasCompleted`, and the reference model.
 
-**Below format 6** the mark cannot be stored, so the bug stays there. Simulator seed 5000000000001 met that, as it raises the format midway. The model's new rule therefore binds only runs that begin at format 6, and `HeldFormatTest.soItDoesWhileTheFormatIsHeld` is expected to fail.
+**Below format 6** the mark cannot be stored, so the bug stays there. Simulator seed 5000000000001 met that, as it raises the format midway. 
+
+**Since 0.5.0** no format below 6 is served, and [a letter from before it is redriven only by its key](../one-stop-upgrade.md#dead-letters-from-before-format-6) (`UnmarkedLettersTest`).

@@ -206,11 +206,12 @@ public final class AsyncAdmin {
   }
 
   CompletableFuture<Long> recordUses(Map<String, Long> usedAtMillis) {
-    return change(id -> new ControlRequest.RecordUses(id, usedAtMillis)); }
+    return change(id -> new ControlRequest.RecordUses(id, usedAtMillis));
+  }
 
- CompletableFuture<Long> markLettersFrom(long millis) {
- return change(id -> new ControlRequest.MarkLettersFrom(id, millis));
- }
+  CompletableFuture<Long> markLettersFrom(long millis) {
+    return change(id -> new ControlRequest.MarkLettersFrom(id, millis));
+  }
 
   /**
    * The map with no round trip. From the first call on, it follows changes within a second or so.

@@ -131,7 +131,8 @@ public final class Backups {
             map.defined().limits(),
             admin.schedules(),
             map.usedQueues(),
-            new SecureRandom().nextLong(), map.lettersMarkedFromMillis()));
+            new SecureRandom().nextLong(),
+            map.lettersMarkedFromMillis()));
 
     try (var export = new Export(engine, admin, out, scratch, progress)) {
       return export.run();

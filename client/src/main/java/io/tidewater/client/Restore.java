@@ -77,7 +77,8 @@ final class Restore implements Backups.Load {
     settings.setSchedules();
     Map<String, Long> used = backup.start().usedQueues();
     if (used != null) {
-      engine.await(() -> admin.async().recordUses(used)); }
+      engine.await(() -> admin.async().recordUses(used));
+    }
     Long unmarkedBefore = backup.start().unmarkedBeforeMillis();
     if (unmarkedBefore != null) {
       engine.await(() -> admin.async().markLettersFrom(unmarkedBefore));

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param policies new or changed; {@link Policy#EMPTY} deletes one
  * @param removed members that leave for good
  * @param usedQueues those that are new; a time of 0 deletes one
- * @param lettersMarkedFromMillis only in the step that leaves a format below 6, or restores letters from one
+ * @param lettersMarkedFromMillis only in the step that leaves a format below 6, or restores letters
+ *     from one
  */
 public record MapDelta(
     long clusterId,

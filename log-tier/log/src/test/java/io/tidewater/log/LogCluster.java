@@ -58,7 +58,7 @@ final class LogCluster {
   private @Nullable Definitions definitions;
   private @Nullable String closedFor;
   private long clusterId = 1;
-  
+
   private @Nullable Long lettersMarkedFromMillis;
   private long serials;
 
@@ -112,7 +112,8 @@ final class LogCluster {
         new Topology(
             new ClusterMap(
                     clusterId,
-                    topology.map().version() + 1, ClusterMap.FORMAT_MAX,
+                    topology.map().version() + 1,
+                    ClusterMap.FORMAT_MAX,
                     nodes.size(),
                     members,
                     nodes,
@@ -358,8 +359,6 @@ final class LogCluster {
     publish(topology.map().shards(), List.of());
     world.runFor(10);
   }
-
-  
 
   /** Reports, as their dispatcher and all at once, that these jobs' first attempts have failed. */
   void failAtOnce(List<String> ids, String error) {

@@ -280,7 +280,7 @@ final class Draft {
 
   void markLettersFrom(long millis) {
     lettersMarkedFromMillis = millis;
- reasons.add("the dead letters so far may lack marks");
+    reasons.add("the dead letters so far may lack marks");
   }
 
   boolean hasChanges() {

@@ -111,10 +111,10 @@ final class Operations {
             yield null;
           }
           case ControlRequest.MarkLettersFrom mark -> {
- draft.markLettersFrom(Math.min(mark.millis(), clock.wallMillis()));
- yield null;
- }
- case ControlRequest.PutLimit put -> DefinitionOperations.put(put, draft);
+            draft.markLettersFrom(Math.min(mark.millis(), clock.wallMillis()));
+            yield null;
+          }
+          case ControlRequest.PutLimit put -> DefinitionOperations.put(put, draft);
           case ControlRequest.PutSchedule put ->
               DefinitionOperations.put(put, draft, clock.wallMillis());
           case ControlRequest.GetPolicy _,
@@ -136,7 +136,7 @@ final class Operations {
           case ControlRequest.SetDuty _,
               ControlRequest.RaiseFormat _,
               ControlRequest.RecordUses _,
- ControlRequest.MarkLettersFrom _ ->
+              ControlRequest.MarkLettersFrom _ ->
               new ControlReply.Done(id, topology.map().clusterId(), topology.map().version());
         };
   }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.Admin;
 import io.tidewater.client.Selections;
-import java.time.Duration;
-import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +36,8 @@ class StoredFormatTest {
 
   @Test
   void aRestoreKeepsWhichLettersMayLackMarks() throws Exception {
-    new SampleCheck(Path.of("src/test/resources/formats/data-0.3.0.zip"), copy).checkWhatIsSpilled();
+    new SampleCheck(Path.of("src/test/resources/formats/data-0.3.0.zip"), copy)
+        .checkWhatIsSpilled();
     Path backup = copy.resolve("backup");
     Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(10));
     try (DatedNode upgraded = DatedNode.start(copy.resolve("data"), later)) {

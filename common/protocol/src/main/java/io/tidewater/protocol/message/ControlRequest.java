@@ -168,7 +168,8 @@ public sealed interface ControlRequest extends Request {
 
   /**
    * Says that a backup's letters which died before this time, or else before now, {@linkplain
-   * io.tidewater.protocol.ClusterMap#mayLackMarks may lack marks}. Answered by {@link ControlReply.Done}.
+   * io.tidewater.protocol.ClusterMap#mayLackMarks may lack marks}. Answered by {@link
+   * ControlReply.Done}.
    */
   @Tag(4001)
   record MarkLettersFrom(long requestId, long millis) implements ForLeader {}

@@ -163,7 +163,7 @@ public final class Leases {
     }
     taker.fillSlot();
     taker.addLease(lease);
-    
+
     type.leaseStarted(now);
     waits.add(clock.wallMillis() - job.relayed().dueAtMillis(), 1);
     claim.leaseStarted(lease);
@@ -191,8 +191,6 @@ public final class Leases {
             : Outcome.givingBack(lease.token());
     apply(lease, release, now);
   }
-
-  
 
   /** A shard may have turned to another dispatcher. A worker's notice of that can be lost. */
   public void mayBeFedElsewhere(long now) {

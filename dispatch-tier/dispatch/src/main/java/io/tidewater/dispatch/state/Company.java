@@ -80,8 +80,6 @@ public final class Company {
     return leases.size();
   }
 
-  
-
   public boolean isAway() {
     return leases.isEmpty() && polls == 0;
   }

@@ -47,7 +47,6 @@ public final class Lease extends HeldJob {
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   private boolean timed;
 
-  
   private boolean renewed;
 
   /** Its job went out with no expiry, so its worker will send no renewal to show that it began. */
@@ -211,8 +210,6 @@ public final class Lease extends HeldJob {
   public void stop() {
     running = false;
   }
-
-  
 
   public void awaitStart(StartClaim newClaim) {
     startClaim = newClaim;

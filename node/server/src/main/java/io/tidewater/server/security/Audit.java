@@ -65,7 +65,7 @@ public final class Audit {
           (put.schedule() == null ? "delete" : "set") + " the schedule " + put.name();
       case ControlRequest.SetDuty _,
           ControlRequest.RaiseFormat _,
- ControlRequest.MarkLettersFrom _,
+          ControlRequest.MarkLettersFrom _,
           ControlRequest.AcceptRisk _,
           ControlRequest.AcceptClocks _,
           ControlRequest.Init _ ->

@@ -229,8 +229,6 @@ record Charges(History history, Verdict verdict, Faults faults) {
         .anyMatch(report -> report.status() != Status.STALE);
   }
 
-  
-
   private static Stream<Report> endingsOf(Run run) {
     return run.said(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE);
   }

@@ -317,14 +317,15 @@ final class FeatureCases {
             }),
         new Case(
             CRASH_ISOLATION,
-            "the release of a lease too short to be recorded clears two suspects",
+            "a release clears two suspects",
             s -> {
               List<Copy> jobs = List.of(s.saved("a", 0), s.saved("b", 0));
               List.of(10L, 9_000L).forEach(time -> jobs.forEach(job -> s.lease(job, 1, time)));
-              long held = s.pick(1_500, 500);
+              long held = 1_500;
               s.report(s.lease(jobs.get(0), 1, 18_000), Action.RELEASE, 18_000 + held, Status.OK);
-              s.report(s.lease(jobs.get(1), 1, 18_100), Action.RELEASE, 18_100 + held, Status.OK);
-              jobs.forEach(job -> s.finish(job, 1, 20_000));
+              s.report(s.lease(jobs.get(1), 1, 19_600), Action.RELEASE, 19_600 + held, Status.OK);
+              s.finish(jobs.get(0), 1, 22_000);
+              s.finish(jobs.get(1), 1, s.pick(22_100, 22_000));
             }),
         new Case(
             CRASH_ISOLATION,

@@ -91,8 +91,6 @@ final class Life {
             .map(next -> next.followingLetters(call.runAgain())));
   }
 
-  
-
   private Stream<Job> replace(Job job, Payload payload, Span now) {
 
     if (!(job.phase() instanceof Waiting waiting)) {

@@ -48,8 +48,7 @@ public final class Model {
   private final Map<Name, Possibilities> ids = new LinkedHashMap<>();
   private final Map<Integer, List<Name>> concerned = new HashMap<>();
 
-  private Model(
-      List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
+  private Model(List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
     this.history = history;
     this.meetings = meetings;
     timeline = new Timeline(history, skewMillis);
@@ -71,8 +70,7 @@ public final class Model {
    *     enqueue
    * @param skewMillis how far its times may be from any node's
    */
-  public static void check(
-      List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
+  public static void check(List<Exchange> history, long skewMillis, Consumer<Meeting> meetings) {
     List<Exchange> byStart =
         history.stream().sorted(Comparator.comparingLong(Model::earliestNanos)).toList();
     Model model = new Model(byStart, skewMillis, meetings);

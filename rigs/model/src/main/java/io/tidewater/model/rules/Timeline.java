@@ -20,10 +20,8 @@ final class Timeline {
   private final boolean dropping;
   private final List<Exchange> upsets;
 
-  
-
   Timeline(List<Exchange> history, long skewMillis) {
-    
+
     this.skewMillis = skewMillis;
     crowded =
         history.stream().anyMatch(each -> each.call().equals(new Call.Disturb(Upset.CROWDING)));

@@ -20,8 +20,6 @@ public interface Door {
   /** For how long after an unknown answer the call may still take effect. */
   long lateMillis();
 
-  
-
   /** What the names of queues must end with. */
   default String queueSuffix() {
     return "";

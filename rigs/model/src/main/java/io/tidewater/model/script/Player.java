@@ -54,7 +54,6 @@ public final class Player {
       Model.check(
           Stream.concat(history.stream(), upsets.stream()).toList(),
           door.skewMillis(),
-          
           meetings::add);
       return new Trial(script, List.copyOf(history), meetings, true, null);
     } catch (Undecided e) {
