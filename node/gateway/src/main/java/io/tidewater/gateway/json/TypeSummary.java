@@ -65,6 +65,9 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
           cause == Cause.NONE
               && type.waiting() > log.blocked()
               && type.oldestAgeMillis(nowMillis) > Reading.BEHIND_MILLIS;
+      if (unexplained && !stats.shardsMissing().isEmpty()) {
+        return Cause.UNKNOWN;
+      }
       return (cause == Cause.NO_WORKERS || unexplained)
               && unheard.computeIfAbsent(
                   log.name().queue(), queue -> stats.lacksDispatcherOf(queue, topology))

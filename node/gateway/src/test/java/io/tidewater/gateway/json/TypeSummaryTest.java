@@ -43,6 +43,17 @@ class TypeSummaryTest {
   }
 
   @Test
+  void aBacklogIsNotSaidToBeCatchingUpWhileAShardChangesItsLeader() {
+    var idle = new NodeStats.DispatchType(new TypeName("q", "t"), 0, 0, 0, 0, Cause.NONE);
+    ClusterStats whole =
+        Records.with(ClusterStats.class, waitingFor(60_000, List.of()), "dispatchTypes", List.of(idle));
+
+    assertThat(causeIn(whole)).isEqualTo(Cause.NONE);
+    assertThat(causeIn(Records.with(ClusterStats.class, whole, "shardsMissing", List.of(1))))
+        .isEqualTo(Cause.UNKNOWN);
+  }
+
+  @Test
   void aTypeWhoseJobsHaveOnlyDiedIsFailing() {
     var name = new TypeName("q", "t");
     var idle = new NodeStats.DispatchType(name, 0, 0, 0, 0, Cause.NONE);
