@@ -13,3 +13,5 @@
 **Test.** `BulkCountsTest.aDryRedriveCountsAnIdOnceThoughItsFirstLetterIsDeletedMeanwhile`.
 
 For 1,025 such IDs, `soItDoesWithMoreSuchIdsThanItsCursorCarries` counts 1,026, and is expected to fail.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest, and its tests replace any that are named above as expected to fail.

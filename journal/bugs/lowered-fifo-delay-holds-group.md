@@ -16,3 +16,5 @@ A new leader makes such a pass too. A sweep by `SetQueueAttributes` was rejected
 **Tests.** `SqsLivesTest.loweringAFifoQueuesDelayFreesTheMessagesThatWait` and `delayedMessagesOfOneGroupAllCountAsDelayed`; `SqsCallsTest.aFifoDelayThatIsSetOnlyBrieflyHoldsNoMessage`.
 
 This entry also covers the find `delayed-fifo-messages-count-as-visible`.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest.

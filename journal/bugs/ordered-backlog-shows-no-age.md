@@ -14,3 +14,5 @@ Fixed. **Found by** an independent, model-run test of the monitoring.
 **What it leaves,** from reading. Types that only the index knows have no such age. A type whose spilled blocked jobs are all delayed is read further, up to 512 jobs a tick for half of the time. The cost was not measured.
 
 **Test.** `BlockedAgeTest`, hot and spilled.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest.

@@ -11,3 +11,5 @@ Fixed. **Found by** a run of the [history](../history.md) through a lone node's 
 **What it leaves.** The history itself records `workers_busy` after the restart. A node that keeps no copy gives that in its first answer.
 
 **Test.** `CauseAfterRestartTest.aSlowTypeIsStillSlowUntilItIsMended`, which replaces the page's test of the rule. The case of a hung type has no test.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest.

@@ -11,3 +11,5 @@
 **What is left.** Under the same starvation an answer can lack the last two samples. By reading, a keeper that returns and hears from nobody takes a sample itself within 10 s, and then answers with a gap until news comes.
 
 **Test.** `HistoryTest.aReturningNodeThatHasNoNewsYetTurnsTheClientAway`. Its case of a wipe was seen to fail before.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest.

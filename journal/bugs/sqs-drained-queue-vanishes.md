@@ -30,3 +30,5 @@ Two fixes were weighed on paper. Refusing to answer would break callers that 0.3
 **Tests.** `SqsJavaSdkTest` and `UsedQueuesTest`.
 
 The new changes of the map shifted seeded runs, and two then failed. One showed [a fault of rates](overtaken-issuer-forgets-starts.md). In simulator seed 7605547 a calm cluster split under a lease, which then lapsed at no cost. The model allows that around a split, but had not been told of this one. It now is.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest, and its tests replace any that are named above as expected to fail.

@@ -28,3 +28,5 @@ A replica that comes to lead before it has finished its own count shows too many
 **Tests.** `SplitCountsTest.eachJobIsCountedOnceAsASplitEnds` and `SplitStatsTest`.
 
 A hung disk puts off that checkpoint, so `SplitCountsTest.theyLeaveOutAJobThatEndedJustBeforeItHung` is expected to fail.
+
+**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest, and its tests replace any that are named above as expected to fail.

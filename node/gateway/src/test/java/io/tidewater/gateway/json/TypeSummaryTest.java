@@ -46,7 +46,8 @@ class TypeSummaryTest {
   void aBacklogIsNotSaidToBeCatchingUpWhileAShardChangesItsLeader() {
     var idle = new NodeStats.DispatchType(new TypeName("q", "t"), 0, 0, 0, 0, Cause.NONE);
     ClusterStats whole =
-        Records.with(ClusterStats.class, waitingFor(60_000, List.of()), "dispatchTypes", List.of(idle));
+        Records.with(
+            ClusterStats.class, waitingFor(60_000, List.of()), "dispatchTypes", List.of(idle));
 
     assertThat(causeIn(whole)).isEqualTo(Cause.NONE);
     assertThat(causeIn(Records.with(ClusterStats.class, whole, "shardsMissing", List.of(1))))
