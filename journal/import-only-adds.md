@@ -40,6 +40,7 @@ None of the losers was built.
 
 - The search for a twin first skipped records from before the job's first enqueue. In 2 of 60 seeds of `MergeTest`, a cluster whose clock was 20 s behind had redriven the job, and the merge doubled it. A merge now reads all of an ID's records if none of the job's own time is its twin.
 - By reading, deleting a salvaged letter hid every record that had ended before the letter was made, and so the result of its own job. It now goes by its job's enqueue time.
+- The command that a merge prints first lacked `--all`, and so was refused. The manual's drill on real nodes showed that, and `RestoreCommandTest` now runs what is printed.
 - A key whose jobs move seven times has no hole in `BackedUpLinesTest`, but `backup` names it all the same. A job left it in the last round, so nothing has shown that.
 
 ## What users lose
@@ -49,3 +50,6 @@ Producers and workers wait during a restore, which must fit the disk. Merged job
 ## Tests
 
 `RestoreTest` and `MergeTest` in the log, `RestoreAndMergeTest` on real nodes, and the model's `restore` and `merge` steps. Every restore there is cut short and sent again. A merge there now gets the whole backup, where the rig used to leave out what the model could not explain, which closes [scripts-merge-letter-that-aged-out](bugs/scripts-merge-letter-that-aged-out.md).
+
+On three real nodes, a restore of 200,000 jobs in 500 keys was killed at 40,952, along with a node, and resumed while another node was killed. It ended with 200,000 jobs, and the 84,412 that were then run came in order.
+Backups that releases 0.2.0, 0.3.0 and 0.4.0 wrote each gave back all 193 jobs, 7 dead letters and 100 remembered IDs.

@@ -202,7 +202,7 @@ public record JobView(
      * SQS has deleted its queue, or a merge has brought it. The letter holds no ID, but may still
      * be that ID's latest job.
      */
-    QUEUE_DELETED
+    ID_FREED
   }
 
   /** Why a job became a dead letter. */

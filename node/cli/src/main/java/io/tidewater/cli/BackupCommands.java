@@ -5,7 +5,6 @@ import io.tidewater.client.Backups;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.json.JsonObject;
-import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,6 +67,8 @@ final class BackupCommands {
         description = "Give up an unfinished restore: open the cluster with the jobs that it has.")
     private boolean abandon;
 
+    private final AtomicLong count = new AtomicLong();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       if (abandon ? file != null || merge : file == null) {
@@ -102,8 +103,8 @@ final class BackupCommands {
       try {
         jobs = load(admin.backups(), backup, "restored");
       } catch (IOException | TidewaterException e) {
-        if (ClosedForRestore.backupOf(admin.topology().map()) != null) {
-          output.note("The restore has failed, and " + ClosedForRestore.REASON + ".");
+        if (count.get() > 0) {
+          output.note("The restore was cut short. Run it again, or give it up with --abandon.");
         }
         throw e;
       }
@@ -120,7 +121,7 @@ final class BackupCommands {
                   name -> output.note("not taken from the backup: " + Text.printable(name)));
       long jobs = load(backups, backup, "merged");
       long waiting = admin.stats(false).salvagedCount();
-      String command = "tidewater dead redrive --salvaged" + cluster().asArguments();
+      String command = "tidewater dead redrive --salvaged --all" + cluster().asArguments();
       String text =
           String.format(
               Locale.ROOT, "%,d jobs merged; %,d wait as salvaged dead letters", jobs, waiting);
@@ -137,7 +138,6 @@ final class BackupCommands {
     }
 
     private long load(Backups backups, Path backup, String verb) throws IOException {
-      AtomicLong count = new AtomicLong();
       try (var _ = new Progress(verb, count::get)) {
         return backups.restore(backup, merge, count::set);
       }

@@ -87,7 +87,7 @@ final class IdHolders {
   /** The label that tells of the deletion may be overwritten or dropped. */
   void forgetIfOfDeletedQueue(JobRef record) {
     if (policies.get().isOfDeletedQueue(record)) {
-      transitions.apply(record, record.isDead() ? new Follow(Sequel.QUEUE_DELETED) : new Discard());
+      transitions.apply(record, record.isDead() ? new Follow(Sequel.ID_FREED) : new Discard());
     }
   }
 

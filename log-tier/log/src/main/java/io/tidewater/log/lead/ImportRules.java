@@ -53,7 +53,7 @@ record ImportRules(
     return state instanceof Dead letter
             && letter.cause() != Cause.SALVAGED
             && letter.sequel() == null
-        ? letter.followedBy(Sequel.QUEUE_DELETED)
+        ? letter.followedBy(Sequel.ID_FREED)
         : state;
   }
 

@@ -124,7 +124,7 @@ public record JobRef(
 
   /** Whether it is a dead letter whose ID a later job has had. */
   public boolean isFollowed() {
-    return sequel() != null && sequel() != Sequel.QUEUE_DELETED;
+    return sequel() != null && sequel() != Sequel.ID_FREED;
   }
 
   public boolean isEnding() {
