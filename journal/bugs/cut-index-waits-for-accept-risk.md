@@ -1,5 +1,7 @@
 # An only copy whose index has gone back can wait for `accept-risk`
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). Every only copy that has lost its index now waits for `accept-risk`. The rest of this page is from before that.
+
 **Open.** No job is lost, and `status` says what to do.
 
 **Found by** an independent, model-run test of the salvage fixes, on real processes.

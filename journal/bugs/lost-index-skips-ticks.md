@@ -1,5 +1,7 @@
 # After a lost index, the ticks of the outage were skipped
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). The last job that any shard logged now dates the outage, and its ticks become salvaged dead letters. A log with no job at all remains a limit, of which `accept-risk` warns. The rest of this page is from before that.
+
 **Found by** reading the salvage code, and then shown in the simulated world.
 
 **How it showed.** An only copy worked off a backlog, went down over a tick, and lost its index. That tick made neither a job nor a dead letter.

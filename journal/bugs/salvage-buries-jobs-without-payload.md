@@ -1,5 +1,7 @@
 # A salvage made dead letters of jobs with no payload
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). Every job now becomes a salvaged dead letter, with a payload or without. The rest of this page is from before that.
+
 **Found by** an independent, model-run test of recovery with one copy.
 
 **How it showed.** 200 waiting jobs with no payload or headers became dead letters after a lost index, in a cluster that had never remembered an ID.

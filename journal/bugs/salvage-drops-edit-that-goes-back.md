@@ -1,5 +1,7 @@
 # A salvage dropped the newest edit of a batch, if it equalled an earlier one
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). Each payload is now a salvaged dead letter, and a bulk redrive runs none. The rest of this page is from before that.
+
 **Found by** an independent, model-run test of salvage.
 
 **How it showed.** One batch edited 50 jobs to `on`, `off` and `on`. After a salvage 39 ran with `off`.

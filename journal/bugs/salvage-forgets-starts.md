@@ -1,5 +1,7 @@
 # After a salvage, a rate began afresh
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). Not mended, but made a limit: a salvage now keeps no last start, and `accept-risk` says so. The rest of this page is from before that.
+
 Fixed, unless the old index cannot be read. **Found by** the [reference model](../reference-model.md), once a [review](../checks-reviewed.md) had asked why its check of rates skipped the second after a salvage.
 
 **How it showed.** With one copy and a rate of 1, two jobs started 0.4 s apart, around the loss of the index. At one job in 20 s, the second started about 20 s early. It was shown only in simulated nodes.

@@ -1,5 +1,7 @@
 # After a salvage of an index that was out of date, look-ups gave older jobs' results
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). A salvage now brings back no record of a finished job, so none can be an older one. The rest of this page is from before that.
+
 **Found by** an independent, model-run test of the salvage fixes. With one copy, 200 IDs completed twice, and a block of RocksDB's log between the two was overwritten. All 200 then showed their first results. An older copy of `index/` did the same.
 
 **Cause.** Such an index opens as it once was, with no error. `OldEnds` gave up older records only where a read failed.

@@ -1,5 +1,7 @@
 # A salvage ran a replaced edit of a job that had ended
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). The replaced edit is now a salvaged dead letter whose error says that it may have been replaced. The rest of this page is from before that.
+
 **Found by** an independent, model-run test of salvage.
 
 **How it showed.** 60 jobs were edited twice, and then died, completed or were cancelled. After a salvage all ran with the middle payload.

@@ -1,5 +1,7 @@
 # A salvage scrambled an order key, and dropped results
 
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). The order is still kept. The loss of results is now a limit, of which `accept-risk` warns. The rest of this page is from before that.
+
 **Found by** an independent, model-run test of recovery with one copy.
 
 **How it showed.** After a lost index, 20 jobs of one key and two types ran grouped by type. A kept result was gone.

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lineage marks a stand-in. Earlier releases also gave one to some jobs
  * @param sequence only for a job with an {@linkplain OrderedId order key}. It rises with each job
  *     of that key, and is below 2^53
- * @param ownerMillis only for a later payload: when its job's own record was enqueued, by which a
- *     salvage knows whose it is. Stored from cluster format 6
+ * @param ownerMillis only in a later payload that 0.4.0 stored. It is read, and never used
  */
 public record Job(
     String id,
@@ -187,25 +186,6 @@ public record Job(
         standing,
         number,
         ownerMillis);
-  }
-
-  public Job withOwner(@Nullable Long millis) {
-    return new Job(
-        id,
-        queue,
-        type,
-        enqueuedAtMillis,
-        dueAtMillis,
-        headers,
-        payload,
-        plainBytes,
-        expiresInMillis,
-        version,
-        redrivenFromMillis,
-        lineage,
-        standing,
-        sequence,
-        millis);
   }
 
   /**

@@ -242,8 +242,6 @@ final class Replica implements StateMachine {
       case LogMessage.FinishedFetched fetched -> finishedRepair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
           receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
-      case LogMessage.SalvageEnded ended ->
-          platform.network().send(from, new LogMessage.Restored(shard, ended.id(), 1, 0));
       case LogMessage.LossQuery query -> answer(from, query);
       case LogMessage.FinishAnswer answer -> {
         if (lostFinishes != null) {
@@ -411,7 +409,7 @@ final class Replica implements StateMachine {
       trouble = repair.trouble();
     }
     if (!salvage.isEmpty()) {
-      trouble = trouble.isEmpty() ? salvage : trouble + "; " + salvage;
+      trouble = trouble.isEmpty() ? salvage : salvage + "; " + trouble;
     }
     long salvaged = store.salvagedCount();
     return new NodeStats.Replica(

@@ -47,6 +47,16 @@ class SalvagedRedriveTest {
   }
 
   @Test
+  void theLetterThatWasNotChosenRunsInNoLaterBulkRedrive() {
+    salvage("doc", "old", "new");
+    redrive(byKeys(letters().subList(1, 2)), false);
+    user.run("doc", Outcome.Action.COMPLETE);
+
+    assertThat(user.redriveSalvaged()).isOne();
+    assertThat(user.contents()).containsExactly("old DEAD");
+  }
+
+  @Test
   void keysThatNameSeveralLettersOfAnIdChooseNone() {
     salvage("doc", "old", "new");
 
@@ -61,6 +71,26 @@ class SalvagedRedriveTest {
 
     assertThat(user.redriveSalvaged()).isZero();
     assertThat(user.contents()).containsExactly("failed DEAD", "found WAITING");
+  }
+
+  @Test
+  void aSecondSalvagedLetterIsSeenAmongMoreLettersThanASearchHolds() {
+    for (int i = 0; i < 200; i++) {
+      user.enqueue("doc", "failed");
+      user.report(
+          new Outcome(user.lease("doc"), Outcome.Action.FAIL_PERMANENTLY, "e".repeat(2_000), 0));
+    }
+    salvage("doc", "old", "new");
+    JobView newer = letters().getLast();
+    long now = user.cluster.host(1).wallMillis();
+    Job later = Job.of(ShardUser.job("doc", "an ordinary letter", 0), now, now);
+    user.salvage(new JobView(newer.key(), later, JobView.State.DEAD, 1, now, "it failed"));
+    user.cluster.enqueueBacklog("later", 6_000);
+    user.cluster.world.runFor(5_000);
+
+    var page = redrive(ShardUser.between(newer.atMillis(), newer.atMillis() + 1), false);
+
+    assertThat(page.skipped()).isOne();
   }
 
   @Test

@@ -87,7 +87,7 @@ abstract class BulkCommand extends ClientCommand {
                   ? ""
                   : String.format(
                       Locale.ROOT,
-                      "; %,d skipped, as the ID is in use or has several salvaged letters, or the payload was or may have been replaced",
+                      "; %,d skipped, as the ID is in use, or the job was or may have been replaced or completed",
                       bulk.skipped())));
       reported.complete(null);
     }

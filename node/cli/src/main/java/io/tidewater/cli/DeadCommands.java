@@ -26,8 +26,8 @@ final class DeadCommands {
       name = "redrive",
       header = "Run dead letters again, from attempt 1.",
       description =
-          "One whose ID is in use, or whose payload was replaced, stays dead. If an ID has several"
-              + " salvaged letters, or is remembered, only the letter that --key names runs.")
+          "One whose ID is in use, or whose payload was replaced, stays dead. A salvaged one needs"
+              + " --key if its ID has several, has had a later job, or is remembered.")
   static final class Redrive extends BulkCommand {
     Redrive() {
       super(Operation.REDRIVE, "redriven");

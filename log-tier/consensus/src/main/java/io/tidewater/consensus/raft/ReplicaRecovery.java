@@ -41,6 +41,9 @@ final class ReplicaRecovery {
    */
   private static final long OUT_OF_TOUCH_MILLIS = 60_000;
 
+  /** Every copy of a new group is empty too, until one of them founds it. */
+  private static final long FOUNDING_MILLIS = 3000;
+
   /** A node that was heard this shortly before an acceptance was there for it. */
   private static final long PRESENT_MILLIS = 1000;
 
@@ -318,9 +321,9 @@ final class ReplicaRecovery {
     }
     RecoveryResponses heard = heard();
     if (heard.latestMembership().named().isEmpty()) {
-      return holders.isEmpty() || !awaited().isEmpty()
-          ? "empty; waiting to hear from a replica that knows the group"
-          : "every copy is empty, so all that it held may be gone. " + remedy();
+      return isEveryCopyEmpty(heard)
+          ? "every copy is empty, so all that it held may be gone. " + remedy()
+          : "empty; waiting to hear from a replica that knows the group";
     }
     String why =
         !isIntact()
@@ -345,14 +348,14 @@ final class ReplicaRecovery {
       return;
     }
     SortedSet<Integer> named = heard.latestMembership().named();
+    if (isEveryCopyEmpty(heard) && host.now() - sinceMillis >= FOUNDING_MILLIS) {
+      logLoss();
+    }
     if (named.isEmpty() || !awaited().isEmpty() || isAtEase()) {
       return;
     }
     if (!heard.lostMajority().isEmpty()) {
-      if (!lossLogged) {
-        LOG.error("Group {} waits for an operator: {}", store.group(), majorityLoss());
-      }
-      lossLogged = true;
+      logLoss();
       return;
     }
     boolean alone = named.size() == 1 && named.contains(host.self());
@@ -362,6 +365,17 @@ final class ReplicaRecovery {
     LOG.debug(
         "Group {} has heard from all its peers, and takes floor {}", store.group(), heard.floor());
     settle(heard.highestTerm(), heard.floor());
+  }
+
+  private boolean isEveryCopyEmpty(RecoveryResponses heard) {
+    return heard.latestMembership().named().isEmpty() && !holders.isEmpty() && awaited().isEmpty();
+  }
+
+  private void logLoss() {
+    if (!lossLogged) {
+      LOG.error("Group {} waits for an operator: {}", store.group(), trouble());
+    }
+    lossLogged = true;
   }
 
   private boolean needsAcceptance(RecoveryResponses heard) {

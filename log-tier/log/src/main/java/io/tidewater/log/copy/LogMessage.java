@@ -6,7 +6,6 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Extension;
@@ -218,11 +217,6 @@ public sealed interface LogMessage extends Message {
   /** Jobs out of a set-aside replica. */
   @Tag(222)
   record Salvaged(int shard, ShardRequest.Restore request) implements LogMessage {}
-
-  /** Only 18101d19 sends this, and keeps its old files until it has any answer. */
-  @Tag(290)
-  record SalvageEnded(int shard, long id, long lastHash, long epoch, List<Survival> covered)
-      implements LogMessage {}
 
   /** Answers for the node that salvages, whether or not it still has a replica. */
   sealed interface ToSalvage {

@@ -225,11 +225,7 @@ final class Admission {
     EnqueueResult obstacle =
         refusal != null
             ? refusal
-            : takeQueueRoom(
-                replaced == null
-                    ? stored
-                    : transitions.asPayloadOf(
-                        replaced, stored.asVersion(proposals.nextSequence())));
+            : takeQueueRoom(replaced == null ? stored : stored.asVersion(proposals.nextSequence()));
     if (obstacle != null) {
       return obstacle.equals(AWAITS_QUOTA) ? obstacle : resends.turnedDown(request, i, obstacle);
     }

@@ -156,23 +156,27 @@ final class DeadLetterSweeps {
 
   /**
    * Whether only the operator can tell that this letter should run, by naming its key. Of an ID's
-   * salvaged letters any may have been replaced by another, and a remembered ID shows that a job
-   * has completed. A letter from before cluster format 6 does not show that it was replaced.
+   * salvaged letters any may have been replaced by another. So may one whose ID a later job has
+   * had, and a remembered ID shows that a job has completed. A letter from before cluster format 6
+   * does not show that it was replaced.
    */
   private boolean needsChoice(SweepStep step, JobRef dead, List<JobRef> sameId) {
     List<JobKey> keys = step.request().selection().keys();
     if (keys.isEmpty() && policies.get().topology().map().mayLackMarks(dead.atMillis())) {
       return true;
     }
-    long salvaged =
+    if (!dead.statusOrInitial().isSalvaged()) {
+      return false;
+    }
+    Stream<JobRef> rivals =
         sameId.stream()
-            .filter(job -> job.statusOrInitial().isSalvaged())
-            .filter(job -> keys.isEmpty() || keys.contains(job.key()))
-            .count();
-    return salvaged > 1
-        || (keys.isEmpty()
-            && dead.statusOrInitial().isSalvaged()
-            && sameId.stream().anyMatch(job -> remembersCompletion(job, step.nowMillis())));
+            .filter(job -> job.sequence() != dead.sequence() && job.statusOrInitial().isSalvaged());
+    if (!keys.isEmpty()) {
+      return rivals.map(JobRef::key).anyMatch(keys::contains);
+    }
+    return rivals.findAny().isPresent()
+        || dead.sequel() == Sequel.ANOTHER_JOB
+        || sameId.stream().anyMatch(job -> remembersCompletion(job, step.nowMillis()));
   }
 
   private static boolean remembersCompletion(JobRef record, long nowMillis) {

@@ -190,7 +190,7 @@ final class Transitions {
       case Stay _ -> {}
       case Become(var state) -> proposals.setState(job, state);
       case TakePayload(var payload, var state) -> {
-        proposals.addPayload(asPayloadOf(job, payload));
+        proposals.addPayload(payload);
         proposals.setState(job, state);
         dropLaterPayloadOf(job);
       }
@@ -202,11 +202,6 @@ final class Transitions {
     }
     count(job, decision.count());
     endWaits.changed(job);
-  }
-
-  /** A later payload as it is stored. */
-  Job asPayloadOf(JobRef job, Job payload) {
-    return payload.withOwner(job.enqueuedAtMillis());
   }
 
   private void leave(JobRef job, Exit exit, @Nullable Job standIn) {

@@ -130,7 +130,8 @@ final class OldJobs {
       log.headless().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch, false)));
     }
     PastTicks noted = states.notedTicks(log.base(shard));
-    pastTicks = noted != null ? noted : ticksBeforeLastJob();
+    boolean hasSchedules = !topology.map().defined().schedules().isEmpty();
+    pastTicks = noted != null ? noted : hasSchedules ? ticksBeforeLastJob() : PastTicks.UNKNOWN;
     // A split may have taken hashes since.
     Changes.Range range = states.range();
     this.ownsHash = range == null ? ownsHash : ownsHash.or(range::contains);
@@ -160,24 +161,22 @@ final class OldJobs {
   private PastTicks ticksBeforeLastJob() throws IOException {
     long lastMillis = 0;
     for (int group : log.groups()) {
-      lastMillis = Math.max(lastMillis, lastEnqueuedAtMillis(aside, log, group));
+      for (Stretch proposal : group == CONTROL_GROUP ? List.<Stretch>of() : log.proposals(group)) {
+        lastMillis = Math.max(lastMillis, lastEnqueuedAtMillis(read(aside, proposal)));
+      }
     }
     return lastMillis == 0
         ? PastTicks.UNKNOWN
         : new PastTicks(states.indexedTicks().lastMillis(), lastMillis - TICK_LAG_MILLIS);
   }
 
-  /** Of the last entry in which the group added jobs, or 0 if the log has none. */
-  private static long lastEnqueuedAtMillis(SetAside aside, OldLog log, int group)
-      throws IOException {
-    List<Stretch> proposals = group == CONTROL_GROUP ? List.of() : log.proposals(group);
-    for (Stretch proposal : proposals.reversed()) {
-      byte[] entry = read(aside, proposal);
-      if (JobRecords.anyIn(entry)) {
-        return JobRecords.headAt(entry, EntryBuilder.RECORDS_AT).enqueuedAtMillis();
-      }
+  private static long lastEnqueuedAtMillis(byte[] entry) {
+    long millis = 0;
+    int end = EntryBuilder.recordsEnd(entry);
+    for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
+      millis = Math.max(millis, JobRecords.headAt(entry, at).enqueuedAtMillis());
     }
-    return 0;
+    return millis;
   }
 
   /** Leaves out the entry's changes, whose errors are text that a worker chose. */

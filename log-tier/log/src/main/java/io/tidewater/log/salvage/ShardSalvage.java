@@ -79,7 +79,7 @@ final class ShardSalvage {
                 outOfRoom
                     ? "; the rest wait for jobs to finish or be deleted, or for a larger disk quota"
                     : "")
-        : "this node could not use its files, and keeps them in %s. If a loss is accepted, their jobs come back as salvaged dead letters%s"
+        : "this node's copy was damaged or out of date, and is set aside in %s. If a loss is accepted, its jobs come back as salvaged dead letters%s"
             .formatted(
                 files.name(),
                 outOfRoom

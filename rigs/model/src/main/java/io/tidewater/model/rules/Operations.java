@@ -11,6 +11,7 @@ import io.tidewater.model.rules.State.Payload;
 import io.tidewater.model.rules.State.Waiting;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,20 +78,26 @@ final class Operations {
 
   /**
    * Any one of the letters that are not replaced may go first, and its ID is then live. But only a
-   * key chooses among several salvaged letters, or runs one whose ID a completed job holds.
+   * key chooses among several salvaged letters, or runs one whose ID a later job has had or a
+   * completed job holds.
    */
   private static Stream<Counted> redrive(
       State state, List<Job> selected, @Nullable Collection<String> keys, Span now) {
-    List<Job> letters =
-        selected.stream().filter(job -> !((Dead) job.phase()).isReplaced()).toList();
     long salvaged =
         state.dead().stream()
             .filter(job ->
                 isSalvaged(job)
                     && (keys == null || (job.key() != null && keys.contains(job.key()))))
             .count();
+    Predicate<Dead> needsChoice =
+        dead -> dead.isSalvaged() && (salvaged > 1 || (keys == null && dead.isFollowed()));
+    List<Job> letters =
+        selected.stream()
+            .filter(job ->
+                job.phase() instanceof Dead dead && !dead.isReplaced() && !needsChoice.test(dead))
+            .toList();
     Counted none = new Counted(state, 0);
-    if (letters.isEmpty() || state.live() != null || salvaged > 1) {
+    if (letters.isEmpty() || state.live() != null) {
       return Stream.of(none);
     }
     boolean mayBeHeld =
