@@ -26,6 +26,8 @@ public final class Wires {
   private static final class Route {
     final long[] lastArrivalNanos = new long[Message.Traffic.values().length];
     long cutAtNanos = -1;
+    boolean isReset;
+    long lagNanos;
     long busyUntilNanos;
   }
 
@@ -110,6 +112,18 @@ public final class Wires {
     cutOneWay(other, one);
   }
 
+  /** A cut that both ends notice at once, as when a firewall answers with resets. */
+  public void reset(int one, int other) {
+    cut(one, other);
+    route(one, other).isReset = true;
+    route(other, one).isReset = true;
+  }
+
+  /** Delays what one node sends to another by this much more. The way back is as before. */
+  public void setLagMillis(int from, int to, long millis) {
+    route(from, to).lagNanos = millis * World.MILLI;
+  }
+
   public void partition(Collection<Integer> side, Collection<Integer> otherSide) {
     side.forEach(one -> otherSide.forEach(other -> cut(one, other)));
   }
@@ -117,12 +131,16 @@ public final class Wires {
   /** Ends every cut. */
   public void heal() {
     world.trace("network heals");
-    routes.values().forEach(route -> route.cutAtNanos = -1);
+    for (Route route : routes.values()) {
+      route.cutAtNanos = -1;
+      route.isReset = false;
+    }
   }
 
-  /** Ends every cut, and all loss, duplication and reordering. */
+  /** Ends every cut, and all lag, loss, duplication and reordering. */
   public void calm() {
     heal();
+    routes.values().forEach(route -> route.lagNanos = 0);
     loss = 0;
     duplication = 0;
     reordering = 0;
@@ -152,7 +170,7 @@ public final class Wires {
       public boolean isBroken(int node) {
         long cutAtNanos = Math.max(route(self, node).cutAtNanos, route(node, self).cutAtNanos);
         if (cutAtNanos >= 0) {
-          return world.nowNanos() - cutAtNanos > BREAK_NOTICED_NANOS;
+          return route(self, node).isReset || world.nowNanos() - cutAtNanos > BREAK_NOTICED_NANOS;
         }
         Host<?> peer = world.host(node);
         return peer == null || peer.isKnownDown();
@@ -188,6 +206,7 @@ public final class Wires {
     long arrivalNanos = world.nowNanos() + (remote ? delayNanos() : 1_000);
     if (remote) {
       arrivalNanos += distanceNanos.getOrDefault(from, 0L) + distanceNanos.getOrDefault(to, 0L);
+      arrivalNanos += route.lagNanos;
     }
     Long speed = message.traffic() == Message.Traffic.BULK ? bulkBytesPerSecond.get(to) : null;
     if (remote && speed != null) {

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** Trouble between hosts. */
 final class NetworkFaults {
+  private static final long LAG_STEP_MILLIS = 50;
+
   private final Stage stage;
   private final World world;
   private final Wires wires;
@@ -42,6 +44,11 @@ final class NetworkFaults {
                     link -> link.stall(Math.min(stage.anyMillis(), stage.millisLeft())))));
   }
 
+  /** Under these a dispatcher and a shard disagree for longest about whether they are in touch. */
+  List<Fault> misleading() {
+    return List.of(new Fault("lagging links", this::lag), cut("node's connections reset", this::reset));
+  }
+
   private Fault cut(String name, Runnable cuts) {
     return new Fault(
         name,
@@ -65,6 +72,33 @@ final class NetworkFaults {
     for (Host<?> other : stage.cluster.nodes()) {
       wires.cutOneWay(deaf ? other.id() : victim, deaf ? victim : other.id());
     }
+  }
+
+  private void reset() {
+    int victim = stage.anyNode().id();
+    stage.cluster.nodes().forEach(other -> wires.reset(victim, other.id()));
+  }
+
+  /** The lag grows gradually, so that nobody meets a silence. The other way may then be cut. */
+  private void lag() {
+    int victim = stage.anyNode().id();
+    boolean incoming = world.chance(0.75);
+    boolean endsInCut = world.chance(0.5);
+    long lagMillisMax = stage.anyOf(List.of(300, 1_000, 2_000, 3_000));
+    long endMillis = 2 * lagMillisMax + stage.anyMillis();
+    for (Host<?> other : stage.cluster.nodes()) {
+      int from = incoming ? other.id() : victim;
+      int to = incoming ? victim : other.id();
+      for (long lag = LAG_STEP_MILLIS; lag <= lagMillisMax; lag += LAG_STEP_MILLIS) {
+        long millis = lag;
+        stage.thenAfter(2 * lag, () -> wires.setLagMillis(from, to, millis));
+      }
+      if (endsInCut) {
+        stage.thenAfter(2 * lagMillisMax, () -> wires.cutOneWay(to, from));
+      }
+      stage.undoAfter(endMillis, () -> wires.setLagMillis(from, to, 0));
+    }
+    stage.healAfter(endMillis);
   }
 
   private void lossy() {

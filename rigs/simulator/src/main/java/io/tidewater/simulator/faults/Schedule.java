@@ -78,7 +78,11 @@ public final class Schedule {
   /** A storm has only some kinds of fault, so that each gets its chance to go deep. */
   private void startStorm() {
     cluster.audits().runs().allowReruns();
-    List<Fault> faults = new ArrayList<>(new NetworkFaults(stage, clients).all());
+    var network = new NetworkFaults(stage, clients);
+    List<Fault> faults = new ArrayList<>(network.all());
+    if (stage.scenario.hasNewestFeatures()) {
+      faults.addAll(network.misleading());
+    }
     faults.addAll(new HostFaults(stage).all());
     faults.addAll(new DataFaults(stage).all());
     faults.add(new Fault("client frozen", this::freezeClient));
