@@ -52,8 +52,6 @@ import java.util.Map;
  * It starts no job before it has been given a topology.
  */
 public final class Dispatcher implements Component {
-  private static final long TICK = TICK_MILLIS * Nanos.MILLI;
-
   /** So many shards make a queue count as busy, with as many jobs a second. */
   private static final int CROWD = 128;
 
@@ -80,7 +78,6 @@ public final class Dispatcher implements Component {
   private final Workers workers;
   private final Balancer balancer;
   private final Limiter limiter;
-  private long tickedAt;
   private long tidiedAt;
   private boolean woundUp;
 
@@ -124,7 +121,7 @@ public final class Dispatcher implements Component {
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
     briefings.topologyChanged(now());
-    sessions.mapChanged(topology.map().version());
+    sessions.topologyChanged(topology);
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message) {
@@ -167,7 +164,6 @@ public final class Dispatcher implements Component {
   @Override
   public void tick() {
     long now = now();
-    tickedAt = now;
     sessions.tick(now);
     leases.tick(now);
     earlierLeases.tick();
@@ -197,10 +193,7 @@ public final class Dispatcher implements Component {
   @Override
   public void flush() {
     long now = now();
-    if (now - tickedAt > 5 * TICK) {
-      // After a pause, no job may be offered for a shard that has been silent meanwhile.
-      sessions.tick(now);
-    }
+    sessions.enforceStartLeases(now);
     intake.sweepLapsed(now);
     expiries.giveBackOverdue(clock, now);
     inheritance.flush(now);

@@ -126,6 +126,7 @@ final class CostBenchmark implements Clock, Network {
               shard,
               1,
               millis,
+              millis + RelayMessage.SILENCE_MILLIS,
               due,
               new long[0],
               fresh,

@@ -72,6 +72,9 @@ final class FakeShard {
 
   boolean recall;
 
+  /** How long ago a majority last followed its leader, which comes off each start lease. */
+  long unconfirmedMillis;
+
   private final Rig rig;
   private final int id;
   private final String queue;
@@ -93,6 +96,7 @@ final class FakeShard {
   private boolean feedDue;
   private long term;
   private long number;
+  private RelayMessage.Renewal renewal;
   private long creditBytes;
   private long creditBytesPeak;
   private long uncoveredBytes;
@@ -245,6 +249,7 @@ final class FakeShard {
   private void reconcile(Opened opened) {
     open = true;
     number = 0;
+    renewal = opened.renewal();
     creditBytes = 0;
     creditBytesPeak = 0;
     uncovered.clear();
@@ -273,6 +278,7 @@ final class FakeShard {
 
   private void serve(Demand demand) {
     long round = round();
+    renewal = demand.renewal();
     creditBytes += demand.creditBytes();
     creditBytesPeak = Math.max(creditBytesPeak, creditBytes);
     spendCredit();
@@ -447,6 +453,7 @@ final class FakeShard {
               id,
               round(),
               ++number,
+              renewal.sentAtMillis() - unconfirmedMillis + RelayMessage.START_LEASE_MILLIS,
               verdicts,
               gone,
               fresh,

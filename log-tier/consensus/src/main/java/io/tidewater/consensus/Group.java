@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One replica of one Raft group, as its {@link StateMachine} and the control plane use it. */
 public interface Group {
   long HOLDS_NOTHING = Long.MAX_VALUE;
+  long NEVER = Long.MIN_VALUE / 2;
 
   /**
    * Between {@link StateMachine#startedLeading} and {@link StateMachine#stoppedLeading}, unless
@@ -48,6 +49,13 @@ public interface Group {
   int leader();
 
   long term();
+
+  /**
+   * The latest time, by the monotonic clock, after which a majority is known to have followed this
+   * leader. Any successor is therefore elected later. Heartbeats move it on, so it needs no commit
+   * and no disk. {@link #NEVER} if this replica does not lead.
+   */
+  long followedAtMillis();
 
   /** The latest voters that this replica knows to be committed. */
   List<Integer> voters();

@@ -13,9 +13,8 @@ final class DispatcherMap {
     this.needed = needed;
   }
 
-  /** Earlier releases name none, and cannot be held to any. */
-  void opened(@Nullable Long named) {
-    version = named == null ? Long.MAX_VALUE : named;
+  void opened(long named) {
+    version = named;
   }
 
   void changed(@Nullable Long named) {

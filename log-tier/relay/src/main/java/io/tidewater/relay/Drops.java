@@ -1,8 +1,6 @@
 package io.tidewater.relay;
 
-import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -10,20 +8,14 @@ import java.util.List;
  * replaced, and who waits for that.
  */
 final class Drops {
-  /** A dispatcher that hears nothing for this long has stopped starting the shard's jobs. */
-  static final long LAPSE_MILLIS = RelayMessage.SILENCE_MILLIS + RelayMessage.HEARTBEAT_MILLIS;
-
   /** In place of a feed's number: only the next round's opening will show what is to be dropped. */
   static final long NEXT_ROUND = Long.MAX_VALUE;
 
-  private record Waiter(long feed, long sinceMillis, Runnable action) {}
+  private record Waiter(long feed, Runnable action) {}
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long lastFeed;
   private long feedsTaken;
-
-  /** Earlier releases do not say which feeds they have taken. */
-  private boolean confirms;
 
   /** Whether it is yet to be read which of the jobs that it kept have been replaced. */
   private boolean checking;
@@ -41,57 +33,48 @@ final class Drops {
   }
 
   /** Runs the action once the drops so far have been taken. */
-  void await(Runnable action, long nowMillis) {
+  void await(Runnable action) {
     if (areOwed()) {
-      waiters.add(new Waiter(checking ? NEXT_ROUND : lastFeed, nowMillis, action));
+      waiters.add(new Waiter(checking ? NEXT_ROUND : lastFeed, action));
     } else {
       action.run();
     }
   }
 
   /** A round has opened. Its drops go in this feed, and {@link #checked} follows. */
-  void opened(long feed, long nowMillis) {
+  void opened(long feed) {
     checking = areOwed();
-    moveTo(feed, nowMillis);
+    moveTo(feed);
   }
 
-  void checked(long nowMillis) {
+  void checked() {
     checking = false;
-    awaitAgain(nowMillis);
+    awaitAgain();
   }
 
   /** All that is owed now goes in this feed, perhaps of another round, or is void for 0. */
-  void moveTo(long feed, long nowMillis) {
+  void moveTo(long feed) {
     lastFeed = feed;
     feedsTaken = 0;
-    awaitAgain(nowMillis);
+    awaitAgain();
   }
 
-  private void awaitAgain(long nowMillis) {
-    takeWaiters().forEach(action -> await(action, nowMillis));
+  /** The dispatcher can start nothing more, so nothing is owed. */
+  void forgive() {
+    checking = false;
+    moveTo(0);
+  }
+
+  private void awaitAgain() {
+    List<Waiter> earlier = List.copyOf(waiters);
+    waiters.clear();
+    earlier.forEach(waiter -> await(waiter.action()));
   }
 
   void taken(long feeds) {
-    confirms = true;
     feedsTaken = feeds;
     while (!waiters.isEmpty() && waiters.element().feed() <= feeds) {
       waiters.remove().action().run();
     }
-  }
-
-  void tick(long nowMillis) {
-    while (!confirms
-        && !waiters.isEmpty()
-        && waiters.element().feed() != NEXT_ROUND
-        && nowMillis - waiters.element().sinceMillis() >= LAPSE_MILLIS) {
-      waiters.remove().action().run();
-    }
-  }
-
-  List<Runnable> takeWaiters() {
-    List<Runnable> actions = new ArrayList<>();
-    waiters.forEach(waiter -> actions.add(waiter.action()));
-    waiters.clear();
-    return actions;
   }
 }

@@ -72,7 +72,7 @@ final class FailureDetector {
 
   void heardFrom(int node, RelayMessage.ToRelay message) {
     boolean lostTouch = message instanceof RelayMessage.Reopen;
-    heardFrom(node, !lostTouch);
+    heardFrom(node, !lostTouch && !(message instanceof RelayMessage.Inquiry));
     if (lostTouch) {
       lostTouchAtMillis.put(node, nowMillis());
     }

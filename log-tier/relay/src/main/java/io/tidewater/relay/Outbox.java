@@ -107,13 +107,14 @@ final class Outbox {
         && listed.isEmpty();
   }
 
-  Feed take(int shard, long round, long number) {
+  Feed take(int shard, long round, long number, long startsUntilMillis) {
     takenBytes = 0;
     Feed feed =
         new Feed(
             shard,
             round,
             number,
+            startsUntilMillis,
             List.copyOf(verdicts),
             dropped.toLongArray(),
             take(fresh, job -> job.job().weightBytes()),

@@ -228,6 +228,7 @@ final class Relay implements ShardLeader.Listener {
   public boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done) {
     Session session = sessions.with(outcome.lease().dispatcher());
     if (session == null
+        || session.isWrittenOff()
         || !(session.hasUnknownJobs() || inFlight.heldBy(session, job.sequence()) != null)) {
       return false;
     }
@@ -277,7 +278,7 @@ final class Relay implements ShardLeader.Listener {
   public boolean hasShortLeasesFrom(long hash) {
     inFlight.lookUpInherited(leader.reads().promptly());
     return sessions.hasUnknownJobs()
-        || sessions.isAnyLapsing()
+        || sessions.oweDropsBetweenRounds()
         || inFlight.select(
                     out -> {
                       JobRef job = out.lastSeen();
@@ -295,9 +296,6 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void stopped() {
     stopped = true;
-    if (leader.hasResigned()) {
-      sessions.all().forEach(Session::breakOff);
-    }
     detach.run();
   }
 

@@ -69,9 +69,17 @@ public final class RelayTier implements Component {
   public void receive(int from, RelayMessage.ToRelay message) {
     detector.heardFrom(from, message);
     switch (message) {
+      case RelayMessage.Inquiry inquiry -> answer(from, inquiry);
       case DispatcherHeartbeat heartbeat ->
           heartbeat.beats().forEach(beat -> pass(from, Demand.of(beat)));
       case RelayMessage.ToShard toShard -> pass(from, toShard);
+    }
+  }
+
+  private void answer(int from, RelayMessage.Inquiry inquiry) {
+    Relay relay = relays.get(inquiry.shard());
+    if (relay != null && relay.sessions().hasEnded(from, inquiry.round())) {
+      platform.network().send(from, new RelayMessage.Close(inquiry.shard(), inquiry.round()));
     }
   }
 
@@ -97,7 +105,7 @@ public final class RelayTier implements Component {
 
   /** One speaks for all of this node's sessions with that one. */
   private void sendHeartbeat(int node) {
-    List<RelayMessage.Beat> beats = new ArrayList<>();
+    List<RelayMessage.RelayBeat> beats = new ArrayList<>();
     for (Relay relay : relays.values()) {
       Session session = relay.sessions().with(node);
       if (session != null && session.isOpen()) {

@@ -8,20 +8,17 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one dispatcher's reports to the shard, and queues the verdicts on them. */
 final class Reports {
   private final Session session;
-  private final Sessions sessions;
   private final ShardLeader leader;
   private final InFlight inFlight;
   private final LongPredicate holds;
 
-  Reports(Session session, Sessions sessions, ShardLeader leader, InFlight inFlight) {
-    this.sessions = sessions;
+  Reports(Session session, ShardLeader leader, InFlight inFlight) {
     this.session = session;
     this.leader = leader;
     this.inFlight = inFlight;
@@ -42,14 +39,12 @@ final class Reports {
     }
     for (int i = 0; i < held.length; i++) {
       Report report = reports.get(i);
-      long sequence = sequences[i];
       boolean completes = report.outcome().action() == Outcome.Action.COMPLETE;
-      boolean doubled = report.outcome().holdsJobBack() && sessions.mayBeDoubled(sequence);
       Dispatched out = held[i];
       if (out != null && completes) {
         out.markCompleting();
         JobRef job = out.job();
-        if (job != null && !doubled && leader.settlement().tryComplete(job)) {
+        if (job != null && leader.settlement().tryComplete(job)) {
           completions.add(new RelayMessage.Verdict(report.id(), Outcome.Status.OK));
           continue;
         }
@@ -63,13 +58,12 @@ final class Reports {
               && session.mayPredateRound(report.outcome().lease())
               && leader.settlement().mayHaveForgottenEndOf(report.outcome().lease());
       var source = Reporter.dispatcher(mayHaveEnded ? _ -> false : holds, report);
-      Executor wait = doubled ? sessions::afterDrops : Runnable::run;
       leader
           .settlement()
           .settle(
               report.outcome(),
               source,
-              status -> wait.execute(() -> settled(reportRound, report, status)));
+              status -> settled(reportRound, report, status));
     }
     if (!completions.isEmpty()) {
       leader.afterCommit(() -> {

@@ -15,7 +15,6 @@ import io.tidewater.protocol.message.RelayMessage.ForeignLeases;
 import io.tidewater.protocol.message.RelayMessage.Opened;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
@@ -30,6 +29,8 @@ final class Session {
     CONFIRMING,
     OPENING,
     OPEN,
+    /** It is no longer heard or fed, but keeps its jobs until it {@linkplain #hasLapsed lapses}. */
+    WRITTEN_OFF,
     CLOSED
   }
 
@@ -38,16 +39,19 @@ final class Session {
   private final Platform platform;
   private final FailureDetector detector;
   private final InFlight inFlight;
-  private final Changes.Holder holder;
   private final Outbox outbox = new Outbox();
   private final Referrals referrals = new Referrals();
   private final Reports reports;
   private final Credit credit;
   private final Drops drops;
   private final DispatcherMap map;
+  private final StartLease startLease;
+  private Changes.Holder holder;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean neverLeft;
+  private boolean isWriteOffLogged;
+  private boolean isRecallDue;
   private List<ForeignLeases> foreignTold = List.of();
   private boolean busy;
   private int jobs;
@@ -67,10 +71,11 @@ final class Session {
     leader = relay.leader();
     platform = relay.platform();
     inFlight = relay.inFlight();
-    reports = new Reports(this, relay.sessions(), leader, inFlight);
+    reports = new Reports(this, leader, inFlight);
     credit = new Credit(this, platform.clock(), inFlight, outbox);
     drops = new Drops(inherited);
     map = new DispatcherMap(leader.loggedMapVersion());
+    startLease = new StartLease(platform.clock(), detector);
     hasUnknownJobs = inherited;
     markBusy();
     confirmRound();
@@ -81,7 +86,7 @@ final class Session {
     map.forget();
     outbox.clear();
     foreignTold = List.of();
-    drops.moveTo(drops.areOwed() ? Drops.NEXT_ROUND : 0, now());
+    drops.moveTo(drops.areOwed() ? Drops.NEXT_ROUND : 0);
     confirmRound();
     relay.sessions().changed();
   }
@@ -106,6 +111,9 @@ final class Session {
   }
 
   void receive(RelayMessage.ToShard message) {
+    if (isWrittenOff()) {
+      return;
+    }
     if (map.isTooOld()) {
       // It counts as silent until it has another, so that its queues can move on.
       if (message instanceof Demand demand && demand.mapVersion() != null) {
@@ -144,8 +152,9 @@ final class Session {
         node(),
         opened.held().size());
     phase = Phase.OPEN;
-    lastEarlierLeaseId = Objects.requireNonNullElse(opened.lastLeaseId(), Long.MAX_VALUE);
+    lastEarlierLeaseId = opened.lastLeaseId();
     heard();
+    renewStartLease(opened.renewal());
     firstOpenedAtMillis = Math.min(firstOpenedAtMillis, now());
 
     LongHashSet kept = new LongHashSet();
@@ -158,11 +167,26 @@ final class Session {
     }
     neverLeft |= hasUnknownJobs && !kept.isEmpty();
     holdsOnly(kept);
-    drops.opened(kept.size() < opened.held().size() ? sent + 1 : 0, now());
+    boolean dropsAny = kept.size() < opened.held().size();
+    drops.opened(dropsAny ? sent + 1 : 0);
+    if (hasUnknownJobs && dropsAny) {
+      // Another dispatcher may have named such a job first, and may give it back to be relayed.
+      drops.await(this::jobsAreKnown);
+    } else {
+      hasUnknownJobs = false;
+    }
 
     relay.sessions().changed();
     referrals.forEach(this::sendReferral);
     reportReplaced(kept.stream().mapToLong(Long::longValue).sorted().toArray());
+    if (isRecallDue) {
+      recall();
+    }
+  }
+
+  private void jobsAreKnown() {
+    hasUnknownJobs = false;
+    relay.sessions().changed();
   }
 
   /** The dispatcher keeps its jobs between rounds, when it can be told nothing about them. */
@@ -182,7 +206,7 @@ final class Session {
                   inFlight.withdraw(this, job);
                 }
               }
-              drops.checked(now());
+              drops.checked();
             });
   }
 
@@ -196,7 +220,6 @@ final class Session {
     }
     Invariant.check(
         jobs == kept.size(), "a round begins with both sides agreed on the jobs held", this);
-    hasUnknownJobs = false;
   }
 
   void refer(Outcome outcome, Consumer<Outcome.Status> done) {
@@ -214,6 +237,7 @@ final class Session {
   private void accept(Demand demand) {
     received++;
     heard();
+    renewStartLease(demand.renewal());
     map.changed(demand.mapVersion());
     credit.grant(demand.creditBytes());
     if (demand.feedsTaken() != null) {
@@ -237,6 +261,14 @@ final class Session {
                   outbox.add(listed);
                 }
               });
+    }
+  }
+
+  private void renewStartLease(RelayMessage.Renewal renewal) {
+    boolean lagged = lags();
+    startLease.renew(renewal);
+    if (lags() && !lagged) {
+      LOG.info("the dispatcher on node {} hears shard {} too late to start its jobs", node(), leader.shard());
     }
   }
 
@@ -332,6 +364,8 @@ final class Session {
 
   /** A recall lasts for its round, so a new round follows, whose opening shows what is left. */
   void recall() {
+    // Any other round that is yet to open empties the buffer by itself.
+    isRecallDue = phase != Phase.OPEN && hasUnknownJobs;
     if (phase == Phase.OPEN) {
       outbox.recall();
       flush();
@@ -341,10 +375,10 @@ final class Session {
 
   void flush() {
     while (phase == Phase.OPEN && !outbox.isEmpty()) {
-      send(outbox.take(leader.shard(), round, ++sent));
+      send(outbox.take(leader.shard(), round, ++sent, startsUntilMillis()));
       if (outbox.hasReplaced()) {
         // They follow the jobs that they may concern, which filled this feed.
-        drops.moveTo(sent + 1, now());
+        drops.moveTo(sent + 1);
       }
     }
   }
@@ -354,15 +388,18 @@ final class Session {
   }
 
   /** The caller sends it at once. */
-  RelayMessage.Beat nextBeat() {
+  RelayMessage.RelayBeat nextBeat() {
     sentAtMillis = now();
-    return new RelayMessage.Beat(leader.shard(), round, ++sent);
+    return new RelayMessage.RelayBeat(leader.shard(), round, ++sent, startsUntilMillis());
+  }
+
+  private long startsUntilMillis() {
+    return startLease.endsAtMillis(leader.followedAtMillis());
   }
 
   /** Returns false if the dispatcher has been silent for too long. */
   boolean tick() {
     referrals.giveUpOverdue(now());
-    drops.tick(now());
     if (busy || jobs > 0) {
       markBusy();
     }
@@ -383,29 +420,37 @@ final class Session {
     heardAtMillis = detector.nowMillis();
   }
 
-  void breakOff() {
-    if (phase == Phase.OPEN) {
-      sendGap();
-    }
+  /**
+   * Stops hearing and feeding the dispatcher. The log is to name it under a new epoch, so that a
+   * successor waits for it too, but adopts none of its jobs.
+   */
+  void writeOff() {
+    flush();
+    phase = Phase.WRITTEN_OFF;
+    round = relay.sessions().nextRound();
+    holder = new Changes.Holder(node(), round);
+    relay.sessions().recordHolders();
+    leader.afterCommit(() -> isWriteOffLogged = true);
+    referrals.disownAll();
   }
 
-  /** A gap ends the round at once, where a silence would let the dispatcher go on starting jobs. */
-  private void sendGap() {
-    send(RelayMessage.Feed.of(new RelayMessage.Beat(leader.shard(), round, sent + 2)));
+  /**
+   * Whether its jobs may go elsewhere: the dispatcher can start none, and no successor could find
+   * one both there and at its next dispatcher.
+   */
+  boolean hasLapsed() {
+    return isWriteOffLogged && startLease.isOver();
   }
 
+  /** For one that has lapsed, or has nothing that it could start. */
   void close() {
-    if (isEmpty()) {
-      flush();
-      send(new RelayMessage.Close(leader.shard(), round));
-    } else if (mayHoldJobs()) {
-      // It may still hear, and be in a round that has not opened here.
-      sendGap();
-    }
+    flush();
+    send(new RelayMessage.Close(leader.shard(), round));
     phase = Phase.CLOSED;
     round = -1;
     holdsOnly(new LongHashSet());
     referrals.disownAll();
+    drops.forgive();
   }
 
   void markBusy() {
@@ -421,29 +466,43 @@ final class Session {
     return phase == Phase.OPEN;
   }
 
+  boolean isWrittenOff() {
+    return phase == Phase.WRITTEN_OFF;
+  }
+
+  /** Whether its dispatcher answers, but has long been unable to start jobs. */
+  boolean lags() {
+    return startLease.keepsComingLate();
+  }
+
   boolean isInRound(long theRound) {
     return phase == Phase.OPEN && round == theRound;
   }
 
   /** Whether its dispatcher is known to hold nothing. */
   boolean isEmpty() {
-    return phase == Phase.OPEN && jobs == 0;
+    return phase == Phase.OPEN && !mayStartJobs();
   }
 
-  /** Whether it was inherited, and has yet to tell this leader what it holds. */
+  /** Whether it was inherited, and this leader has yet to settle with it what it holds. */
   boolean hasUnknownJobs() {
     return hasUnknownJobs;
   }
 
-  boolean mayHoldJobs() {
+  private boolean mayHoldJobs() {
     return jobs > 0 || hasUnknownJobs;
+  }
+
+  /** Also counts jobs that have left the shard, if the dispatcher has yet to hear of that. */
+  boolean mayStartJobs() {
+    return mayHoldJobs() || drops.areOwed();
   }
 
   /**
    * The latest version of the map, up to this one, by which the dispatcher is sure to start jobs.
    */
   long enforceMap(long version) {
-    if (phase == Phase.OPEN || mayHoldJobs() || drops.areOwed()) {
+    if (phase == Phase.OPEN || mayStartJobs()) {
       map.require(Math.min(version, map.version()));
       return Math.min(version, map.version());
     }
@@ -453,7 +512,7 @@ final class Session {
   }
 
   boolean hasOldMap() {
-    return map.isTooOld();
+    return map.isTooOld() && !isWrittenOff();
   }
 
   Drops drops() {

@@ -66,24 +66,10 @@ final class Sessions {
 
   private final ArrayDeque<String> oldLists = new ArrayDeque<>();
 
-  /** Until then a dispatcher that was written off may start jobs, if it still heard this shard. */
-  private long lapsesAtMillis = Long.MIN_VALUE;
-
-  /**
-   * Those stay in the log until then, so that a successor waits too. Their epochs are new, so it
-   * adopts none of their jobs.
-   */
-  private final Map<Integer, Changes.Holder> lapsing = new TreeMap<>();
-
-  private final ArrayDeque<Runnable> awaitingLapse = new ArrayDeque<>();
+  private long lostJobsAtMillis = Long.MIN_VALUE;
   private int rounds;
   private boolean changed;
   private boolean hasUnknownJobs;
-
-  /** A job with a lower number may also wait at a dispatcher that is not known to have it. */
-  private long doubledBelow;
-
-  private long doubts;
 
   Sessions(ShardLeader leader, Platform platform, Supplier<Topology> topology, Factory factory) {
     this.leader = leader;
@@ -103,8 +89,6 @@ final class Sessions {
         oldLists.add(list.queue());
       }
     }
-    // The last leader may have given up on one of them, and passed its jobs on.
-    doubtOlderJobs();
     changed();
   }
 
@@ -133,17 +117,22 @@ final class Sessions {
         return false;
       }
     }
-    return oldLists.isEmpty() && !isAnyLapsing();
+    return oldLists.isEmpty();
   }
 
-  /** Whether a dispatcher that has been written off may still start jobs. */
-  boolean isAnyLapsing() {
-    return !lapsing.isEmpty();
+  /** Whether a dispatcher that is not in a round may still start a job that has left the shard. */
+  boolean oweDropsBetweenRounds() {
+    return byNode.values().stream().anyMatch(each -> !each.isOpen() && each.drops().areOwed());
   }
 
-  /** Whether a dispatcher that may have held jobs was written off so lately. */
+  /** Whether the jobs of a dispatcher that was written off came back so lately. */
   boolean lostJobsWithin(long millis) {
-    return now() - millis + Drops.LAPSE_MILLIS < lapsesAtMillis;
+    return now() - millis < lostJobsAtMillis;
+  }
+
+  /** Whether no leader from this one on will take up what the node has from that round. */
+  boolean hasEnded(int node, long round) {
+    return !byNode.containsKey(node) && RelayMessage.termOf(round) <= leader.term();
   }
 
   /** Runs the action once no dispatcher can start a job that has left the shard by now. */
@@ -155,32 +144,17 @@ final class Sessions {
             action.run();
           }
         };
-    all().forEach(session -> session.drops().await(countDown, now()));
-    if (isAnyLapsing()) {
-      awaitingLapse.add(countDown);
-    } else {
-      countDown.run();
-    }
+    all().forEach(session -> session.drops().await(countDown));
+    countDown.run();
   }
 
   /** See {@link ShardLeader.Listener#enforceMap}. */
   long enforceMap(long version) {
-    long enforced = isAnyLapsing() ? 0 : version;
+    long enforced = version;
     for (Session session : byNode.values()) {
       enforced = Math.min(enforced, session.enforceMap(version));
     }
     return enforced;
-  }
-
-  /** Whether a dispatcher other than the one that has this job could still start it. */
-  boolean mayBeDoubled(long sequence) {
-    return sequence < doubledBelow;
-  }
-
-  private void doubtOlderJobs() {
-    long doubt = ++doubts;
-    doubledBelow = leader.store().nextSequence();
-    afterDrops(() -> doubledBelow = doubt == doubts ? 0 : doubledBelow);
   }
 
   boolean hasUnknownJobs() {
@@ -208,7 +182,7 @@ final class Sessions {
         break;
       }
     }
-    if (current == null || !current.isOpen()) {
+    if (current == null || !current.isOpen() || (best != null && current.lags())) {
       return best;
     }
     // Workers subscribe at the first two dispatchers, and leave one that a join has displaced.
@@ -241,6 +215,9 @@ final class Sessions {
   }
 
   private Standing standingOf(Session session) {
+    if (session.isWrittenOff() || session.lags()) {
+      return Standing.PASSED_OVER;
+    }
     if (session.isOpen()) {
       return !session.neverLeft() && now() - session.firstOpenedAtMillis() < FAILBACK_MILLIS
           ? Standing.NEWLY_OPEN
@@ -280,20 +257,15 @@ final class Sessions {
   void tick(Predicate<Session> hasDueJobs) {
     long now = now();
     for (Session session : all()) {
-      if (!session.tick()) {
+      if (session.isWrittenOff()) {
+        endIfLapsed(session);
+      } else if (!session.tick()) {
         writeOff(session);
       } else if (session.isEmpty() && !changed && !isUseful(session, hasDueJobs)) {
-        end(session);
+        remove(session);
       } else if (standingOf(session) != standings.get(session.node())) {
         changed = true;
       }
-    }
-    if (isAnyLapsing() && now >= lapsesAtMillis) {
-      lapsing.clear();
-      recordHolders();
-    }
-    while (!isAnyLapsing() && !awaitingLapse.isEmpty()) {
-      awaitingLapse.remove().run();
     }
     if (!writtenOffAtMillis.isEmpty()) {
       writtenOffAtMillis.values().removeIf(atMillis -> now - atMillis > IDLE_MILLIS);
@@ -313,34 +285,40 @@ final class Sessions {
     return wanted && session.idleMillis() <= IDLE_MILLIS;
   }
 
+  /** Its queues move on at once, and the jobs that it has follow when it has lapsed. */
   private void writeOff(Session session) {
-    LOG.atLevel(session.isOpen() || session.mayHoldJobs() ? Level.INFO : Level.DEBUG)
+    LOG.atLevel(session.isOpen() || session.mayStartJobs() ? Level.INFO : Level.DEBUG)
         .log(
             "shard {} has lost touch with the dispatcher on node {}",
             leader.shard(),
             session.node());
     writtenOffAtMillis.put(session.node(), now());
-    end(session);
+    if (session.mayStartJobs()) {
+      session.writeOff();
+      changed();
+    } else {
+      remove(session);
+    }
   }
 
-  private void end(Session session) {
+  private void endIfLapsed(Session session) {
+    if (session.hasLapsed()) {
+      lostJobsAtMillis = now();
+      remove(session);
+    }
+  }
+
+  private void remove(Session session) {
     byNode.remove(session.node());
     standings.remove(session.node());
-    if (session.mayHoldJobs() || session.drops().areOwed()) {
-      lapsesAtMillis = now() + Drops.LAPSE_MILLIS;
-      lapsing.put(session.node(), new Changes.Holder(session.node(), nextRound()));
-      awaitingLapse.addAll(session.drops().takeWaiters());
-      doubtOlderJobs();
-    }
-    session.close();
     recordHolders();
+    session.close();
     changed();
   }
 
-  private void recordHolders() {
-    Map<Integer, Changes.Holder> holders = new TreeMap<>(lapsing);
-    byNode.forEach((node, session) -> holders.put(node, session.holder()));
-    leader.recordHolders(new Changes.Holders(ALL_QUEUES, List.copyOf(holders.values())));
+  void recordHolders() {
+    List<Changes.Holder> holders = byNode.values().stream().map(Session::holder).toList();
+    leader.recordHolders(new Changes.Holders(ALL_QUEUES, holders));
   }
 
   private long now() {

@@ -12,12 +12,12 @@ class DropsTest {
   void nothingIsConfirmedUntilWhatThatReadFindsHasBeenTaken() {
     List<String> confirmed = new ArrayList<>();
     Drops drops = new Drops(true);
-    drops.await(() -> confirmed.add("before the round"), 0);
-    drops.opened(0, 0);
+    drops.await(() -> confirmed.add("before the round"));
+    drops.opened(0);
     drops.taken(0);
-    drops.await(() -> confirmed.add("during the read"), 0);
+    drops.await(() -> confirmed.add("during the read"));
     drops.sentIn(1);
-    drops.checked(0);
+    drops.checked();
     assertThat(confirmed).isEmpty();
 
     drops.taken(1);

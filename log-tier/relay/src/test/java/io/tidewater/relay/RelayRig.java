@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Two real shards and their relays on one node, and two stub dispatchers. */
 final class RelayRig {
@@ -72,6 +73,15 @@ final class RelayRig {
 
   private static ClusterMap.Member dispatcher(int id) {
     return new ClusterMap.Member(id, "", "", "", false, true);
+  }
+
+  /** A queue whose first choice is {@link #standby}. */
+  String queueOfStandby() {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "other" + i)
+        .filter(queue -> topology.dispatchersOf(queue, 0).getFirst() == standby.id())
+        .findFirst()
+        .orElseThrow();
   }
 
   void restartNode() {

@@ -125,8 +125,11 @@ class SessionsTest {
     rig.enqueue(MAIL, 0);
     rig.world.runFor(100);
     rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
-    rig.first.pause();
-    rig.world.await("it is written off", standby::hasOpenRound, 5_000);
+    rig.world.network().reset(RelayRig.LOG_NODE, rig.first.id());
+    rig.world.runFor(300);
+    rig.enqueue("later", MAIL, 0);
+    rig.world.runFor(first.millisLeftToStart());
+    assertThat(standby.hasOpenRound()).as("it is written off").isTrue();
     assertThat(rig.node.program().attached).anyMatch(relay -> relay.hasShortLeasesFrom(0));
 
     rig.world.runFor(1_000);
@@ -150,6 +153,19 @@ class SessionsTest {
 
     assertThat(relays).anyMatch(relay -> relay.hasShortLeasesFrom(hash));
     assertThat(relays).noneMatch(relay -> relay.hasShortLeasesFrom(hash + 1));
+  }
+
+  @Test
+  void aSplitRecallsTheJobsOfADispatcherThatAnswersANewLeaderLate() {
+    holdOneJobWithBothSessionsOpen();
+    rig.first.pause();
+    rig.restartNode();
+    rig.node.execute(node -> node.attached.forEach(relay -> relay.recallBuffered()));
+    rig.world.runFor(10);
+    rig.first.resume();
+    rig.world.runFor(200);
+
+    assertThat(rig.node.program().attached).noneMatch(relay -> relay.hasShortLeasesFrom(0));
   }
 
   @Test
@@ -181,6 +197,42 @@ class SessionsTest {
     rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
 
     assertThat(first.jobIds).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWrittenOffDispatchersJobsStayWithItUntilTheLogSaysSo() {
+    holdOneJobWithBothSessionsOpen();
+    rig.node.drive().setLatencyMicros(60_000_000);
+    rig.first.crash();
+    rig.world.runFor(1_500);
+    rig.ask(rig.standby, dispatcher -> dispatcher.pull(List.of(MAIL)));
+
+    assertThat(standby.jobIds).isEmpty();
+  }
+
+  @Test
+  void aJobThatTwoDispatchersNameToANewLeaderIsNotRelayedUntilOneHasDroppedIt() {
+    holdOneJobWithBothSessionsOpen();
+    standby.holdAlso(first);
+    rig.world.network().setLagMillis(RelayRig.LOG_NODE, rig.standby.id(), 500);
+    rig.restartNode();
+    rig.world.runFor(450);
+    rig.first.execute(StubDispatcher::giveAllBack);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    assertThat(first.jobIds).hasSize(1);
+
+    rig.world.runFor(500);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    assertThat(first.jobIds).hasSize(2);
+  }
+
+  private void holdOneJobWithBothSessionsOpen() {
+    rig.enqueue("job", MAIL, 0);
+    rig.enqueue("job", new TypeName(rig.queueOfStandby(), "mail"), 0);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    assertThat(first.jobIds).hasSize(1);
+    assertThat(standby.hasOpenRound()).isTrue();
   }
 
   private void enqueue(int from, int to) {

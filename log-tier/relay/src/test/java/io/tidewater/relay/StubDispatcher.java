@@ -30,6 +30,7 @@ final class StubDispatcher implements Program {
     final long number;
     final int shard;
     long demands;
+    long feeds;
 
     Round(int shard, long number) {
       this.shard = shard;
@@ -51,6 +52,7 @@ final class StubDispatcher implements Program {
   private final Map<Integer, List<Held>> held = new TreeMap<>();
   private final Map<Long, ListTypes> lists = new LinkedHashMap<>();
   private long lastListId;
+  private long startsUntilMillis;
 
   StubDispatcher(Platform platform) {
     this.platform = platform;
@@ -58,6 +60,10 @@ final class StubDispatcher implements Program {
 
   boolean hasOpenRound() {
     return !rounds.isEmpty();
+  }
+
+  long millisLeftToStart() {
+    return startsUntilMillis - platform.clock().monotonicMillis();
   }
 
   void pull(List<TypeName> names) {
@@ -75,12 +81,15 @@ final class StubDispatcher implements Program {
                 shard,
                 round.number,
                 ++round.demands,
+                renewal(),
                 0,
                 List.of(),
                 new long[0],
                 reports,
                 List.of(),
-                List.of()));
+                List.of(),
+                null,
+                null));
   }
 
   void reopen() {
@@ -94,6 +103,11 @@ final class StubDispatcher implements Program {
 
   void grant(long bytes) {
     rounds.values().forEach(round -> demand(round, bytes, List.of(), List.of()));
+  }
+
+  /** As if it had reported on them, and never heard the verdict. */
+  void holdAlso(StubDispatcher other) {
+    other.held.forEach((shard, jobs) -> held.put(shard, new ArrayList<>(jobs)));
   }
 
   void giveAllBack() {
@@ -133,18 +147,22 @@ final class StubDispatcher implements Program {
             .send(
                 from,
                 new RelayMessage.Opened(
-                    open.shard(), open.round(), List.copyOf(heldOf(round)), null, lastLeaseId));
+                    open.shard(), open.round(), renewal(), List.copyOf(heldOf(round)), Long.MAX_VALUE, lastLeaseId));
         demand(round, creditBytes, List.of(), List.of());
       }
       case RelayMessage.Close close -> rounds.remove(close.shard());
-      case RelayMessage.RelayHeartbeat _ ->
-          rounds.values().forEach(round -> demand(round, 0, List.of(), List.of()));
+      case RelayMessage.RelayHeartbeat heartbeat -> {
+        heartbeat.beats().forEach(beat -> startsUntilMillis = beat.startsUntilMillis());
+        rounds.values().forEach(round -> demand(round, 0, List.of(), List.of()));
+      }
       case Feed feed when rounds.containsKey(feed.shard()) -> take(rounds.get(feed.shard()), feed);
       default -> {}
     }
   }
 
   private void take(Round round, Feed feed) {
+    round.feeds = feed.number();
+    startsUntilMillis = feed.startsUntilMillis();
     toldToRelist |= feed.relist();
     feed.emptied().forEach(waiting::remove);
     feed.waiting().forEach(type -> waiting.add(type.name()));
@@ -163,6 +181,10 @@ final class StubDispatcher implements Program {
       }
     }
     demand(round, 0, List.of(), List.of());
+  }
+
+  private RelayMessage.Renewal renewal() {
+    return new RelayMessage.Renewal(platform.clock().monotonicMillis(), false);
   }
 
   private void hold(Round round, Relayed job) {
@@ -186,11 +208,14 @@ final class StubDispatcher implements Program {
                 round.shard,
                 round.number,
                 ++round.demands,
+                renewal(),
                 credit,
                 List.of(),
                 returned,
                 List.of(),
                 pulls,
-                asks));
+                asks,
+                round.feeds,
+                null));
   }
 }

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * for a new one, whose opening reconciles both sides. Rounds only grow, across leaders too, so a
  * dispatcher ignores a lower one.
  *
+ * <p>The dispatcher starts the shard's jobs only while it has a <em>start lease</em>. All that it
+ * sends asks for a {@link Renewal}, and all that the relay feeds says when the lease ends. Without
+ * one it returns what is buffered and pulls nothing, but the round and its running jobs go on. The
+ * shard passes on a silent dispatcher's jobs only once that lease is over.
+ *
  * <p>Holds, pulls and what is said to wait are for one {@linkplain TypeName lane} of a type.
  *
  * <p>Either side may have more types than memory. The relay says once that a type has jobs waiting.
@@ -29,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RelayMessage extends Message {
   long HEARTBEAT_MILLIS = 100;
   long SILENCE_MILLIS = 600;
+
+  /**
+   * The term of a start lease, and so the wait for a lost dispatcher's jobs. It outlasts a silence
+   * by a heartbeat in each direction.
+   */
+  long START_LEASE_MILLIS = SILENCE_MILLIS + 2 * HEARTBEAT_MILLIS;
 
   /** A leader's rounds count up from here. */
   static long firstRoundOf(long term) {
@@ -73,29 +84,38 @@ public sealed interface RelayMessage extends Message {
    * Names every job that is buffered, leased or has an unsettled report. The first demand then
    * repeats those reports. A repeated {@link Open} of the present round is ignored.
    *
-   * @param mapVersion that of the dispatcher's map; null from earlier releases
+   * @param mapVersion that of the dispatcher's map
    * @param lastLeaseId leases with higher numbers begin in this round
    */
   @Tag(101)
   record Opened(
       int shard,
       long round,
+      Renewal renewal,
       List<Held> held,
-      @Extension(value = 493, advisory = true) @Nullable Long mapVersion,
-      @Extension(value = 2331, advisory = true) @Nullable Long lastLeaseId)
+      long mapVersion,
+      long lastLeaseId)
       implements ToShard {}
 
   /** The dispatcher is not in this round, or lost track of it. */
   @Tag(102)
   record Reopen(int shard, long round) implements ToShard {}
 
-  /** The dispatcher may forget the conversation, which holds no job. */
+  /**
+   * The dispatcher has leases from this round, and has long heard nothing. A leader that has no
+   * session with it answers with a {@link Close}.
+   */
+  @Tag(4100)
+  record Inquiry(int shard, long round) implements ToRelay {}
+
+  /** The dispatcher may forget the conversation, with any jobs and leases that it has from it. */
   @Tag(103)
   record Close(int shard, long round) implements FromShard {}
 
   /**
    * Its parts apply in this order.
    *
+   * @param startsUntilMillis the end of the start lease, on the dispatcher's clock
    * @param dropped jobs to forget, leases included
    * @param fresh jobs sent against credit, each costing its {@link Job#weightBytes}
    * @param replaced jobs that have a newer payload or have been removed. Each is to be returned or,
@@ -112,6 +132,7 @@ public sealed interface RelayMessage extends Message {
       int shard,
       long round,
       long number,
+      long startsUntilMillis,
       List<Verdict> verdicts,
       long[] dropped,
       List<Relayed> fresh,
@@ -124,11 +145,12 @@ public sealed interface RelayMessage extends Message {
       boolean recall,
       @Extension(value = 495, advisory = true) @Nullable List<ForeignLeases> foreign)
       implements FromShard {
-    public static Feed of(Beat beat) {
+    public static Feed of(RelayBeat beat) {
       return new Feed(
           beat.shard,
           beat.round,
           beat.number,
+          beat.startsUntilMillis,
           List.of(),
           new long[0],
           List.of(),
@@ -158,6 +180,7 @@ public sealed interface RelayMessage extends Message {
       int shard,
       long round,
       long number,
+      Renewal renewal,
       long creditBytes,
       List<TypeName> holds,
       long[] returned,
@@ -167,42 +190,42 @@ public sealed interface RelayMessage extends Message {
       @Extension(value = 152, advisory = true) @Nullable Long feedsTaken,
       @Extension(value = 494, advisory = true) @Nullable Long mapVersion)
       implements ToShard {
-    public Demand(
-        int shard,
-        long round,
-        long number,
-        long creditBytes,
-        List<TypeName> holds,
-        long[] returned,
-        List<Report> reports,
-        List<Pull> pulls,
-        List<ListTypes> lists) {
-      this(shard, round, number, creditBytes, holds, returned, reports, pulls, lists, null, null);
-    }
-
-    public static Demand of(Beat beat) {
+    public static Demand of(DispatcherBeat beat) {
       return new Demand(
           beat.shard,
           beat.round,
           beat.number,
+          beat.renewal,
           0,
           List.of(),
           new long[0],
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          null,
+          null);
     }
   }
 
   /** Stands for an empty {@link Feed} in each open session between two nodes. */
   @Tag(108)
-  record RelayHeartbeat(List<Beat> beats) implements ToDispatcher {}
+  record RelayHeartbeat(List<RelayBeat> beats) implements ToDispatcher {}
 
   /** Stands for an empty {@link Demand} in each open session between two nodes. */
   @Tag(109)
-  record DispatcherHeartbeat(List<Beat> beats) implements ToRelay {}
+  record DispatcherHeartbeat(List<DispatcherBeat> beats) implements ToRelay {}
 
-  record Beat(int shard, long round, long number) {}
+  record RelayBeat(int shard, long round, long number, long startsUntilMillis) {}
+
+  record DispatcherBeat(int shard, long round, long number, Renewal renewal) {}
+
+  /**
+   * Asks for a start lease.
+   *
+   * @param sentAtMillis on the dispatcher's monotonic clock
+   * @param late the last one was over when it arrived
+   */
+  record Renewal(long sentAtMillis, boolean late) {}
 
   /**
    * An outcome that a worker took to the shard, for a job that this dispatcher holds. It is not

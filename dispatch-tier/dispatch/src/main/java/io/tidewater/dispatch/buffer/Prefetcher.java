@@ -370,7 +370,7 @@ public final class Prefetcher {
     return freed;
   }
 
-  private void evict(BufferedJob job) {
+  public void evict(BufferedJob job) {
     hold(job.session(), job.lane());
     giveBack(job);
   }

@@ -171,6 +171,14 @@ public final class Intake {
     lapsed.clear();
   }
 
+  /** The shard keeps them, and the next ones of their types, until they are pulled. */
+  void evictBuffered(Session session, long now) {
+    for (BufferedJob job : bufferedOf(session)) {
+      prefetcher.evict(job);
+      prefetcher.consider(job.type(), now);
+    }
+  }
+
   /** The next round's opening will not name them, so the shard will offer them again. */
   void forgetBuffered(Session session, long now) {
     bufferedOf(session).forEach(job -> forget(job, now));

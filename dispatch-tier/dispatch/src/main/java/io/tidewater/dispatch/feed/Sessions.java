@@ -11,10 +11,12 @@ import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.platform.Network;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.RelayMessage;
-import io.tidewater.protocol.message.RelayMessage.Beat;
 import io.tidewater.protocol.message.RelayMessage.Close;
+import io.tidewater.protocol.message.RelayMessage.DispatcherBeat;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Held;
 import io.tidewater.protocol.message.RelayMessage.Open;
@@ -28,11 +30,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The rounds of every session: opening, numbering, heartbeats, silence and closing. */
+/** The rounds of every session: opening, numbering, heartbeats, start leases, silence and closing. */
 public final class Sessions {
   private static final long SILENCE = RelayMessage.SILENCE_MILLIS * Nanos.MILLI;
   private static final long HEARTBEAT = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI * 3 / 4;
   private static final long FORGET_AFTER = 30 * Nanos.SECOND;
+  private static final long INQUIRE_EVERY = Nanos.SECOND;
   private static final long DIVIDE_CREDIT_EVERY = 100 * Nanos.MILLI;
 
   /** A round lasts at least this long before it is ended only to tidy up. */
@@ -47,8 +50,12 @@ public final class Sessions {
   private final Inheritance inheritance;
   private final Credit credit;
   private final List<Session> speakers = new ArrayList<>();
-  private long mapVersion;
+  private Topology topology = new Topology(ClusterMap.NONE);
+  private long inquiredAt = Nanos.NEVER;
   private long creditDividedAt = Nanos.NEVER;
+
+  /** Every buffered job may start until then, at least. */
+  private long allStartUntil = Long.MAX_VALUE;
 
   public Sessions(
       Network network,
@@ -69,9 +76,9 @@ public final class Sessions {
   }
 
   /** Follows the catalog's change, as the shards take it to mean that the policies apply here. */
-  public void mapChanged(long version) {
-    mapVersion = version;
-    table.all().forEach(session -> session.tellOfMap(version));
+  public void topologyChanged(Topology next) {
+    topology = next;
+    table.all().forEach(session -> session.tellOfMap(next.map().version()));
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message, long now) {
@@ -103,6 +110,9 @@ public final class Sessions {
       }
       case Close close -> {
         if (session != null && close.round() >= session.round()) {
+          if (!session.jobs().isEmpty()) {
+            leases.mayBeFedElsewhere(now);
+          }
           // It stays a while, so that a late copy of its opening is known to be old.
           leaveRound(session);
           intake.forgetAll(session, now);
@@ -112,13 +122,32 @@ public final class Sessions {
     }
   }
 
+  /** Precedes the scheduler, which may then start whatever is buffered. */
+  public void enforceStartLeases(long now) {
+    if (now < allStartUntil) {
+      return;
+    }
+    allStartUntil = Long.MAX_VALUE;
+    for (Session session : table.all()) {
+      if (session.mayStartJobs(now)) {
+        allStartUntil = Math.min(allStartUntil, session.startsUntil());
+      } else {
+        intake.evictBuffered(session, now);
+      }
+    }
+  }
+
   public void tick(long now) {
     if (now - creditDividedAt >= DIVIDE_CREDIT_EVERY) {
       creditDividedAt = now;
       credit.divide(table.all());
     }
+    if (now - inquiredAt >= INQUIRE_EVERY) {
+      inquiredAt = now;
+      table.all().forEach(session -> inquireIfOutOfTouch(session, now));
+    }
     List<Session> gone = new ArrayList<>();
-    Map<Integer, List<Beat>> beatsByNode = new TreeMap<>();
+    Map<Integer, List<DispatcherBeat>> beatsByNode = new TreeMap<>();
     for (Session session : table.all()) {
       checkSilence(session, now);
       if (session.inRound()) {
@@ -135,7 +164,18 @@ public final class Sessions {
     }
   }
 
-  private void tend(Session session, Map<Integer, List<Beat>> beatsByNode, long now) {
+  /** Its leases may be void, and which replica leads by now is not known here. */
+  private void inquireIfOutOfTouch(Session session, long now) {
+    if (session.isOutOfTouch(now) && !session.jobs().isEmpty()) {
+      ClusterMap.Shard shard = topology.shard(session.shard());
+      var inquiry = new RelayMessage.Inquiry(session.shard(), session.round());
+      for (int node : shard == null ? List.of(session.relay()) : shard.replicas()) {
+        network.send(node, inquiry);
+      }
+    }
+  }
+
+  private void tend(Session session, Map<Integer, List<DispatcherBeat>> beatsByNode, long now) {
     boolean quiet = now - session.spokeAt() >= HEARTBEAT;
     if (now - session.openedAt() > ROUND_MIN && credit.isHoarding(session)) {
       endRound(session, now);
@@ -147,9 +187,9 @@ public final class Sessions {
   }
 
   /** One speaks for all of a node's sessions. */
-  private void sendHeartbeats(Map<Integer, List<Beat>> beatsByNode, long now) {
+  private void sendHeartbeats(Map<Integer, List<DispatcherBeat>> beatsByNode, long now) {
     for (Session session : table.all()) {
-      List<Beat> beats = beatsByNode.get(session.relay());
+      List<DispatcherBeat> beats = beatsByNode.get(session.relay());
       if (beats != null && session.inRound() && !session.isSpeaking()) {
         beats.add(session.nextBeat(now));
       }
@@ -238,7 +278,7 @@ public final class Sessions {
         .values()
         .forEach(job -> held.add(new Held(job.key().sequence(), job.lane().name())));
     network.send(
-        from, new Opened(open.shard(), open.round(), held, mapVersion, leases.lastLeaseId()));
+        from, new Opened(open.shard(), open.round(), session.nextRenewal(now), held, topology.map().version(), leases.lastLeaseId()));
   }
 
   /** Null if leases fill the memory. The relay asks again, and in time turns to another node. */
@@ -260,6 +300,8 @@ public final class Sessions {
     if (session == null || feed.round() > session.round() || !session.inRound()) {
       askForRound(from, feed);
     } else if (feed.number() > session.feedNumber()) {
+      session.takeStartLease(feed.startsUntilMillis(), now);
+      allStartUntil = Math.min(allStartUntil, session.startsUntil());
       if (feed.foreign() != null) {
         inheritance.replace(session, feed.foreign());
       }

@@ -2,10 +2,12 @@ package io.tidewater.dispatch.state;
 
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.RelayMessage.Beat;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.DispatcherBeat;
 import io.tidewater.protocol.message.RelayMessage.ListTypes;
 import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Renewal;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,12 +47,17 @@ public final class Session {
   private long openedAt;
   private long heardAt;
   private long spokeAt;
+
+  /** The end of its start lease. */
+  private long startsUntil;
+
   private long feedNumber;
   private int openLists;
 
   private boolean inRound;
   private boolean closed;
   private boolean recalled;
+  private boolean startLeaseCameLate;
 
   /** Whether jobs may wait at the shard in types that have no record here. */
   private boolean missedTypes;
@@ -206,6 +213,30 @@ public final class Session {
     return number == ++feedNumber;
   }
 
+  /** A late feed may answer an earlier life of this process, which had another clock. */
+  public void takeStartLease(long untilMillis, long now) {
+    long latestMillis = spokeAt / Nanos.MILLI + RelayMessage.START_LEASE_MILLIS;
+    startsUntil = untilMillis > latestMillis ? 0 : Math.max(0, untilMillis) * Nanos.MILLI;
+    startLeaseCameLate = !mayStartJobs(now);
+    if (!unsentPulls.isEmpty() && !startLeaseCameLate) {
+      speak();
+    }
+  }
+
+  public long startsUntil() {
+    return startsUntil;
+  }
+
+  public boolean mayStartJobs(long now) {
+    return now < startsUntil;
+  }
+
+  /** The caller sends it at once. */
+  public Renewal nextRenewal(long now) {
+    spokeAt = now;
+    return new Renewal(now / Nanos.MILLI, startLeaseCameLate);
+  }
+
   /** Has the next demand say how many feeds have been taken. */
   public void confirmFeeds() {
     confirmsFeeds = true;
@@ -301,9 +332,8 @@ public final class Session {
     return speaking;
   }
 
-  public Beat nextBeat(long now) {
-    spokeAt = now;
-    return new Beat(shard, round, ++demandNumber);
+  public DispatcherBeat nextBeat(long now) {
+    return new DispatcherBeat(shard, round, ++demandNumber, nextRenewal(now));
   }
 
   public void spoke() {
@@ -317,16 +347,19 @@ public final class Session {
         toReport.add(report.toSend(now));
       }
     }
+    // Jobs that cannot start would only be sent back, and pulled again.
+    boolean pulls = !unsentPulls.isEmpty() && mayStartJobs(now);
     var demand =
         new Demand(
             shard,
             round,
             ++demandNumber,
+            nextRenewal(now),
             moreCreditBytes,
             holds.isEmpty() ? List.of() : List.copyOf(holds),
             returned.isEmpty() ? NO_SEQUENCES : returned.toLongArray(),
             toReport,
-            unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls),
+            pulls ? List.copyOf(unsentPulls) : List.of(),
             unsentLists.isEmpty() ? List.of() : List.copyOf(unsentLists),
             confirmsFeeds ? feedNumber : null,
             newMapVersion);
@@ -335,9 +368,10 @@ public final class Session {
     holds.clear();
     returned.clear();
     unsentReports.clear();
-    unsentPulls.clear();
+    if (pulls) {
+      unsentPulls.clear();
+    }
     unsentLists.clear();
-    spokeAt = now;
     return demand;
   }
 }

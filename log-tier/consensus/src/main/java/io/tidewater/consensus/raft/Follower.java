@@ -24,6 +24,7 @@ final class Follower {
   private int leader;
 
   private long round;
+  private long stamp;
   private long matched;
   private long ackedDurable;
   private long leaderCommit;
@@ -60,6 +61,7 @@ final class Follower {
   void termChanged() {
     leader = 0;
     round = 0;
+    stamp = 0;
     contradicted = false;
     logReplaced();
   }
@@ -77,7 +79,7 @@ final class Follower {
   }
 
   void receive(int from, RaftMessage.Heartbeat heartbeat) {
-    if (!heeds(from, heartbeat.term(), heartbeat.round(), heartbeat.quiet())) {
+    if (!heeds(from, heartbeat.term(), heartbeat.round(), heartbeat.stamp(), heartbeat.quiet())) {
       replica.recovery().askAgain(from);
       return;
     }
@@ -99,7 +101,7 @@ final class Follower {
   }
 
   void receive(int from, RaftMessage.Append append) {
-    if (!heeds(from, append.term(), append.round(), false)
+    if (!heeds(from, append.term(), append.round(), append.stamp(), false)
         || !matches(append.previous(), append.round())) {
       return;
     }
@@ -131,7 +133,7 @@ final class Follower {
       ackedDurable = durable;
       replica.send(
           leader,
-          new RaftMessage.Ack(store.group(), store.term(), round, matched, durable, health()));
+          new RaftMessage.Ack(store.group(), store.term(), round, stamp, matched, durable, health()));
     }
   }
 
@@ -183,7 +185,7 @@ final class Follower {
   }
 
   /** Notes who leads, and returns whether this replica may act on what it says. */
-  private boolean heeds(int from, long term, long leaderRound, boolean quiet) {
+  private boolean heeds(int from, long term, long leaderRound, long leaderStamp, boolean quiet) {
     if (term < store.term()) {
       replica.send(
           from, new RaftMessage.Reject(store.group(), store.term(), 0, log.end(), Health.UNKNOWN));
@@ -201,6 +203,7 @@ final class Follower {
     }
     leader = from;
     round = Math.max(round, leaderRound);
+    stamp = Math.max(stamp, leaderStamp);
     replica.election().heardFrom(from, quiet);
     return replica.recovery().isSettled() && !contradicted && !hasDiverged();
   }

@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.EntryLog;
@@ -35,6 +36,10 @@ final class Leader {
   private final List<Progress> peers = new ArrayList<>();
   private final LazyReplication lazyReplication;
   private final long term;
+
+  /** Stamps count from here, and are positive. */
+  private final long originMillis;
+
   private final Replica replica;
   private final RaftNode host;
   private final GroupStore store;
@@ -55,6 +60,7 @@ final class Leader {
     store = replica.store();
     log = store.log();
     term = store.term();
+    originMillis = host.platform().clock().monotonicMillis() - 1;
     Invariant.check(
         store.isHardStateDurable() && store.hardState().vote() == host.self(),
         "a leader has its own vote on disk",
@@ -83,6 +89,17 @@ final class Leader {
 
   long nextRound() {
     return ++rounds;
+  }
+
+  /** See {@link RaftMessage}. */
+  long stamp() {
+    return host.platform().clock().monotonicMillis() - originMillis;
+  }
+
+  /** See {@link Group#followedAtMillis}. */
+  long followedAtMillis() {
+    long stamp = log.membership().quorumIndex(this::stampReturnedBy);
+    return stamp == 0 ? Group.NEVER : originMillis + stamp;
   }
 
   /** How long a follower may say nothing and still count as present. */
@@ -266,6 +283,11 @@ final class Leader {
   private long durableAt(int node) {
     Progress peer = peer(node);
     return node == host.self() ? store.durable() : peer == null ? 0 : peer.durable();
+  }
+
+  private long stampReturnedBy(int node) {
+    Progress peer = peer(node);
+    return node == host.self() ? stamp() : peer == null ? 0 : peer.returnedStamp();
   }
 
   private boolean isPresent(int node) {

@@ -41,6 +41,7 @@ final class Progress {
   private long mostReceived;
   private long awaitedSinceMillis = Long.MAX_VALUE;
   private long durable;
+  private long returnedStamp;
   private long heardMillis;
   private boolean hasAnswered;
   private Health health = Health.UNKNOWN;
@@ -89,6 +90,10 @@ final class Progress {
 
   long durable() {
     return durable;
+  }
+
+  long returnedStamp() {
+    return returnedStamp;
   }
 
   long received() {
@@ -153,6 +158,7 @@ final class Progress {
       return;
     }
     heard(ack.health());
+    returnedStamp = Math.max(returnedStamp, ack.stamp());
     durable = Math.max(durable, ack.durable());
     roundTrip.durable(durable);
     if (durable > store.durable()) {
@@ -251,6 +257,7 @@ final class Progress {
             store.group(),
             store.term(),
             round,
+            leadership.stamp(),
             placeToCheck(),
             commitToTell(),
             probing && sent == oldest,
@@ -322,7 +329,7 @@ final class Progress {
         .replicate(
             node,
             new RaftMessage.Append(
-                store.group(), store.term(), round, previous, commitToTell(), toSend),
+                store.group(), store.term(), round, leadership.stamp(), previous, commitToTell(), toSend),
             bytes);
     if (!entries.isEmpty()) {
       roundTrip.sent(sent);

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * earlier incarnation of the follower cannot have seen a round that began after the present one's
  * recovery request, so starting a round is all that it takes to void acknowledgements still in
  * flight.
+ *
+ * <p>A leader's {@code stamp} says when it sent the message, by a clock of its own. A follower
+ * returns the latest of the term, which shows that it still followed after that time.
  */
 public sealed interface RaftMessage {
   int group();
@@ -25,7 +28,7 @@ public sealed interface RaftMessage {
   /** With no entries it asks whether those sent before it on the same connection arrived. */
   @Tag(122)
   record Append(
-      int group, long term, long round, Position previous, long commit, List<Entry> entries)
+      int group, long term, long round, long stamp, Position previous, long commit, List<Entry> entries)
       implements RaftMessage {}
 
   /**
@@ -41,6 +44,7 @@ public sealed interface RaftMessage {
       int group,
       long term,
       long round,
+      long stamp,
       @Nullable Position previous,
       long commit,
       boolean oldest,
@@ -50,7 +54,7 @@ public sealed interface RaftMessage {
 
   /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */
   @Tag(124)
-  record Ack(int group, long term, long round, long received, long durable, Health health)
+  record Ack(int group, long term, long round, long stamp, long received, long durable, Health health)
       implements RaftMessage {}
 
   /** The log does not match where the leader thought. It may at {@code hint}, or before. */

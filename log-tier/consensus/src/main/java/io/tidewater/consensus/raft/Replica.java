@@ -545,6 +545,11 @@ public final class Replica implements Group {
   }
 
   @Override
+  public long followedAtMillis() {
+    return leadership == null ? NEVER : leadership.followedAtMillis();
+  }
+
+  @Override
   public List<Integer> voters() {
     return log.membershipAt(store.commit()).from();
   }

@@ -357,9 +357,9 @@ public final class ShardLeader implements Issuer.Host {
     return issuer.stop();
   }
 
-  /** Whether it has given up its term with no successor, as when it hears no majority. */
-  public boolean hasResigned() {
-    return group.term() == term && group.leader() == 0;
+  /** See {@link Group#followedAtMillis}. */
+  public long followedAtMillis() {
+    return group.followedAtMillis();
   }
 
   public void receive(Link client, ShardRequest request) {

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.history;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
@@ -99,6 +100,18 @@ public final class RelayAudit {
       }
       feed.fresh().forEach(job -> relayed(from, reign, job));
       feed.pulled().forEach(pull -> pull.jobs().forEach(job -> relayed(from, reign, job)));
+    }
+  }
+
+  /** A dispatcher may have had the job since before its shard recorded another's lease. */
+  void delivered(Delivery delivery, JobStory story) {
+    long latest = history.now() + history.clockToleranceNanos();
+    for (Confirmed confirmed : confirmations.getOrDefault(delivery.lease().key(), List.of())) {
+      LeaseToken lease = confirmed.outcome.lease();
+      Check.LONG_LEASE_SURVIVES.require(
+          confirmed.outcome.action() != Action.EXTEND
+              || latest >= leaseEnds.getOrDefault(lease, 0L),
+          () -> "delivered beside the recorded " + story.runOf(lease) + ": " + story);
     }
   }
 

@@ -9,8 +9,10 @@ import io.tidewater.world.Describe;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Checks each delivery against its job's earlier runs and outcomes. */
@@ -22,6 +24,7 @@ public final class RunAudit {
   private final World world;
   private final Map<Integer, TreeSet<Long>> dispatcherLosses = new HashMap<>();
   private final Map<Integer, Long> lastLossNotices = new HashMap<>();
+  private final Set<EditAudit.Version> completionsConfirmed = new HashSet<>();
   private boolean rerunsAllowed;
   private long promptFrom = History.NEVER;
 
@@ -56,6 +59,7 @@ public final class RunAudit {
     Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);
     world.count("delivery");
     Submission payload = history.edits.of(delivery.lease(), story.submission);
+    checkNotGone(story, run);
     checkTiming(story, payload);
     history.edits.leased(payload, now);
     checkNotExpired(story, run, delivery.job());
@@ -97,7 +101,10 @@ public final class RunAudit {
     JobStory story = Objects.requireNonNull(history.storyOf(outcome.lease().key()));
     Run run = Objects.requireNonNull(story.runOf(outcome.lease()));
     switch (outcome.action()) {
-      case COMPLETE -> story.finishedBy = Math.min(story.finishedBy, history.now());
+      case COMPLETE -> {
+        story.finishedBy = Math.min(story.finishedBy, history.now());
+        completionsConfirmed.add(EditAudit.Version.of(outcome.lease()));
+      }
       case RELEASE -> run.releaseConfirmed = true;
       case EXTEND -> {
         run.endsAt = heardAt + outcome.millis() * History.MILLI;
@@ -126,6 +133,15 @@ public final class RunAudit {
     Check.EXPIRES_ON_TIME.require(
         story.runs.stream().noneMatch(run -> run.renewalConfirmed),
         () -> "expired after a confirmed renewal: " + story);
+  }
+
+  /** Whichever node gave the confirmation, it binds every dispatcher. */
+  private void checkNotGone(JobStory story, Run run) {
+    Check.COMPLETED_STAYS_COMPLETED.require(
+        !completionsConfirmed.contains(EditAudit.Version.of(run.lease)),
+        () -> run + " follows a confirmed completion: " + story);
+    Check.CANCELLED_STAYS_CANCELLED.require(
+        story.cancelledBy == History.NEVER, () -> run + " follows a confirmed cancel: " + story);
   }
 
   private void checkTiming(JobStory story, Submission submission) {

@@ -40,7 +40,6 @@ public final class Witness {
 
   private final Map<Call, Heard> open = new HashMap<>();
   private final Set<Link> passedOn = new HashSet<>();
-  private final Set<EditAudit.Version> completionsConfirmed = new HashSet<>();
 
   public Witness(int node, History history, RunAudit runs, RelayAudit relays) {
 
@@ -152,10 +151,7 @@ public final class Witness {
   }
 
   private void delivered(Delivery delivery) {
-    JobStory story = runs.delivered(delivery);
-    Check.COMPLETED_STAYS_COMPLETED.require(
-        !completionsConfirmed.contains(EditAudit.Version.of(delivery.lease())),
-        () -> "n" + node + " confirmed its completion, and delivers " + story);
+    relays.delivered(delivery, runs.delivered(delivery));
   }
 
   private void enqueued(Heard heard, List<EnqueueResult> results) {
@@ -209,8 +205,6 @@ public final class Witness {
         if (!isPassedOn) {
           relays.confirmed(node, settle.shard(), outcome, heard.at);
         }
-      } else if (outcome.action() == Outcome.Action.COMPLETE) {
-        completionsConfirmed.add(EditAudit.Version.of(outcome.lease()));
       }
     }
   }

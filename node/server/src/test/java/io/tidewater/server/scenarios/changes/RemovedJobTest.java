@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -120,7 +119,6 @@ class RemovedJobTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lagging-link-starts-purged-jobs", withExceptions = AssertionError.class)
   void norDoesOneThatHearsItsShardFourSecondsLate() {
     assertThat(pollAfterPurgeBehindLag(4_000)).isEmpty();
   }

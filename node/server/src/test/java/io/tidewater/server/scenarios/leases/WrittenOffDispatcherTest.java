@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job waits at a dispatcher that its shard no longer hears, and so goes to the standby too. */
 class WrittenOffDispatcherTest {
@@ -47,9 +46,6 @@ class WrittenOffDispatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "written-off-dispatcher-doubles-recorded-lease",
-      withExceptions = AssertionError.class)
   void norDoesOneThatHasJustStoppedHearing() {
     bufferAndMissWriteOff();
 

@@ -9,12 +9,10 @@ import io.tidewater.server.scenarios.SmallCluster;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leased job is cancelled while its dispatcher is cut off. */
 class WrittenOffLeaseTest {
   @Test
-  @ExpectedToFail(value = "gone-job-counts-as-running", withExceptions = AssertionError.class)
   void theJobIsNotRunningOnceTheDispatcherIsBack() {
     assertNothingRuns(statsAfterHealing(5_000));
   }
