@@ -66,6 +66,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why did a full cluster look healthy? | [honest-health](honest-health.md) |
 | Where does a removal's bound come from? | [removal-bounds](removal-bounds.md) |
 | When is an edit of a policy confirmed? | [edits-in-force](edits-in-force.md) |
+| When may a dispatcher start a job? | [start-lease](start-lease.md) |
 | When is a delivery too old to start? | [late-deliveries](late-deliveries.md) |
 | How are five minutes of SQS calls kept in bounded memory? | [sqs-calls](sqs-calls.md) |
 | How is a queue's quota kept exact across shards? | [queue-quotas](queue-quotas.md) |

@@ -56,7 +56,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `found-disk-replaces-new-dead-letter` | Fixed | [A lost disk that turned up replaced new dead letters with old ones](bugs/found-disk-replaces-new-dead-letter.md) |
 | `found-disk-shortens-remembered-id` | Fixed | [A lost disk that turned up freed IDs that were remembered for a completion since](bugs/found-disk-shortens-remembered-id.md) |
 | `gateway-keeps-link-that-drops-large-packets` | Open | [A client never goes round a link that drops only large packets](bugs/gateway-keeps-link-that-drops-large-packets.md) |
-| `gone-job-counts-as-running` | Open | [A dispatcher that was cut off counts a job as running after it has gone](bugs/gone-job-counts-as-running.md) |
+| `gone-job-counts-as-running` | Fixed | [A dispatcher that was cut off counts a job as running after it has gone](bugs/gone-job-counts-as-running.md) |
 | `gone-workers-give-run-time` | Fixed | [A type's run time and cause were those of workers that had gone](bugs/gone-workers-give-run-time.md) |
 | `handover-abandons-lost-finishes` | Open | [After an accepted loss, a handover let finished jobs run again](bugs/handover-abandons-lost-finishes.md) |
 | `hook-order-key-merges-different-ids` | Fixed | [An order key that a hook set still merged different IDs](bugs/hook-order-key-merges-different-ids.md) |
@@ -68,7 +68,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
 | `job-stranded-at-left-dispatcher` | Fixed | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
-| `lagging-link-starts-purged-jobs` | Open | [Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed](bugs/lagging-link-starts-purged-jobs.md) |
+| `lagging-link-starts-purged-jobs` | Fixed | [Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed](bugs/lagging-link-starts-purged-jobs.md) |
 | `last-attempt-charged-at-eighth-loss` | Fixed | [A job on its last attempt was charged at its eighth loss](bugs/last-attempt-charged-at-eighth-loss.md) |
 | `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
 | `late-completed-letter-holds-freed-id` | Not a bug | [A dead letter's late completion holds an ID that a cancel had freed](bugs/late-completed-letter-holds-freed-id.md) |
@@ -221,7 +221,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `worker-keeps-old-authority` | Fixed | [After the authority was replaced, a running worker stopped for good in silence](bugs/worker-keeps-old-authority.md) |
 | `worker-stop-behind-nginx-buries-jobs` | Fixed | [Behind nginx, a worker's clean stop cost a job that it never started an attempt](bugs/worker-stop-behind-nginx-buries-jobs.md) |
 | `worker-with-removed-token-idles` | Fixed | [A Java worker whose token was removed idled in silence](bugs/worker-with-removed-token-idles.md) |
-| `written-off-dispatcher-doubles-recorded-lease` | Fixed in part | [A written-off dispatcher started jobs whose leases were recorded](bugs/written-off-dispatcher-doubles-recorded-lease.md) |
+| `written-off-dispatcher-doubles-recorded-lease` | Fixed | [A written-off dispatcher started jobs whose leases were recorded](bugs/written-off-dispatcher-doubles-recorded-lease.md) |
 
 ## The numbered list
 

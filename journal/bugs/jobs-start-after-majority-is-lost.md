@@ -10,4 +10,6 @@
 
 **Cost.** Its successor must send again the jobs that those dispatchers had buffered.
 
+[A start lease](../start-lease.md) has since replaced this fix.
+
 **Test.** `CutOffTest.aNodeThatHasLostItsPeersStartsNoJobASecondLater`, which failed before.

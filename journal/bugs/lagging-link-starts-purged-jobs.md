@@ -1,6 +1,6 @@
 # Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed
 
-**Open. Found by** a check of bad links on real processes. What one node receives comes to lag by 4 s, and then what it sends is dropped. The lag alone is enough for starts up to 1.2 s late.
+**Fixed** by [a start lease](../start-lease.md). **Found by** a check of bad links on real processes. What one node receives comes to lag by 4 s, and then what it sends is dropped. The lag alone is enough for starts up to 1.2 s late.
 
 **How it shows.** Polls at that node got purged jobs for up to 2.4 s after the confirmation. One run with a lag of 2.6 s did not show it, nor did simulated lags of 50 ms to 1 s.
 A record under load also showed completed jobs delivered again, and an early retry. By reading, cancels, `run_again` and pauses have the same window.
@@ -16,4 +16,4 @@ A longer wait at the shard is no fix either. Each unacknowledged heartbeat can k
 **The design that would work** makes a round a lease. Each feed and heartbeat names the last demand that the shard has taken. The dispatcher starts jobs only until a fixed time after it *sent* that demand, and the shard waits that long from when it took it. No delay can stretch that.
 It needs a new field in `Feed` and `Beat`, and the old rule towards earlier releases. Dispatch would stop wherever a round trip outlasts the lease, so its length has to be measured on busy machines.
 
-**Test.** `RemovedJobTest.norDoesOneThatHearsItsShardFourSecondsLate`, which is expected to fail. `norOneThatHearsItOnlyALittleLate` is its control.
+**Test.** `RemovedJobTest.norDoesOneThatHearsItsShardFourSecondsLate`, which failed before. `norOneThatHearsItOnlyALittleLate` is its control.

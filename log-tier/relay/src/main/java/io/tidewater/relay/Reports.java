@@ -60,10 +60,7 @@ final class Reports {
       var source = Reporter.dispatcher(mayHaveEnded ? _ -> false : holds, report);
       leader
           .settlement()
-          .settle(
-              report.outcome(),
-              source,
-              status -> settled(reportRound, report, status));
+          .settle(report.outcome(), source, status -> settled(reportRound, report, status));
     }
     if (!completions.isEmpty()) {
       leader.afterCommit(() -> {

@@ -268,7 +268,10 @@ final class Session {
     boolean lagged = lags();
     startLease.renew(renewal);
     if (lags() && !lagged) {
-      LOG.info("the dispatcher on node {} hears shard {} too late to start its jobs", node(), leader.shard());
+      LOG.info(
+          "the dispatcher on node {} hears shard {} too late to start its jobs",
+          node(),
+          leader.shard());
     }
   }
 

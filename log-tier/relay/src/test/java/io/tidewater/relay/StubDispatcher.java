@@ -147,7 +147,12 @@ final class StubDispatcher implements Program {
             .send(
                 from,
                 new RelayMessage.Opened(
-                    open.shard(), open.round(), renewal(), List.copyOf(heldOf(round)), Long.MAX_VALUE, lastLeaseId));
+                    open.shard(),
+                    open.round(),
+                    renewal(),
+                    List.copyOf(heldOf(round)),
+                    Long.MAX_VALUE,
+                    lastLeaseId));
         demand(round, creditBytes, List.of(), List.of());
       }
       case RelayMessage.Close close -> rounds.remove(close.shard());

@@ -89,12 +89,7 @@ public sealed interface RelayMessage extends Message {
    */
   @Tag(101)
   record Opened(
-      int shard,
-      long round,
-      Renewal renewal,
-      List<Held> held,
-      long mapVersion,
-      long lastLeaseId)
+      int shard, long round, Renewal renewal, List<Held> held, long mapVersion, long lastLeaseId)
       implements ToShard {}
 
   /** The dispatcher is not in this round, or lost track of it. */

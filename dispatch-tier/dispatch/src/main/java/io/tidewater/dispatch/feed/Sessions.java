@@ -30,7 +30,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The rounds of every session: opening, numbering, heartbeats, start leases, silence and closing. */
+/**
+ * The rounds of every session: opening, numbering, heartbeats, start leases, silence and closing.
+ */
 public final class Sessions {
   private static final long SILENCE = RelayMessage.SILENCE_MILLIS * Nanos.MILLI;
   private static final long HEARTBEAT = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI * 3 / 4;
@@ -278,7 +280,14 @@ public final class Sessions {
         .values()
         .forEach(job -> held.add(new Held(job.key().sequence(), job.lane().name())));
     network.send(
-        from, new Opened(open.shard(), open.round(), session.nextRenewal(now), held, topology.map().version(), leases.lastLeaseId()));
+        from,
+        new Opened(
+            open.shard(),
+            open.round(),
+            session.nextRenewal(now),
+            held,
+            topology.map().version(),
+            leases.lastLeaseId()));
   }
 
   /** Null if leases fill the memory. The relay asks again, and in time turns to another node. */

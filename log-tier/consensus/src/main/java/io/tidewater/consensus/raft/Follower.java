@@ -133,7 +133,8 @@ final class Follower {
       ackedDurable = durable;
       replica.send(
           leader,
-          new RaftMessage.Ack(store.group(), store.term(), round, stamp, matched, durable, health()));
+          new RaftMessage.Ack(
+              store.group(), store.term(), round, stamp, matched, durable, health()));
     }
   }
 

@@ -329,7 +329,13 @@ final class Progress {
         .replicate(
             node,
             new RaftMessage.Append(
-                store.group(), store.term(), round, leadership.stamp(), previous, commitToTell(), toSend),
+                store.group(),
+                store.term(),
+                round,
+                leadership.stamp(),
+                previous,
+                commitToTell(),
+                toSend),
             bytes);
     if (!entries.isEmpty()) {
       roundTrip.sent(sent);

@@ -28,7 +28,13 @@ public sealed interface RaftMessage {
   /** With no entries it asks whether those sent before it on the same connection arrived. */
   @Tag(122)
   record Append(
-      int group, long term, long round, long stamp, Position previous, long commit, List<Entry> entries)
+      int group,
+      long term,
+      long round,
+      long stamp,
+      Position previous,
+      long commit,
+      List<Entry> entries)
       implements RaftMessage {}
 
   /**
@@ -54,7 +60,8 @@ public sealed interface RaftMessage {
 
   /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */
   @Tag(124)
-  record Ack(int group, long term, long round, long stamp, long received, long durable, Health health)
+  record Ack(
+      int group, long term, long round, long stamp, long received, long durable, Health health)
       implements RaftMessage {}
 
   /** The log does not match where the leader thought. It may at {@code hint}, or before. */

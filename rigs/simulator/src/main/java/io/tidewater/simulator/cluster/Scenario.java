@@ -57,7 +57,8 @@ public record Scenario(
   public static final long FIRST_RAISED_SEED = 5_000_000_000_000L;
 
   /**
-   * In its scripts and faults. The seeds that once failed have neither a beat nor tenants, and keep theirs.
+   * In its scripts and faults. The seeds that once failed have neither a beat nor tenants, and keep
+   * theirs.
    */
   public boolean hasNewestFeatures() {
     return beatMicros > 0 || tenants;

@@ -46,7 +46,8 @@ final class NetworkFaults {
 
   /** Under these a dispatcher and a shard disagree for longest about whether they are in touch. */
   List<Fault> misleading() {
-    return List.of(new Fault("lagging links", this::lag), cut("node's connections reset", this::reset));
+    return List.of(
+        new Fault("lagging links", this::lag), cut("node's connections reset", this::reset));
   }
 
   private Fault cut(String name, Runnable cuts) {

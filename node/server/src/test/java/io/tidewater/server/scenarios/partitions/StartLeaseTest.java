@@ -148,8 +148,6 @@ class StartLeaseTest {
 
   private List<Delivery> poll(int node, int waitMillis) {
     var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, waitMillis, 60_000);
-    return cluster.ask(node, poll) instanceof WorkerReply.Deliveries got
-        ? got.jobs()
-        : List.of();
+    return cluster.ask(node, poll) instanceof WorkerReply.Deliveries got ? got.jobs() : List.of();
   }
 }
