@@ -20,6 +20,8 @@ Ending the connection was not tried, as a producer may share it.
 
 A mistaken roll is then only a partition. With one node of three upgraded the other two go on. With two, nothing serves until the third follows or both go back: the returning-replica rule needs the old node's answer, and to take that would be a second, older protocol.
 
+**Putting a node back broke once.** The new clock stored a new field as soon as the node started, and the old release then refused its own directory. The script's `mistaken-roll-undone` found it. Neither the time nor the history is stored before the format is raised.
+
 ## What the stop costs
 
 `scripts/check-upgrades.py OLD one-stop` ran three nodes and the old release's three clients on four cores, with jobs in every state. Each client sent up to 50 jobs a second. Times are in seconds.

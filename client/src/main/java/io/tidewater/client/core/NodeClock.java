@@ -32,7 +32,7 @@ final class NodeClock {
   void heard(long askedAtMillis, @Nullable Long stamp, long nowMillis) {
     lastAnsweredAskMillis = Math.max(lastAnsweredAskMillis, askedAtMillis);
     if (stamp == null) {
-      // An older node stamps nothing, but its replies arrive in the order in which they left.
+      // Most kinds of reply have no stamp, but replies arrive in the order in which they left.
       sentAtMillis = lastAnsweredAskMillis;
       return;
     }

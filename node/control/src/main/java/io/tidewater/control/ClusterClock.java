@@ -249,7 +249,9 @@ public final class ClusterClock implements Clock {
     } else if (nowMillis - DISPUTE_WAIT_MILLIS >= disputedAtMillis) {
       review();
     }
-    if (trust == Trust.KEPT && !storing && nowMillis >= storeAtMillis) {
+    // A node that was upgraded by mistake may be put back, and its release could not read the file.
+    boolean mayStore = map.hasFormat(ClusterMap.FORMAT_MIN);
+    if (mayStore && trust == Trust.KEPT && !storing && nowMillis >= storeAtMillis) {
       store(map.formatVersion());
     }
   }

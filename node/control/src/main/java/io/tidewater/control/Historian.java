@@ -131,7 +131,7 @@ final class Historian {
     // A node that has only just started would find its peers silent.
     boolean isDue = span != lastSpan && lastSpan != 0;
     lastSpan = span;
-    if (isDue && rank >= 0) {
+    if (isDue && rank >= 0 && !cache.isOutdated()) {
       afterNews(this::sampleIfMissing);
     }
   }

@@ -3,11 +3,16 @@ package io.tidewater.control;
 import static io.tidewater.protocol.ClusterMap.FORMAT_MIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.world.Host;
+import io.tidewater.world.Program;
+import io.tidewater.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -103,6 +108,37 @@ class OneStopUpgradeTest {
     assertThatItSaysWhatToDo(3);
     assertThat(cluster.ask(1, id -> new ControlRequest.ChangePolicy(id, TYPE, PAUSE)))
         .isInstanceOf(ControlReply.PolicyFound.class);
+  }
+
+  @ParameterizedTest(name = "at format {0}")
+  @ValueSource(ints = {RETIRED, FORMAT_MIN})
+  void aNodeStoresItsTimeOnlyOnceItCannotBePutBack(int format) {
+    var member = new ClusterMap.Member(1, "machine:1", "", "", true, true);
+    ClusterMap map =
+        Records.with(
+            ClusterMap.class,
+            ClusterMap.NONE.withMembers(List.of(member)),
+            "formatVersion",
+            format);
+    World world = new World(1);
+    Host<Program> host =
+        world.addHost(
+            1,
+            platform -> {
+              ClusterClock clock = new ClusterClock(platform);
+              return new Program() {
+                @Override
+                public void tick() {
+                  clock.tick(map);
+                }
+              };
+            });
+
+    host.start();
+    world.runFor(5_000);
+
+    assertThat(host.drive().fileSizes().containsKey("control/time"))
+        .isEqualTo(format == FORMAT_MIN);
   }
 
   @ParameterizedTest(name = "forward: {0}")

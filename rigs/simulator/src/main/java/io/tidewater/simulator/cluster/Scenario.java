@@ -17,7 +17,6 @@ import java.util.random.RandomGenerator;
  * @param denseBacklog whether most jobs are large and wait, so that the log's segments are kept
  * @param lopsidedEdits whether many jobs have their payloads replaced, by ones of very different
  *     sizes and delays
- * @param upgrade how far the run gets from the last release's format
  */
 public record Scenario(
     Weather weather,
@@ -42,8 +41,7 @@ public record Scenario(
     int minorQueues,
     boolean denseBacklog,
     boolean lopsidedEdits,
-    boolean tenants,
-    Upgrade upgrade) {
+    boolean tenants) {
   /** Lower seeds have none, so that those which once failed keep their workloads. */
   public static final long FIRST_SEED_WITH_LOPSIDED_EDITS = 1_000_000_000;
 
@@ -53,22 +51,12 @@ public record Scenario(
   /** Likewise, for tenants and priorities. */
   public static final long FIRST_SEED_WITH_TENANTS = 300_000_000_000L;
 
-  public static final long FIRST_HELD_SEED = 4_000_000_000_000L;
-  public static final long FIRST_RAISED_SEED = 5_000_000_000_000L;
-
   /**
    * In its scripts and faults. The seeds that once failed have neither a beat nor tenants, and keep
    * theirs.
    */
   public boolean hasNewestFeatures() {
     return beatMicros > 0 || tenants;
-  }
-
-  /** A run's format is the newest, is held throughout, or is raised in the middle of the load. */
-  public enum Upgrade {
-    DONE,
-    HELD,
-    RAISED
   }
 
   /** Which faults a run may have. The milder it is, the stricter the checks. */
@@ -128,10 +116,7 @@ public record Scenario(
         minorQueues,
         random.nextInt(4) == 0,
         seed >= FIRST_SEED_WITH_LOPSIDED_EDITS && seed % 2 == 0,
-        seed >= FIRST_SEED_WITH_TENANTS && seed < FIRST_HELD_SEED && seed % 3 != 2,
-        seed < FIRST_HELD_SEED
-            ? Upgrade.DONE
-            : seed < FIRST_RAISED_SEED ? Upgrade.HELD : Upgrade.RAISED);
+        seed >= FIRST_SEED_WITH_TENANTS && seed % 3 != 2);
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */
