@@ -64,7 +64,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `hung-node-behind-proxy-loses-leases` | Fixed | [Behind a proxy, one renewal at a hung node cost a running job its lease](bugs/hung-node-behind-proxy-loses-leases.md) |
 | `idle-workers-walk-into-hung-nodes` | Fixed | [While a shard was down, idle HTTP workers left good nodes for silent ones](bugs/idle-workers-walk-into-hung-nodes.md) |
 | `java-order-key-merges-different-ids` | Fixed | [An order key merged different IDs](bugs/java-order-key-merges-different-ids.md) |
-| `java-results-hold-up-renewals` | Open | [A Java worker's renewals waited behind its large results](bugs/java-results-hold-up-renewals.md) |
+| `java-results-hold-up-renewals` | Fixed | [A Java worker's renewals waited behind its large results](bugs/java-results-hold-up-renewals.md) |
 | `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
 | `job-stranded-at-left-dispatcher` | Fixed | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |

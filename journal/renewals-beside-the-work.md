@@ -1,6 +1,6 @@
 # Renewals must not wait for the work that they protect
 
-**The problem.** With no fault, a job ran twice when its worker's own work held up its renewal. A Python handler [kept the interpreter's lock](bugs/busy-interpreter-loses-leases.md) for 10 s under a lease of 4 s.
+**The problem.** With no fault, a job ran twice when its worker's own work held up its renewal. A Python handler [kept the interpreter's lock](bugs/busy-interpreter-loses-leases.md) for 10 s under a lease of 4 s. A Java worker's [large results filled its connection](bugs/java-results-hold-up-renewals.md).
 
 ## Python: a child process stands by
 
@@ -21,3 +21,22 @@ A lease stays in the table until its outcome is confirmed, since another handler
 **Cost.** One small process for each client that has workers. Over 30,000 empty jobs, four runs each in turn, a job took the worker 150, 106, 119 and 111 µs of CPU, against 100, 106, 104 and 89 before.
 
 **What is left.** A context's client certificate cannot be read out of it, so behind a proxy that demands one the job above still ran again. A frozen program has no interpreter to start. Both go on as before, and log a warning. Other systems than Linux have no such `/proc`, and start no child.
+
+## Java: renewals pass the results
+
+Pacing the results [had been tried and undone](bugs/stopped-shard-holds-up-java-results.md), as an answer that does not come may mean a thin link or a stopped shard. Now no result waits in the worker.
+
+- **Renewals take a second connection,** but only while the first has over 16 KiB of results that may not have arrived. Most workers never open it. Results stay with the subscription, whose list of busy leases they must not pass.
+- **Probes take it too.** Behind the results they would make the node pass for silent, and the results would be sent again by another way.
+- **A lease is renewed until its outcome is confirmed,** past `max_run_ms` if need be. The first version did that for every late outcome, and so doubled the messages after an outage, which a test caught. Now it needs results to be on their way.
+
+Three real nodes, 128 slots, results of 60 KB, leases of 30 s and three long jobs, for 100 s. The uplink was a token bucket with a queue of 200 ms. One run each.
+
+| Uplink | Runs | Jobs | Completed | Results that the link's bytes would hold |
+|---|---|---|---|---|
+| 1 Mbit/s, at 1914fb2f | 370 | 224 | 19 | 209 |
+| 1 Mbit/s, first version | 298 | 298 | 195 | 209 |
+| 1 Mbit/s | 297 | 297 | 194 | 208 |
+| 500 kbit/s | 210 | 210 | 90 | 103 |
+
+A router that queues for seconds delays both connections alike. That was not tried.

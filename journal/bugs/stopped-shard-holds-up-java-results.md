@@ -11,6 +11,6 @@ Where jobs took 11 s of a `max_run_ms` of 13 s, they could all lose their leases
 
 **First try.** Sending all waiting results once one had gone unanswered for 4 s ended the stall within 9 s, and two runs at 1 Mbit/s reran nothing. But near `max_run_ms` all 168 jobs still ran again. A change to renewals as well was not tried.
 
-**Cost.** On an uplink of 1 Mbit/s, large results hold up renewals again.
+**Cost.** On an uplink of 1 Mbit/s, large results held up renewals again, until [those got a connection of their own](../renewals-beside-the-work.md#java-renewals-pass-the-results).
 
 **Test.** `LargeResultsTest.resultsThatGetNoAnswerDoNotStopTheRest` fails with the pacing.

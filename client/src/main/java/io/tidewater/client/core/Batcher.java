@@ -39,8 +39,8 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
   final Cluster cluster;
   final InFlight<T> inFlight;
+  final Call.Kind kind;
   private final Leaders leaders;
-  private final Call.Kind kind;
   private final long searchRoundMillis;
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
 
@@ -82,6 +82,11 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   abstract long hashOf(T item);
 
   abstract int bytesOf(T item);
+
+  /** As {@link Call#resultBytes}. */
+  int resultBytesOf(T item) {
+    return 0;
+  }
 
   /** Whether the next item may share a request with the first. */
   abstract boolean mayShare(T first, T next);
@@ -325,6 +330,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     private final List<T> firstTries = new ArrayList<>(2);
     private final long sentAtMillis = cluster.scheduler.now();
     private int bytes;
+    private int resultBytes;
 
     Batch(Lane lane, Peer peer) {
       super(Batcher.this.kind);
@@ -334,6 +340,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         T item = lane.take();
         items.add(item);
         bytes += bytesOf(item);
+        resultBytes += resultBytesOf(item);
       } while (items.size() < Math.min(BATCH_ITEMS_MAX, lane.window.room())
           && lane.hasNext()
           && bytes + bytesOf(lane.queued.element()) <= BATCH_BYTES
@@ -343,6 +350,11 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     @Override
     boolean isPassedOn() {
       return leaders.areProxied();
+    }
+
+    @Override
+    int resultBytes() {
+      return resultBytes;
     }
 
     @Override

@@ -11,6 +11,8 @@ abstract class Call extends Chain.Member<Call> {
   enum Kind {
     /** At once, so that a wait casts doubt on the node. */
     PROMPT,
+    /** Prompt too, and on a connection of its own while results would be ahead of it. */
+    URGENT,
     /** Prompt too, but on the connection that the node may stop reading. */
     BULK,
     /** Whenever the node has something to say. */
@@ -45,8 +47,13 @@ abstract class Call extends Chain.Member<Call> {
     return false;
   }
 
+  /** The bytes of the results and errors in its request. */
+  int resultBytes() {
+    return 0;
+  }
+
   final boolean expectsPromptAnswer() {
-    return kind == Kind.PROMPT || kind == Kind.BULK;
+    return kind == Kind.PROMPT || kind == Kind.URGENT || kind == Kind.BULK;
   }
 
   final long id() {

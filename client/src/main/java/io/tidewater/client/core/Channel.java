@@ -7,6 +7,7 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.Stamped;
 import io.tidewater.protocol.message.WorkerReply;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** One link to a node, and the calls that are open on it. */
 final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
   private static final int CALLS_SEARCHED = 8;
+
+  /** So much takes an uplink of 1 Mbit/s about as long as a node may be quiet. */
+  private static final int RESULT_BYTES_BORNE = 16 << 10;
+
+  private record Results(long requestId, int bytes) {}
 
   /** The node through which it goes, if any. */
   final @Nullable Peer proxy;
@@ -28,6 +34,10 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
   /** Those that began behind {@link #CALLS_SEARCHED} others, by ID. */
   private final Map<Long, Call> laterCalls = new HashMap<>();
 
+  /** Those that may still be on their way, oldest first. */
+  private final ArrayDeque<Results> results = new ArrayDeque<>(0);
+
+  private long resultBytes;
   private @Nullable Link link;
   private boolean opened;
   private boolean ended;
@@ -62,10 +72,30 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
     String problem = Sendable.check(request);
     if (problem == null) {
       send(request);
+      noteResults(requestId, call.resultBytes());
     } else {
       forget(call);
       call.answered(new Refusal.Rejected(requestId, Failure.INVALID, problem));
     }
+  }
+
+  private void noteResults(long requestId, int bytes) {
+    if (bytes > 0) {
+      results.add(new Results(requestId, bytes));
+      resultBytes += bytes;
+    }
+  }
+
+  /** A node reads in order, so any answer vouches for earlier requests, even to a stopped shard. */
+  private void noteArrivalThrough(long requestId) {
+    while (!results.isEmpty() && results.element().requestId() <= requestId) {
+      resultBytes -= results.remove().bytes();
+    }
+  }
+
+  /** Whether a request might have to wait behind results. */
+  boolean isBusyWithResults() {
+    return !ended && resultBytes > RESULT_BYTES_BORNE;
   }
 
   void send(Message message) {
@@ -150,6 +180,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
     if (ended || !(message instanceof Reply reply)) {
       return;
     }
+    noteArrivalThrough(reply.requestId());
     peer.heard(this);
     Call call = callOf(reply.requestId());
     if (call == null) {
@@ -164,7 +195,8 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
     clock.heard(call.openedAtMillis(), stamp, now);
     call.answered(reply);
     if (stamp != null && reply instanceof WorkerReply.Deliveries && clock.claimsReview(now)) {
-      peer.probe();
+      // Not a probe, which may go by another connection and so tie another clock.
+      peer.start(new MapFetch(cluster));
     }
   }
 

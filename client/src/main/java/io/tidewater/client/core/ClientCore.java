@@ -55,6 +55,7 @@ public final class ClientCore {
   private final Cluster cluster;
   private final RunningSuspects suspects = new RunningSuspects();
   private final Enqueues enqueues;
+  private final Settlements workerRenewals;
   private final Settlements workerOutcomes;
   private final Settlements timedOutcomes;
   private final ShardCalls shardCalls;
@@ -86,8 +87,9 @@ public final class ClientCore {
     scheduler = new Scheduler(clock);
     cluster = new Cluster(scheduler, random, dialer, seeds, this::unclaimed);
     enqueues = new Enqueues(cluster, timeoutMillis);
-    workerOutcomes = new Settlements(cluster, Scheduler.NEVER, /* ordersExtensions= */ false);
-    timedOutcomes = new Settlements(cluster, timeoutMillis, /* ordersExtensions= */ true);
+    workerRenewals = new Settlements(cluster, Scheduler.NEVER, Call.Kind.URGENT, /* ordersExtensions= */ false);
+    workerOutcomes = new Settlements(cluster, Scheduler.NEVER, Call.Kind.PROMPT, /* ordersExtensions= */ false);
+    timedOutcomes = new Settlements(cluster, timeoutMillis, Call.Kind.PROMPT, /* ordersExtensions= */ true);
     shardCalls = new ShardCalls(cluster, timeoutMillis, Call.Kind.PROMPT);
     endWaits = new ShardCalls(cluster, EndWait.PATIENCE_MILLIS, Call.Kind.PATIENT);
     controlCalls = new ControlCalls(cluster, timeoutMillis);
@@ -99,6 +101,7 @@ public final class ClientCore {
         List.of(
             polls,
             enqueues,
+            workerRenewals,
             workerOutcomes,
             timedOutcomes,
             shardCalls,
@@ -154,7 +157,7 @@ public final class ClientCore {
   /** Starts a worker. The demand must pass its own check. */
   public Subscription subscribe(Demand demand, Subscription.Listener listener) {
     Subscription subscription =
-        new Subscription(cluster, workerOutcomes, suspects, demand, listener);
+        new Subscription(cluster, workerRenewals, workerOutcomes, suspects, demand, listener);
     parts.removeIf(part -> part instanceof Subscription old && old.hasEnded());
     parts.add(0, subscription);
     cluster.noteFirstUse();

@@ -4,7 +4,7 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
-/** A job that a {@link Subscription} holds, from its delivery until its outcome. */
+/** A job that a {@link Subscription} holds, from its delivery until its outcome is confirmed. */
 public final class Lease extends Chain.Member<Lease> {
   private final Delivery delivery;
   private final long receivedAtMillis;
@@ -16,6 +16,7 @@ public final class Lease extends Chain.Member<Lease> {
   private boolean awaitsThread;
   private long runsFromMillis;
   private boolean stuck;
+  private boolean finished;
   private long endsAtMillis;
   private boolean stale;
   private volatile Freshness freshness;
@@ -186,6 +187,17 @@ public final class Lease extends Chain.Member<Lease> {
     boolean isNews = !overran && nowMillis >= runEndsAtMillis();
     overran |= isNews;
     return isNews;
+  }
+
+  /** Its renewals so far reach little past its longest run, and its outcome may take longer. */
+  void markFinished(long nowMillis) {
+    finished = true;
+    long leftMillis = Math.min(endsAtMillis, runEndsAtMillis() + 2 * Subscription.UNWIND_MILLIS) - nowMillis;
+    renewAtMillis = Math.min(renewAtMillis, nowMillis + leftMillis / 3);
+  }
+
+  boolean isFinished() {
+    return finished;
   }
 
   boolean isStuck() {

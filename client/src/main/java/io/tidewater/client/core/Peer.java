@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node as this client sees it: up to two connections, and whether it responds.
+ * A node as this client sees it: up to three connections, and whether it responds.
  *
  * <p>A node that owes an answer and has been quiet is probed with a map fetch, on a connection that
  * is there already. If that goes unanswered too, a {@link Suspicion} finds out why. A node that
@@ -63,6 +63,11 @@ final class Peer {
 
   private Channel general;
   private Channel bulk;
+
+  /** For urgent calls, while the general one is busy with results. */
+  private @Nullable Channel urgent;
+
+  private boolean hasRoomForUrgent = true;
   private Health health = Health.UP;
   private String problem = "";
   private @Nullable String denial;
@@ -147,6 +152,10 @@ final class Peer {
     return general.isOpen() || bulk.isOpen();
   }
 
+  boolean isBusyWithResults() {
+    return general.isBusyWithResults();
+  }
+
   boolean hasSubscription() {
     return general.hasStream();
   }
@@ -185,7 +194,27 @@ final class Peer {
     }
     general = general.hasEnded() ? new Channel(this, proxy, cluster) : general;
     bulk = bulk.hasEnded() ? new Channel(this, proxy, cluster) : bulk;
-    (call.kind == Call.Kind.BULK ? bulk : general).start(call);
+    channelFor(call.kind).start(call);
+  }
+
+  private Channel channelFor(Call.Kind kind) {
+    if (kind == Call.Kind.URGENT && general.isBusyWithResults() && hasRoomForUrgent) {
+      urgent = urgent == null || urgent.hasEnded() ? new Channel(this, proxy, cluster) : urgent;
+      return urgent;
+    }
+    return kind == Call.Kind.BULK ? bulk : general;
+  }
+
+  private void closeUrgent() {
+    if (urgent != null) {
+      urgent.close();
+    }
+  }
+
+  private void closeUrgentIfIdle() {
+    if (urgent != null && urgent.isIdle()) {
+      urgent.close();
+    }
   }
 
   /** Asks for its map and leaders, as soon as that would not be too often. */
@@ -200,7 +229,7 @@ final class Peer {
     }
     probeNotBeforeMillis = now + PROBE_GAP_MILLIS;
     boolean onBulk = health == Health.UP && bulk.isDialled() && !general.isDialled();
-    probe = new Probe(onBulk ? Call.Kind.BULK : Call.Kind.PROMPT, now);
+    probe = new Probe(onBulk ? Call.Kind.BULK : Call.Kind.URGENT, now);
     start(probe);
   }
 
@@ -208,7 +237,7 @@ final class Peer {
   void probeApartFromEnqueues() {
     if (probe != null && probe.kind == Call.Kind.BULK) {
       probe.forget();
-      probe = new Probe(Call.Kind.PROMPT, scheduler.now());
+      probe = new Probe(Call.Kind.URGENT, scheduler.now());
       start(probe);
     }
   }
@@ -268,6 +297,7 @@ final class Peer {
     general = answered;
     bulk = new Channel(this, proxy, cluster);
     old.forEach(Channel::close);
+    closeUrgent();
     cluster.changed();
   }
 
@@ -303,6 +333,11 @@ final class Peer {
       trial = null;
       return;
     }
+    if (channel.equals(urgent) && full) {
+      // The node still serves the connections that it has.
+      hasRoomForUrgent = false;
+      return;
+    }
     if (channel.wasOpened()) {
       suspicion.forgetVouching();
     }
@@ -325,6 +360,7 @@ final class Peer {
     proxy = null;
     general.close();
     bulk.close();
+    closeUrgent();
   }
 
   /** It has turned this client away, so other ways to it would only add to its crowd. */
@@ -358,7 +394,8 @@ final class Peer {
     if (general.isIdle()) {
       general.close();
     }
-    return bulk.hasEnded() && general.hasEnded();
+    closeUrgentIfIdle();
+    return bulk.hasEnded() && general.hasEnded() && (urgent == null || urgent.hasEnded());
   }
 
   /** Whether the client has let go of it, as after its member has left or moved. */
@@ -370,6 +407,7 @@ final class Peer {
     closed = true;
     general.close();
     bulk.close();
+    closeUrgent();
     endTrial();
     suspicion.drop();
     watch.cancel();
@@ -379,7 +417,7 @@ final class Peer {
   }
 
   private boolean awaitsPromptAnswer() {
-    return general.awaitsPromptAnswer() || bulk.awaitsPromptAnswer();
+    return general.awaitsPromptAnswer() || bulk.awaitsPromptAnswer() || (urgent != null && urgent.awaitsPromptAnswer());
   }
 
   private void watch() {
@@ -410,6 +448,10 @@ final class Peer {
   private void upkeep() {
     boolean wasUsed = used;
     used = false;
+    hasRoomForUrgent = true;
+    if (!general.isBusyWithResults()) {
+      closeUrgentIfIdle();
+    }
     if (wasUsed || !closeIdleChannels()) {
       upkeep.ringWithin(UPKEEP_MILLIS);
       if (!general.isIdle()) {

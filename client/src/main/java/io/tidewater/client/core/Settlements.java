@@ -107,12 +107,12 @@ final class Settlements extends Batcher<Settlements.Pending> {
    * @param ordersExtensions false if a lease's extensions all ask for the same, as with a {@link
    *     Subscription}. A late copy then undoes nothing
    */
-  Settlements(Cluster cluster, long timeoutMillis, boolean ordersExtensions) {
+  Settlements(Cluster cluster, long timeoutMillis, Call.Kind kind, boolean ordersExtensions) {
     super(
         cluster,
         new Leaders(cluster, cluster.helpers),
         new InFlight<>(cluster, timeoutMillis),
-        Call.Kind.PROMPT,
+        kind,
         SEARCH_ROUND_MILLIS);
     this.ordersExtensions = ordersExtensions;
   }
@@ -217,6 +217,11 @@ final class Settlements extends Batcher<Settlements.Pending> {
   }
 
   @Override
+  int resultBytesOf(Pending pending) {
+    return pending.outcome.error().length() + pending.outcome.resultBytes();
+  }
+
+  @Override
   boolean mayShare(Pending first, Pending next) {
     return first.mayHaveLanded() == next.mayHaveLanded();
   }
@@ -263,6 +268,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
       Report report = reportTo(dispatcher, filling);
       report.items.add(pending);
       report.bytes += bytesOf(pending);
+      report.resultBytes += resultBytesOf(pending);
       if (report.bytes >= BATCH_BYTES) {
         filling.remove(report);
         report.send();
@@ -294,9 +300,10 @@ final class Settlements extends Batcher<Settlements.Pending> {
     private final Peer dispatcher;
     private final List<Pending> items = new ArrayList<>(2);
     private int bytes;
+    private int resultBytes;
 
     Report(Peer dispatcher) {
-      super(Kind.PROMPT);
+      super(Settlements.this.kind);
       this.dispatcher = dispatcher;
     }
 
@@ -312,6 +319,11 @@ final class Settlements extends Batcher<Settlements.Pending> {
         forget();
         lost(true);
       }
+    }
+
+    @Override
+    int resultBytes() {
+      return resultBytes;
     }
 
     @Override

@@ -42,7 +42,9 @@ public final class Subscription implements Part {
     default void confirmed(Lease lease, Outcome outcome, Outcome.Status status) {}
   }
 
+  private final Cluster cluster;
   private final Scheduler scheduler;
+  private final Settlements renewals;
   private final Settlements settlements;
   private final RunningSuspects suspects;
   private final int slots;
@@ -51,6 +53,10 @@ public final class Subscription implements Part {
   private final Scheduler.Alarm upkeep;
   private final HeldOutcomes held;
   private final Chain<Lease> running = new Chain<>();
+
+  /** Those whose outcomes are not yet confirmed. They may be waiting behind results. */
+  private final Chain<Lease> finished = new Chain<>();
+
   private final ArrayDeque<Lease> excess = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
@@ -61,11 +67,14 @@ public final class Subscription implements Part {
 
   Subscription(
       Cluster cluster,
+      Settlements renewals,
       Settlements settlements,
       RunningSuspects suspects,
       Demand demand,
       Listener listener) {
+    this.cluster = cluster;
     this.suspects = suspects;
+    this.renewals = renewals;
     this.settlements = settlements;
     this.listener = listener;
     scheduler = cluster.scheduler;
@@ -94,7 +103,7 @@ public final class Subscription implements Part {
   /** Asks the cluster whether a job may still start. If not, the caller gives it back. */
   public void check(Lease lease, Consumer<Boolean> mayStart) {
     lease.startCheck();
-    settlements.check(
+    renewals.check(
         lease.delivery(),
         lease.freshness(),
         found -> {
@@ -135,6 +144,11 @@ public final class Subscription implements Part {
   private void finish(Lease lease, Outcome outcome) {
     if (running.remove(lease)) {
       suspects.ended(lease);
+      if (!lease.isStale() && !lease.isStuck() && !outcome.isGivingBack()) {
+        lease.markFinished(scheduler.now());
+        finished.add(lease);
+        upkeep.ringBy(lease.renewAtMillis());
+      }
       held.add(lease, outcome, running);
       startExcess();
       feeds.slotFreed(lease);
@@ -173,6 +187,7 @@ public final class Subscription implements Part {
       running.forEach(Lease::lose);
       running.forEach(suspects::ended);
       running.clear();
+      finished.clear();
       end(new Failure(code, reason, false));
     }
   }
@@ -265,6 +280,7 @@ public final class Subscription implements Part {
         .report(outcome)
         .whenComplete((status, failure) -> {
           unconfirmed--;
+          finished.remove(lease);
           if (failure == null) {
             listener.confirmed(lease, outcome, status);
           }
@@ -284,6 +300,19 @@ public final class Subscription implements Part {
     }
     startExcess();
     running.forEach(lease -> keepAlive(lease, now));
+    keepFinishedAlive(now);
+  }
+
+  /** Renewals would not help an outcome that waits for the cluster, and would add to its load. */
+  private void keepFinishedAlive(long now) {
+    if (finished.isEmpty()) {
+      return;
+    }
+    if (cluster.peers().stream().anyMatch(Peer::isBusyWithResults)) {
+      finished.forEach(lease -> renewIfDue(lease, now));
+    } else {
+      upkeep.ringBy(now + UNWIND_MILLIS / 2);
+    }
   }
 
   private void keepAlive(Lease lease, long now) {
@@ -303,6 +332,10 @@ public final class Subscription implements Part {
     if (now < lease.endsAtMillis()) {
       upkeep.ringBy(lease.endsAtMillis());
     }
+    renewIfDue(lease, now);
+  }
+
+  private void renewIfDue(Lease lease, long now) {
     if (lease.isRenewing() || lease.isStale()) {
       return;
     }
@@ -316,18 +349,18 @@ public final class Subscription implements Part {
 
   private void renew(Lease lease, long now) {
     long neededMillis =
-        lease.awaitsThread() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
+        lease.awaitsThread() || lease.isFinished() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
     long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
     Boolean precedesStart = lease.owesStart() ? true : null;
-    settlements
+    renewals
         .report(
             new Outcome(lease.delivery().lease(), Outcome.Action.EXTEND, "", millis, precedesStart))
         .whenComplete((status, failure) -> {
           lease.answered();
           if (status == Outcome.Status.STALE) {
             lease.lose();
-          } else if (running.contains(lease)) {
+          } else if (running.contains(lease) || finished.contains(lease)) {
             if (status == Outcome.Status.OK) {
               lease.extendTo(now + millis);
               lease.checkEnd(scheduler.now());

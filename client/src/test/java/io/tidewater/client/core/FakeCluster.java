@@ -104,6 +104,10 @@ final class FakeCluster implements Dialer, Clock {
   /** Each shard's bound is later than this by its number. */
   long boundMillis = 1_000;
 
+  /** Whether nodes turn new connections away. */
+  boolean full;
+
+  int turnedAway;
   boolean stamps = true;
   double clockRate = 1;
   int probes;
@@ -256,6 +260,10 @@ final class FakeCluster implements Dialer, Clock {
     if (denial != null) {
       links.remove(link);
       link.listener.denied(denial, "no such token");
+    } else if (full && !link.opened) {
+      turnedAway++;
+      links.remove(link);
+      link.listener.turnedAway("too many connections");
     } else if (link.broken || dead.contains(link.node)) {
       links.remove(link);
       link.listener.closed("connection refused");

@@ -3,9 +3,11 @@ package io.tidewater.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.client.core.FakeCluster.FakeLink;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest.Report;
 import io.tidewater.protocol.message.WorkerRequest.Subscribe;
@@ -13,12 +15,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of a worker's jobs, all but one end at once with a large result. */
 final class LargeResultsTest {
@@ -28,6 +30,8 @@ final class LargeResultsTest {
   private final FakeCluster cluster = new FakeCluster();
   private final List<Lease> started = new ArrayList<>();
   private final Map<LeaseToken, Long> leaseEnds = new HashMap<>();
+  private final Map<FakeLink, ArrayDeque<Arrival<Report>>> waiting = new LinkedHashMap<>();
+  private final Map<FakeLink, Long> carried = new HashMap<>();
   private final Subscription worker =
       cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of(), SLOTS, 0), started::add);
 
@@ -54,7 +58,6 @@ final class LargeResultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "java-results-hold-up-renewals", withExceptions = AssertionError.class)
   void noLeaseRunsOutOnAThinUplink() {
     carry(125, 70_000);
     assertThat(leaseEnds).containsOnlyKeys(started.get(0).delivery().lease());
@@ -72,23 +75,55 @@ final class LargeResultsTest {
     assertThat(takeOutcomeCount()).isEqualTo(SLOTS - 1);
   }
 
+  @Test
+  void theConnectionForRenewalsClosesOnceTheResultsHaveArrived() {
+    int before = cluster.links.size();
+    carry(125, 20_000);
+    assertThat(cluster.links).hasSize(before + 1);
+    carry(125, 100_000);
+    assertThat(cluster.links).hasSize(before);
+  }
+
+  @Test
+  void aResultThatIsGivenJustBeforeTheLongestRunEndsKeepsItsLease() {
+    carry(1_000_000, 599_000);
+    worker.complete(started.get(0), new byte[60_000]);
+    carry(3, 15_000);
+    assertThat(leaseEnds).containsOnlyKeys(started.get(0).delivery().lease());
+  }
+
+  @Test
+  void aNodeWithNoRoomForAnotherConnectionKeepsTheResults() {
+    cluster.run(10);
+    assertThat(takeOutcomeCount()).isEqualTo(SLOTS - 1);
+    cluster.full = true;
+    cluster.run(5_000);
+    assertThat(cluster.take(ShardRequest.Settle.class)).isEmpty();
+    assertThat(takeOutcomeCount()).isZero();
+    assertThat(cluster.turnedAway).isOne();
+  }
+
   private int takeOutcomeCount() {
     return cluster.take(Report.class).stream().mapToInt(a -> a.message().outcomes().size()).sum();
   }
 
-  /** Answers reports in order, as a link of that speed would bring them. */
+  /** Answers each connection's reports in order. The busy connections share a link of that speed. */
   private void carry(long bytesPerMilli, long millis) {
-    ArrayDeque<Arrival<Report>> link = new ArrayDeque<>();
-    long carried = 0;
     for (long passed = 0; passed < millis; passed += 10) {
       cluster.run(10);
       assertThat(Collections.min(leaseEnds.values())).isGreaterThan(cluster.monotonicMillis());
-      link.addAll(cluster.take(Report.class));
-      carried = link.isEmpty() ? 0 : carried + 10 * bytesPerMilli;
-      while (!link.isEmpty() && bytesOf(link.element()) <= carried) {
-        carried -= bytesOf(link.element());
-        accept(link.remove());
+      for (Arrival<Report> report : cluster.take(Report.class)) {
+        waiting.computeIfAbsent(report.link(), link -> new ArrayDeque<>()).add(report);
       }
+      waiting.forEach((link, reports) -> {
+        long bytes = carried.getOrDefault(link, 0L) + 10 * bytesPerMilli / waiting.size();
+        while (!reports.isEmpty() && bytesOf(reports.element()) <= bytes) {
+          bytes -= bytesOf(reports.element());
+          accept(reports.remove());
+        }
+        carried.put(link, reports.isEmpty() ? 0 : bytes);
+      });
+      waiting.values().removeIf(ArrayDeque::isEmpty);
     }
   }
 
@@ -100,7 +135,7 @@ final class LargeResultsTest {
     List<Outcome> outcomes = report.message().outcomes();
     for (Outcome outcome : outcomes) {
       if (outcome.action() == Outcome.Action.EXTEND) {
-        leaseEnds.put(outcome.lease(), cluster.monotonicMillis() + outcome.millis());
+        leaseEnds.replace(outcome.lease(), cluster.monotonicMillis() + outcome.millis());
       } else {
         leaseEnds.remove(outcome.lease());
       }

@@ -11,8 +11,8 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Drive;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records of finished jobs that came and went while a replica was away. */
 class MissedRecordsTest {
@@ -36,20 +36,95 @@ class MissedRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "returning-node-shows-older-jobs-result",
-      withExceptions = AssertionError.class)
   void oneThatWasDroppedForRoomStillHidesTheOlderJobWithItsId() {
     finish("report", 3_600_000);
     takeTheLogPastIt("meanwhile");
-    List<Drive> drives = List.of(cluster.host(1).drive(), cluster.host(2).drive());
-    drives.forEach(drive -> drive.setCapacityBytes(drive.usedBytes()));
-    cluster.world.runFor(5_000);
-    drives.forEach(drive -> drive.setCapacityBytes(Long.MAX_VALUE / 2));
+    dropAllOn(1, 2);
 
     returnAndLead();
 
-    assertThat(shown()).doesNotContain(first);
+    assertThat(shown()).isEmpty();
+  }
+
+  @Test
+  void theOlderJobStaysHiddenThoughEveryNodeRestarts() {
+    finish("report", 3_600_000);
+    takeTheLogPastIt("meanwhile");
+    dropAllOn(1, 2);
+    restart(1, 2);
+    returnAndLead();
+
+    restart(3);
+    cluster.lead(3);
+
+    assertThat(shown()).isEmpty();
+  }
+
+  @Test
+  void oneThatExpiredAfterThePeersHadDroppedTheOlderJobStillHidesIt() {
+    dropAllOn(1, 2);
+    finish("report", 1_000);
+    takeTheLogPastIt("meanwhile");
+
+    returnAndLead();
+
+    assertThat(shown()).isEmpty();
+  }
+
+  @Test
+  void aJobThatKeepsNoRecordHidesOneThatItsLeaderHasDroppedAndForgotten() {
+    dropAllOn(1, 2);
+    restart(1, 2);
+    cluster.host(3).start();
+    cluster.world.runFor(10_000);
+    cluster.lead(1);
+
+    finish("report", 0);
+    cluster.lead(3);
+
+    assertThat(shown()).isEmpty();
+  }
+
+  @Test
+  void aReplicaThatHasMissedNoneKeepsWhatItsPeersDropped() {
+    dropAllOn(1, 2);
+    JobKey later = finish("other", 3_600_000);
+    takeTheLogPastIt("meanwhile");
+
+    returnAndLead();
+
+    assertThat(shown()).containsExactly(first);
+    assertThat(shown("other")).containsExactly(later);
+  }
+
+  @Test
+  void thoseThatThePeersStillHaveAreShownAfterAGap() {
+    finish("report", 3_600_000);
+    takeTheLogPastIt("meanwhile");
+    dropAllOn(1, 2);
+    JobKey later = finish("other", 3_600_000);
+
+    returnAndLead();
+
+    assertThat(shown("other")).containsExactly(later);
+    assertThat(shown()).isEmpty();
+  }
+
+  /** Another program fills their disks for a while. */
+  private void dropAllOn(int... nodes) {
+    List<Drive> drives = IntStream.of(nodes).mapToObj(node -> cluster.host(node).drive()).toList();
+    drives.forEach(drive -> drive.setCapacityBytes(drive.usedBytes()));
+    cluster.world.runFor(5_000);
+    drives.forEach(drive -> drive.setCapacityBytes(Long.MAX_VALUE / 2));
+    cluster.world.runFor(5_000);
+  }
+
+  private void restart(int... nodes) {
+    for (int node : nodes) {
+      cluster.host(node).crash();
+      cluster.host(node).start();
+      cluster.world.runFor(5_000);
+    }
   }
 
   private JobKey finish(String id, long keepMillis) {
@@ -72,11 +147,15 @@ class MissedRecordsTest {
   }
 
   private List<JobKey> shown() {
+    return shown("report");
+  }
+
+  private List<JobKey> shown(String id) {
     var page =
         (ShardReply.Page)
             cluster.ask(
-                "report",
-                shard -> new ShardRequest.Lookup(1, shard, List.of(), "report", true, true, null));
+                id,
+                shard -> new ShardRequest.Lookup(1, shard, List.of(), id, true, true, null));
     return page.jobs().stream().map(JobView::key).toList();
   }
 }
