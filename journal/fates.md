@@ -167,7 +167,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `resumed-restore-skips-missing-jobs` | Fixed | [A resumed restore reported jobs that it had left out](bugs/resumed-restore-skips-missing-jobs.md) |
 | `retry-now-ends-carried-lease` | Fixed | [After a salvage or a restore, `retry-now` started jobs that still ran](bugs/retry-now-ends-carried-lease.md) |
 | `retry-now-ends-delay-after-disasters` | Fixed | [After salvages and a merge, retry-now ended the delay of a new payload](bugs/retry-now-ends-delay-after-disasters.md) |
-| `returning-node-shows-older-jobs-result` | Open | [A node that was away shows an older job's result](bugs/returning-node-shows-older-jobs-result.md) |
+| `returning-node-shows-older-jobs-result` | Fixed | [A node that was away shows an older job's result](bugs/returning-node-shows-older-jobs-result.md) |
 | `salvage-buries-jobs-without-payload` | Fixed in part | [A salvage made dead letters of jobs with no payload](bugs/salvage-buries-jobs-without-payload.md) |
 | `salvage-deletes-displaced-letter` | Fixed | [A salvage deleted a dead letter that a merge had displaced](bugs/salvage-deletes-displaced-letter.md) |
 | `salvage-drops-edit-that-goes-back` | Fixed in part | [A salvage dropped the newest edit of a batch, if it equalled an earlier one](bugs/salvage-drops-edit-that-goes-back.md) |
@@ -328,7 +328,7 @@ These numbers are a later series than those of [the earlier account](known-bugs-
 | K97 | Older waits were never explained: 6 s with two of five nodes isolated; 12 s after a fault; a whole lease after a queue moved; 7.7 s and a needless election at a first spill; delayed jobs 21 s late among 30,000 types; limited jobs 4 s late after a full restart | Open | [known-bugs-account](known-bugs-account.md) |
 | K98 | A TLS caller that half-closes after its request gets no reply | Fixed | [own-certificates-stop-working](bugs/own-certificates-stop-working.md) |
 | K99 | In a burst of 800 large SQS batches on a busy machine, 95 got 408 | Open | [sqs-burst-refused-for-memory](bugs/sqs-burst-refused-for-memory.md) |
-| K100 | A finished job's record that was dropped for room can come back after a failover | Open | [dropped-record-comes-back](bugs/dropped-record-comes-back.md) |
+| K100 | A finished job's record that was dropped for room can come back after a failover | Kept as documented | [dropped-record-comes-back](bugs/dropped-record-comes-back.md) |
 | K101 | At format 4, `ListQueues` fails past 50,000 types, and an HTTP renewal is refused for a second after a stall, which can cost an attempt | Fixed | [format-4-still-served](bugs/format-4-still-served.md) |
 | K102 | A repair whose zone is full puts two of three copies in another zone | Fixed in part | [lost-copy-fits-nowhere](bugs/lost-copy-fits-nowhere.md) |
 | K103 | Node.js handlers that block after an `await` can resume together, starve renewals and run twice | Fixed | [busy-interpreter-loses-leases](bugs/busy-interpreter-loses-leases.md) |

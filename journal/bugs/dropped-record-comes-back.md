@@ -1,6 +1,6 @@
 # A record that was dropped for room comes back after a failover
 
-**Open (K100). Found by** reading, and then shown in the simulated world.
+**[Kept as documented behaviour](../missed-records.md#what-stays) (K100). Found by** reading, and then shown in the simulated world.
 
 **How it shows.** Another program fills one node's disk for five seconds, and the node drops its 100 records of finished jobs. Look-ups find none while it leads, and all of them under the next leader. Each is true, and within its time.
 
@@ -13,4 +13,4 @@
 
 Neither was built.
 
-**Test.** `FinishedJobsTest.aFailoverDoesNotChangeWhichAreShown` is expected to fail. So is `oneQueuesRecordsDoNotPushOutAnothers`.
+**Test.** `FinishedJobsTest.thoseThatComeBackAfterAFailoverAreTheLastOfTheirIdsAndWithinTheirTime` and `theOldestGoFirstWhateverTheirQueue`.

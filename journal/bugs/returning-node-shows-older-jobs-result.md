@@ -1,6 +1,6 @@
 # A node that was away shows an older job's result
 
-**Open. Found by** an independent, model-run test of look-ups on three real nodes: 3 runs of 3, with 22 of 60 IDs wrong in each.
+**Fixed** in [another way](../missed-records.md) than those below. **Found by** an independent, model-run test of look-ups on three real nodes: 3 runs of 3, with 22 of 60 IDs wrong in each.
 
 **How it shows.** A job completes, and its record is kept for an hour. One node stops. A second job with the ID completes, and the other two nodes then drop both records for room. The node returns and leads. A look-up gives the first job's result, where it should find nothing. Unlike [a record that merely comes back](dropped-record-comes-back.md), that is a wrong answer. It carries the first job's key.
 
@@ -17,4 +17,4 @@ Simulator seed 88030001168 shows it at c47a851a, in a storm with no crash. Node 
 
 A split's later passes use the same code. They were not tried.
 
-**Tests.** `MissedRecordsTest.oneThatWasDroppedForRoomStillHidesTheOlderJobWithItsId` is expected to fail. `oneThatExpiredCostsTheReplicaNoOther` passes, and failed under the attempt.
+**Tests.** `MissedRecordsTest.oneThatWasDroppedForRoomStillHidesTheOlderJobWithItsId`, and `oneThatExpiredCostsTheReplicaNoOther`, which failed under the attempt.

@@ -36,6 +36,7 @@ public sealed interface LogMessage extends Message {
    * @param giveAway the child is nearly level, so the parent should stop serving its hashes
    * @param window so many pages may be on their way, counting this one
    * @param finishedBelow the asker needs no record of a finished job below this; null for 0
+   * @param finishedBeforePass what {@code finishedBelow} was when the asker began these pages
    * @param check if present, the page was asked for before, and only a {@link PagesSent} is wanted
    */
   @Tag(160)
@@ -51,7 +52,8 @@ public sealed interface LogMessage extends Message {
       boolean giveAway,
       @Extension(value = 601, advisory = true) @Nullable Integer window,
       @Extension(858) @Nullable Long finishedBelow,
-      @Extension(value = 1114, advisory = true) @Nullable Long check)
+      @Extension(value = 1114, advisory = true) @Nullable Long check,
+      @Extension(4601) @Nullable Long finishedBeforePass)
       implements LogMessage {
     PageRequest asCheck(long number) {
       return new PageRequest(
@@ -66,7 +68,8 @@ public sealed interface LogMessage extends Message {
           giveAway,
           window,
           finishedBelow,
-          number);
+          number,
+          finishedBeforePass);
     }
 
     PageRequest startingAt(long first) {
@@ -82,7 +85,8 @@ public sealed interface LogMessage extends Message {
           giveAway,
           window,
           finishedBelow,
-          check);
+          check,
+          finishedBeforePass);
     }
   }
 

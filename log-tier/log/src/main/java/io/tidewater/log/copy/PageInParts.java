@@ -115,13 +115,13 @@ final class PageInParts {
     int from = 0;
     for (int i = 0; i < all.size(); i++) {
       if (bytes >= partBytes) {
-        notes.add(new Note.Ended(all.subList(from, i), all.get(i).number()));
+        notes.add(new Note.Ended(all.subList(from, i), all.get(i).number(), ended.hidden()));
         from = i;
         endPartIfFull();
       }
       bytes += all.get(i).heapBytes();
     }
-    notes.add(new Note.Ended(all.subList(from, all.size()), ended.below()));
+    notes.add(new Note.Ended(all.subList(from, all.size()), ended.below(), ended.hidden()));
   }
 
   private void endPartIfFull() {

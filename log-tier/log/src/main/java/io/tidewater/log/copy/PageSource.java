@@ -132,6 +132,7 @@ public final class PageSource {
           .finished()
           .read(
               from,
+ Objects.requireNonNullElse(request.finishedBeforePass(), 0L),
               bytesLeft,
               hash -> hash >= request.firstHash(),
               read -> {
@@ -176,6 +177,7 @@ public final class PageSource {
         Notes.Stored stored = store.notes().stored();
         // Jobs may have finished since the read, and the asker must not pass over their records.
         stored.notes().stream().filter(note -> !(note instanceof Note.Ended)).forEach(notes::add);
+        notes.addAll(store.finished().keptQueues());
         notes.removeIf(note -> note instanceof Allowance && request.asker() != request.shard());
         ending =
             new LogMessage.Ending(

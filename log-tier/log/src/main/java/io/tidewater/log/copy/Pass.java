@@ -29,6 +29,7 @@ final class Pass {
   private final ShardStore store;
   private final Platform platform;
   private final long sinceIndex;
+  private final long finishedBefore;
   private long from;
   private long requestId;
   private int askedNode;
@@ -46,6 +47,7 @@ final class Pass {
     this.store = store;
     this.platform = platform;
     this.sinceIndex = sinceIndex;
+    finishedBefore = store.finished().nextNumber();
   }
 
   /** Asks for the next page, unless this node was asked just now. */
@@ -84,7 +86,8 @@ final class Pass {
               giveAway,
               window > 1 ? (int) window : null,
               store.finished().nextNumber() == 0 ? null : store.finished().nextNumber(),
-              /* check= */ null);
+              /* check= */ null,
+ finishedBefore == 0 ? null : finishedBefore);
       platform.network().send(node, asked);
     }
   }

@@ -363,6 +363,8 @@ public final class ShardStore {
         sqsCalls.add(send, now);
       } else if (note instanceof Note.Ended ended) {
         finished.add(ended);
+      } else if (note instanceof Note.Kept kept) {
+        finished.add(kept);
       }
     }
     notes.forgetOld(now);

@@ -256,6 +256,7 @@ public final class Checkpointer {
     Changes resends =
         new Changes(List.of(), new long[0], notes.marks(), List.of(), null, 0)
             .withNotes(notes.notes())
+            .withNotes(store.finished().notesToStore())
             .with(store.recentOutcomes().all())
             .withFences(store.fences().all());
     Rows.Shard row =

@@ -21,6 +21,7 @@ public sealed interface Note
         Note.CancelsDropped,
         Note.SqsSend,
         Note.Ended,
+        Note.Kept,
         Note.RestoredPart,
         Note.TurnsShared,
         Note.Used,
@@ -134,7 +135,20 @@ public sealed interface Note
       @Extension(value = 3101, advisory = true) long @Nullable [] joined)
       implements Note {}
 
-  /** The next records of finished jobs, in order. No later one has a number below {@code below}. */
+  /**
+   * The next records of finished jobs, in order. No later one has a number below {@code below}.
+   *
+   * @param hidden present if these pass over records that may have hidden earlier ones
+   */
   @Tag(851)
-  record Ended(List<Finished> records, long below) implements Note {}
+  record Ended(List<Finished> records, long below, @Extension(4600) @Nullable Hidden hidden)
+      implements Note {
+    public Ended(List<Finished> records, long below) {
+      this(records, below, null);
+    }
+  }
+
+  /** Some replica may show a record of the queue until then, even if this one has dropped all. */
+  @Tag(4600)
+  record Kept(String queue, long untilMillis) implements Note {}
 }

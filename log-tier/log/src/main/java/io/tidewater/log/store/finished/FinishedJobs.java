@@ -1,6 +1,7 @@
 package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.index.Keys;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,6 +38,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica's records of finished jobs. They are only ever added at the end, so they are written
  * as whole tables, and mostly leave as such. Until then the log has them.
+ *
+ * <p>A replica that shows a record also has the later ones with its ID, which hide it. So it drops
+ * the oldest first, and after a copy with gaps it shows nothing older than its source does.
  */
 public final class FinishedJobs {
   private static final long WRITE_BYTES_MAX = 8 << 20;
@@ -75,14 +80,20 @@ public final class FinishedJobs {
   private List<FinishedTable> tables = List.of();
 
   /**
-   * By queue, when the last of its records expires. The tables in {@link #unsurveyed} may have
-   * more.
+   * By queue, when the last of its records expires, dropped ones included. The tables in {@link
+   * #unsurveyed} may have more.
    */
   private final Map<String, Long> keptUntil = new HashMap<>();
 
   private final ArrayDeque<FinishedTable> unsurveyed = new ArrayDeque<>();
   private boolean surveying;
   private long nextNumber;
+
+  private Hidden hidden = Hidden.NONE;
+
+  /** Since the start, the records that were dropped out of turn had finished by then. */
+  private long droppedThroughMillis = Long.MIN_VALUE;
+
   private long nextTable;
   private long unwrittenBytes;
   private long tableBytes;
@@ -132,12 +143,14 @@ public final class FinishedJobs {
         });
     if (!tables.isEmpty()) {
       nextNumber = Math.max(nextNumber, tables.getLast().lastNumber() + 1);
+      tables.forEach(table -> hidden = hidden.and(table.row().hidden()));
       budget.join(this);
     }
   }
 
   /** A blind write: records that it has had already are passed over. */
   public void add(Note.Ended ended) {
+    hidden = hidden.and(ended.hidden());
     List<Finished> records = ended.records();
     int known = 0;
     for (Finished record : records) {
@@ -156,11 +169,32 @@ public final class FinishedJobs {
     }
   }
 
+  public void add(Note.Kept kept) {
+    keptUntil.merge(kept.queue(), kept.untilMillis(), Math::max);
+  }
+
+  /** For a replica that copies this one, and so learns nothing from the records that are gone. */
+  public List<Note> keptQueues() {
+    return new TreeMap<>(keptUntil)
+        .entrySet().stream()
+            .<Note>map(queue -> new Note.Kept(queue.getKey(), queue.getValue()))
+            .toList();
+  }
+
+  /** What a checkpoint must have, as the tables do not tell. */
+  public List<Note> notesToStore() {
+    List<Note> notes = new ArrayList<>(keptQueues());
+    if (!hidden.equals(Hidden.NONE)) {
+      notes.add(new Note.Ended(List.of(), 0, hidden));
+    }
+    return notes;
+  }
+
   public long nextNumber() {
     return nextNumber;
   }
 
-  /** Whether a look-up may show any record of the queue. */
+  /** Whether a look-up may show any record of the queue, here or under another leader. */
   public boolean mayKeepAnyOf(String queue) {
     return !unsurveyed.isEmpty()
         || (!keptUntil.isEmpty() && keptUntil.getOrDefault(queue, 0L) > clock.passedMillis());
@@ -190,12 +224,13 @@ public final class FinishedJobs {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
     long cacheBytes = cacheBytes();
+    Hidden hiddenNow = hidden;
     if (stored.isEmpty() && recent.isEmpty()) {
       done.accept(List.of());
     } else {
       gate.run(
           Pool.PROMPT_READ,
-          () -> search.run(stored, recent, cacheBytes),
+          () -> search.run(stored, recent, hiddenNow, cacheBytes),
           orOnceMended(stored, done, () -> find(search, done)));
     }
   }
@@ -205,6 +240,7 @@ public final class FinishedJobs {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
     long cacheBytes = cacheBytes();
+    Hidden hiddenNow = hidden;
     gate.run(
         Pool.READ,
         () -> {
@@ -213,7 +249,7 @@ public final class FinishedJobs {
           List<JobView> ends = new ArrayList<>();
           for (Search search : searches) {
             List<Finished> own = byId.getOrDefault(search.id(), List.of());
-            for (JobView end : search.run(stored, List.of(own), cacheBytes)) {
+            for (JobView end : search.run(stored, List.of(own), hiddenNow, cacheBytes)) {
               ends.add(
                   new JobView(
                       end.key(), end.job(), end.state(), end.attempts(), end.atMillis(), ""));
@@ -230,15 +266,31 @@ public final class FinishedJobs {
 
   /**
    * Gives the next records from a number on, with about so many bytes, less those of other hashes.
+   *
+   * @param hadBelow the asker's records below this are not from its present copy
    */
-  public void read(long from, int bytesMax, LongPredicate hashes, Consumer<Note.Ended> done) {
+  public void read(long from, long hadBelow, int bytesMax, LongPredicate hashes, Consumer<Note.Ended> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
-    Page page = new Page(from, nextNumber, bytesMax, hashes);
+    Page page = new Page(from, nextNumber, bytesMax, hidden, hashes);
+    long unwrittenFrom = recent.isEmpty() ? nextNumber : recent.getFirst().getFirst().number();
+    Hidden gone = hidden.and(new Hidden(0, droppedThroughMillis));
     gate.run(
         Pool.READ,
-        () -> page.fillWithLatest(stored, recent),
-        orOnceMended(stored, done, () -> read(from, bytesMax, hashes, done)));
+        () -> {
+          Note.Ended read = page.fillWithLatest(stored, recent);
+          if (page.isWholeFrom(from)) {
+            return read;
+          }
+          // The gap may have held a record that hides one of the asker's. This replica has such
+          // records only for its own, and only as far as damage has spared them.
+          long oldest = stored.isEmpty() ? unwrittenFrom : stored.getFirst().firstNumber();
+          boolean isDamaged =
+              stored.stream().anyMatch(table -> table.isDamaged() && table.lastNumber() >= hadBelow);
+          Hidden unsure = gone.and(Hidden.below(Math.max(oldest, isDamaged ? hadBelow : 0)));
+          return new Note.Ended(read.records(), read.below(), unsure.orNull());
+        },
+        orOnceMended(stored, done, () -> read(from, hadBelow, bytesMax, hashes, done)));
   }
 
   /**
@@ -247,7 +299,7 @@ public final class FinishedJobs {
   public void export(long from, int bytesMax, long nowMillis, Consumer<Note.Ended> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
-    Page page = new Page(from, nextNumber, bytesMax, _ -> true);
+    Page page = new Page(from, nextNumber, bytesMax, hidden, _ -> true);
     gate.run(
         Pool.READ,
         () -> {
@@ -289,7 +341,7 @@ public final class FinishedJobs {
   public void readForPeer(long from, int bytesMax, BiConsumer<Note.Ended, Boolean> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
-    Page page = new Page(from, nextNumber, bytesMax, _ -> true);
+    Page page = new Page(from, nextNumber, bytesMax, Hidden.NONE, _ -> true);
     gate.run(
         Pool.READ,
         () -> page.fill(stored, recent),
@@ -491,6 +543,15 @@ public final class FinishedJobs {
   }
 
   private void drop(List<FinishedTable> going) {
+    if (going.isEmpty()) {
+      return;
+    }
+    if (going.getFirst().equals(tables.getFirst())) {
+      // A mend of the next table may fetch some of them again.
+      hidden = hidden.and(Hidden.below(going.getLast().lastNumber() + 1));
+    } else {
+      droppedThroughMillis = Math.max(droppedThroughMillis, going.getLast().row().latestMillis());
+    }
     retire(going, null);
     long now = clock.passedMillis();
     for (FinishedTable table : going) {
@@ -555,6 +616,7 @@ public final class FinishedJobs {
     boolean thins = wantsThinning && !tables.isEmpty();
     wantsThinning = false;
     if (thins) {
+      droppedThroughMillis = Math.max(droppedThroughMillis, oldestMillis());
       write(List.of(firstWithOldest()), List.of(), oldestMillis());
       return;
     }
@@ -584,6 +646,7 @@ public final class FinishedJobs {
     keptUntil.values().removeIf(until -> until <= now);
     retire(expired, null);
     deleteOnceUnread(expired);
+    drop(tables.stream().filter(table -> table.lastNumber() < hidden.below()).toList());
     List<FinishedTable> due = budget.hasRoom() ? rewrites.due(tables, lastHash, now) : List.of();
     if (due.isEmpty()) {
       tidyAtMillis = clock.monotonicMillis() + TIDY_MILLIS;
@@ -606,7 +669,8 @@ public final class FinishedJobs {
             batches,
             deleted,
             List.copyOf(orphans),
-            dropsThroughMillis);
+            dropsThroughMillis,
+ hidden);
     long now = clock.passedMillis();
     long ownThrough = lastHash;
     boolean mayWrite = budget.hasRoom() || batches.isEmpty();
@@ -615,7 +679,7 @@ public final class FinishedJobs {
     writeGate.execute(() ->
         gate.run(
             Pool.MAINTENANCE,
-            () -> mayWrite ? write.run(all, now, ownThrough) : TableWrite.NO_ROOM,
+            () -> mayWrite ? write.run(all, now, ownThrough) : write.giveUp(all),
             result -> adopt(write, result)));
   }
 

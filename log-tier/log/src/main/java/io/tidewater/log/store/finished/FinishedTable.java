@@ -6,11 +6,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -51,6 +53,7 @@ public final class FinishedTable {
    *
    * @param lastHash the highest of their jobs' hashes
    * @param latestMillis when the last of those jobs finished
+   * @param hidden the replica's. A table may be stored before the checkpoint that has it
    */
   public record Row(
       long id,
@@ -60,7 +63,8 @@ public final class FinishedTable {
       long[] ends,
       long lastHash,
       long latestMillis,
-      Expiry expiry) {}
+      Expiry expiry,
+      @Extension(4602) @Nullable Hidden hidden) {}
 
   /**
    * When the time is over for the first of a table's records, for half their bytes, and for all.
@@ -127,6 +131,7 @@ public final class FinishedTable {
       long id,
       List<Finished> records,
       long[] untilMillis,
+      Hidden hidden,
       List<Index.Change> changes) {
     int[] newest = new int[records.size() * 3 / 2 + 1];
     Arrays.fill(newest, NONE);
@@ -161,7 +166,8 @@ public final class FinishedTable {
             ends.toLongArray(),
             records.stream().mapToLong(record -> JobKey.hashOf(record.id())).max().orElseThrow(),
             records.stream().mapToLong(Finished::atMillis).max().orElseThrow(),
-            Expiry.of(records, untilMillis));
+            Expiry.of(records, untilMillis),
+ hidden.orNull());
     changes.add(new Index.PutBlob(keys.of(Keys.FINISHED_BLOB, id), ByteBufUtil.getBytes(blob)));
     changes.add(new Index.Put(keys.of(Keys.FINISHED_TABLE, id), ROWS.encode(row)));
     var table = new FinishedTable(index, keys, row);
@@ -263,6 +269,18 @@ public final class FinishedTable {
 
   long lastNumber() {
     return row.lastNumbers[row.lastNumbers.length - 1];
+  }
+
+  /** Its lowest readable number, or else the one after its last. */
+  long firstNumber() throws IOException {
+    long[] first = {lastNumber() + 1};
+    visitFrom(
+        0,
+        record -> {
+          first[0] = record.number();
+          return false;
+        });
+    return first[0];
   }
 
   private int recordBytes() {

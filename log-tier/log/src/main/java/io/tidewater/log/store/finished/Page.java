@@ -1,6 +1,7 @@
 package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
@@ -11,13 +12,16 @@ import java.util.function.LongPredicate;
 /** Gathers records in order of number, for a replica that catches up, a split or a backup. */
 final class Page {
   private final long from;
+  private final Hidden hidden;
   private final LongPredicate hashes;
   private final List<Finished> records = new ArrayList<>();
   private long below;
   private long bytesLeft;
+  private long met;
 
-  Page(long from, long below, int bytesMax, LongPredicate hashes) {
-    this.from = from;
+  Page(long from, long below, int bytesMax, Hidden hidden, LongPredicate hashes) {
+    this.from = Math.max(from, hidden.below());
+    this.hidden = hidden;
     this.below = below;
     this.hashes = hashes;
     bytesLeft = bytesMax;
@@ -37,7 +41,12 @@ final class Page {
     return new Note.Ended(records, below);
   }
 
-  /** Likewise, less those that a damaged record may have replaced. */
+  /** After a fill: whether it has met every number from that one to its end. */
+  boolean isWholeFrom(long number) {
+    return met == below - number;
+  }
+
+  /** Like {@link #fill}, less those that a damaged record may have replaced. */
   Note.Ended fillWithLatest(List<FinishedTable> tables, List<List<Finished>> unwritten)
       throws IOException {
     Note.Ended all = fill(tables, unwritten);
@@ -50,6 +59,10 @@ final class Page {
       return false;
     }
     bytesLeft -= record.heapBytes();
+    if (hidden.covers(record)) {
+      return true;
+    }
+    met++;
     return !hashes.test(JobKey.hashOf(record.id())) || records.add(record);
   }
 }

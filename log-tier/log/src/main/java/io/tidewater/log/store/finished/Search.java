@@ -1,6 +1,7 @@
 package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Picks, from one ID's records as they come from the newest, the one to show for each queue. */
@@ -39,15 +41,16 @@ public final class Search {
   }
 
   /** Both lists have the oldest first. Blocks. */
-  List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, long cacheBytes)
+  List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, Hidden hidden, long cacheBytes)
       throws IOException {
+    Predicate<Finished> visitor = record -> hidden.covers(record) || consider(record);
     best.clear();
     bestKept.clear();
     settled.clear();
     for (List<Finished> batch : unwritten.reversed()) {
       for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
         if (batch.get(i).id().equals(id)) {
-          consider(batch.get(i));
+          var _ = visitor.test(batch.get(i));
         }
       }
     }
@@ -55,7 +58,7 @@ public final class Search {
     long bytesLeft = cacheBytes;
     for (int i = tables.size() - 1; i >= 0 && !isOver(); i--) {
       bytesLeft -= tables.get(i).slotBytes();
-      if (!tables.get(i).visit(id, hash, bytesLeft >= 0, this::consider)) {
+      if (!tables.get(i).visit(id, hash, bytesLeft >= 0, visitor)) {
         // An older record must not be taken for the latest.
         break;
       }

@@ -1,6 +1,7 @@
 package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
+import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
@@ -25,9 +26,10 @@ record TableWrite(
     List<List<Finished>> batches,
     List<FinishedTable> deleted,
     List<Index.Change> orphans,
-    long dropsThroughMillis) {
+    long dropsThroughMillis,
+    Hidden hidden) {
   static final long DROPS_NONE = Long.MIN_VALUE;
-  static final Result NO_ROOM = new Result(false, false, null, 0);
+  private static final Result NO_ROOM = new Result(false, false, null, 0);
   private static final Result MET_DAMAGE = new Result(false, true, null, 0);
 
   /** There is no table if no record was left for it. */
@@ -62,14 +64,33 @@ record TableWrite(
       changes.add(new Index.Delete(keys.of(Keys.FINISHED_BLOB, table.row().id())));
     }
     FinishedTable table =
-        kept.isEmpty() ? null : FinishedTable.make(index, keys, id, kept, untilMillis, changes);
+        kept.isEmpty() ? null : FinishedTable.make(index, keys, id, kept, untilMillis, hidden, changes);
     try {
       if (!changes.isEmpty()) {
         index.write(changes);
       }
       return new Result(true, false, table, dropped);
     } catch (DiskFullException _) {
-      return NO_ROOM;
+      return giveUp(all);
     }
+  }
+
+  /**
+   * Its batches are lost, so the tables go too. They are unlisted now, or a crash after the next
+   * checkpoint would bring back records that the lost ones hid. Blocks.
+   */
+  Result giveUp(List<FinishedTable> all) throws IOException {
+    List<Index.Change> changes =
+        all.stream()
+            .<Index.Change>map(table -> new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())))
+            .toList();
+    try {
+      if (!batches.isEmpty() && !changes.isEmpty()) {
+        index.write(changes);
+      }
+    } catch (DiskFullException _) {
+      // Such an index takes no checkpoint either, and the next tidying deletes them.
+    }
+    return NO_ROOM;
   }
 }

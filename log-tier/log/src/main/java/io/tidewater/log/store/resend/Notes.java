@@ -68,7 +68,7 @@ public final class Notes {
           reaches.pollFirstEntry();
         }
       }
-      case Note.SqsSend _, Note.RangeEnd _, Note.Successor _, Note.RestoredPart _ -> {}
+      case Note.SqsSend _, Note.Kept _, Note.RangeEnd _, Note.Successor _, Note.RestoredPart _ -> {}
       case Note.Used use ->
           uses.compute(use.queue(), (_, _) -> use.atMillis() == 0 ? null : use.atMillis());
       case Note.Numbered(long below) -> numberedBelow = Math.max(numberedBelow, below);
