@@ -87,9 +87,12 @@ public final class ClientCore {
     scheduler = new Scheduler(clock);
     cluster = new Cluster(scheduler, random, dialer, seeds, this::unclaimed);
     enqueues = new Enqueues(cluster, timeoutMillis);
-    workerRenewals = new Settlements(cluster, Scheduler.NEVER, Call.Kind.URGENT, /* ordersExtensions= */ false);
-    workerOutcomes = new Settlements(cluster, Scheduler.NEVER, Call.Kind.PROMPT, /* ordersExtensions= */ false);
-    timedOutcomes = new Settlements(cluster, timeoutMillis, Call.Kind.PROMPT, /* ordersExtensions= */ true);
+    workerRenewals =
+        new Settlements(cluster, Scheduler.NEVER, Call.Kind.URGENT, /* ordersExtensions= */ false);
+    workerOutcomes =
+        new Settlements(cluster, Scheduler.NEVER, Call.Kind.PROMPT, /* ordersExtensions= */ false);
+    timedOutcomes =
+        new Settlements(cluster, timeoutMillis, Call.Kind.PROMPT, /* ordersExtensions= */ true);
     shardCalls = new ShardCalls(cluster, timeoutMillis, Call.Kind.PROMPT);
     endWaits = new ShardCalls(cluster, EndWait.PATIENCE_MILLIS, Call.Kind.PATIENT);
     controlCalls = new ControlCalls(cluster, timeoutMillis);

@@ -192,7 +192,8 @@ public final class Lease extends Chain.Member<Lease> {
   /** Its renewals so far reach little past its longest run, and its outcome may take longer. */
   void markFinished(long nowMillis) {
     finished = true;
-    long leftMillis = Math.min(endsAtMillis, runEndsAtMillis() + 2 * Subscription.UNWIND_MILLIS) - nowMillis;
+    long leftMillis =
+        Math.min(endsAtMillis, runEndsAtMillis() + 2 * Subscription.UNWIND_MILLIS) - nowMillis;
     renewAtMillis = Math.min(renewAtMillis, nowMillis + leftMillis / 3);
   }
 

@@ -417,7 +417,9 @@ final class Peer {
   }
 
   private boolean awaitsPromptAnswer() {
-    return general.awaitsPromptAnswer() || bulk.awaitsPromptAnswer() || (urgent != null && urgent.awaitsPromptAnswer());
+    return general.awaitsPromptAnswer()
+        || bulk.awaitsPromptAnswer()
+        || (urgent != null && urgent.awaitsPromptAnswer());
   }
 
   private void watch() {

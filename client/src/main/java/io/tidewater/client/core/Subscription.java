@@ -349,7 +349,9 @@ public final class Subscription implements Part {
 
   private void renew(Lease lease, long now) {
     long neededMillis =
-        lease.awaitsThread() || lease.isFinished() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
+        lease.awaitsThread() || lease.isFinished()
+            ? Long.MAX_VALUE
+            : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
     long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
     Boolean precedesStart = lease.owesStart() ? true : null;

@@ -107,7 +107,9 @@ final class LargeResultsTest {
     return cluster.take(Report.class).stream().mapToInt(a -> a.message().outcomes().size()).sum();
   }
 
-  /** Answers each connection's reports in order. The busy connections share a link of that speed. */
+  /**
+   * Answers each connection's reports in order. The busy connections share a link of that speed.
+   */
   private void carry(long bytesPerMilli, long millis) {
     for (long passed = 0; passed < millis; passed += 10) {
       cluster.run(10);

@@ -154,8 +154,7 @@ class MissedRecordsTest {
     var page =
         (ShardReply.Page)
             cluster.ask(
-                id,
-                shard -> new ShardRequest.Lookup(1, shard, List.of(), id, true, true, null));
+                id, shard -> new ShardRequest.Lookup(1, shard, List.of(), id, true, true, null));
     return page.jobs().stream().map(JobView::key).toList();
   }
 }

@@ -132,7 +132,7 @@ public final class PageSource {
           .finished()
           .read(
               from,
- Objects.requireNonNullElse(request.finishedBeforePass(), 0L),
+              Objects.requireNonNullElse(request.finishedBeforePass(), 0L),
               bytesLeft,
               hash -> hash >= request.firstHash(),
               read -> {

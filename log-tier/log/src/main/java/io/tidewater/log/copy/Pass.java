@@ -87,7 +87,7 @@ final class Pass {
               window > 1 ? (int) window : null,
               store.finished().nextNumber() == 0 ? null : store.finished().nextNumber(),
               /* check= */ null,
- finishedBefore == 0 ? null : finishedBefore);
+              finishedBefore == 0 ? null : finishedBefore);
       platform.network().send(node, asked);
     }
   }

@@ -269,7 +269,8 @@ public final class FinishedJobs {
    *
    * @param hadBelow the asker's records below this are not from its present copy
    */
-  public void read(long from, long hadBelow, int bytesMax, LongPredicate hashes, Consumer<Note.Ended> done) {
+  public void read(
+      long from, long hadBelow, int bytesMax, LongPredicate hashes, Consumer<Note.Ended> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
     Page page = new Page(from, nextNumber, bytesMax, hidden, hashes);
@@ -286,7 +287,8 @@ public final class FinishedJobs {
           // records only for its own, and only as far as damage has spared them.
           long oldest = stored.isEmpty() ? unwrittenFrom : stored.getFirst().firstNumber();
           boolean isDamaged =
-              stored.stream().anyMatch(table -> table.isDamaged() && table.lastNumber() >= hadBelow);
+              stored.stream()
+                  .anyMatch(table -> table.isDamaged() && table.lastNumber() >= hadBelow);
           Hidden unsure = gone.and(Hidden.below(Math.max(oldest, isDamaged ? hadBelow : 0)));
           return new Note.Ended(read.records(), read.below(), unsure.orNull());
         },
@@ -670,7 +672,7 @@ public final class FinishedJobs {
             deleted,
             List.copyOf(orphans),
             dropsThroughMillis,
- hidden);
+            hidden);
     long now = clock.passedMillis();
     long ownThrough = lastHash;
     boolean mayWrite = budget.hasRoom() || batches.isEmpty();

@@ -167,7 +167,7 @@ public final class FinishedTable {
             records.stream().mapToLong(record -> JobKey.hashOf(record.id())).max().orElseThrow(),
             records.stream().mapToLong(Finished::atMillis).max().orElseThrow(),
             Expiry.of(records, untilMillis),
- hidden.orNull());
+            hidden.orNull());
     changes.add(new Index.PutBlob(keys.of(Keys.FINISHED_BLOB, id), ByteBufUtil.getBytes(blob)));
     changes.add(new Index.Put(keys.of(Keys.FINISHED_TABLE, id), ROWS.encode(row)));
     var table = new FinishedTable(index, keys, row);

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks, from one ID's records as they come from the newest, the one to show for each queue. */
@@ -41,7 +41,8 @@ public final class Search {
   }
 
   /** Both lists have the oldest first. Blocks. */
-  List<JobView> run(List<FinishedTable> tables, List<List<Finished>> unwritten, Hidden hidden, long cacheBytes)
+  List<JobView> run(
+      List<FinishedTable> tables, List<List<Finished>> unwritten, Hidden hidden, long cacheBytes)
       throws IOException {
     Predicate<Finished> visitor = record -> hidden.covers(record) || consider(record);
     best.clear();

@@ -64,7 +64,9 @@ record TableWrite(
       changes.add(new Index.Delete(keys.of(Keys.FINISHED_BLOB, table.row().id())));
     }
     FinishedTable table =
-        kept.isEmpty() ? null : FinishedTable.make(index, keys, id, kept, untilMillis, hidden, changes);
+        kept.isEmpty()
+            ? null
+            : FinishedTable.make(index, keys, id, kept, untilMillis, hidden, changes);
     try {
       if (!changes.isEmpty()) {
         index.write(changes);
@@ -82,7 +84,8 @@ record TableWrite(
   Result giveUp(List<FinishedTable> all) throws IOException {
     List<Index.Change> changes =
         all.stream()
-            .<Index.Change>map(table -> new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())))
+            .<Index.Change>map(
+                table -> new Index.Delete(keys.of(Keys.FINISHED_TABLE, table.row().id())))
             .toList();
     try {
       if (!batches.isEmpty() && !changes.isEmpty()) {
