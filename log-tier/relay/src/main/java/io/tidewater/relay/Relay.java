@@ -51,7 +51,7 @@ final class Relay implements ShardLeader.Listener {
   private final InFlight inFlight;
   private final LeftLeases leftLeases;
   private final Lister lister;
-  private final TurnPushes turnPushes;
+  private final LatePushes latePushes;
   private final TenantReads tenantReads;
   private long scanAtMillis;
   private boolean stopped;
@@ -77,7 +77,7 @@ final class Relay implements ShardLeader.Listener {
             leader.expiry()::watchLease);
     inFlight = new InFlight(leader.store(), lanes, leftLeases);
     lister = new Lister(lanes, new LaneReads(leader.store()), platform.clock());
-    turnPushes = new TurnPushes(leader, lanes, inFlight, platform.clock());
+    latePushes = new LatePushes(leader, lanes, inFlight, platform.clock());
     sessions.inherit();
     long next = leader.store().nextSequence();
     LongStream.range(Math.max(0, next - LATEST_JOBS), next)
@@ -125,6 +125,9 @@ final class Relay implements ShardLeader.Listener {
             && target.tryPush(queue, job, fresh);
     if (!flows) {
       (lane != null ? lane : queue.lane(job.name())).add(job);
+      if (fresh != null && sessions.hasUnknownJobs()) {
+        latePushes.noteFresh(job);
+      }
     }
   }
 
@@ -149,7 +152,7 @@ final class Relay implements ShardLeader.Listener {
     } else {
       leftLane(before);
       lanes.add(after);
-      turnPushes.note(after);
+      latePushes.noteTurn(after);
     }
   }
 
@@ -334,7 +337,10 @@ final class Relay implements ShardLeader.Listener {
   void flush() {
     pullWindow.serve();
     rerouteIfChanged();
-    turnPushes.flush(this::isStopped);
+    if (!sessions.hasUnknownJobs()) {
+      latePushes.forgetFresh();
+    }
+    latePushes.flush(this::isStopped);
     lanes.flush();
     leftLeases.flush(lanes, inFlight, sessions);
     sessions.flush();

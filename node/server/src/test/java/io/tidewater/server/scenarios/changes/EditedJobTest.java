@@ -10,6 +10,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
@@ -124,6 +125,33 @@ class EditedJobTest {
 
   @Test
   void anEditBetweenTwoRoundsReachesTheDispatcherThatHasTheJob() {
+    bufferAndEndRound();
+
+    cluster.world.afterMillis(200, () -> losesOpenings = false);
+    edit("doc", 100);
+    cluster.world.runFor(1_000);
+
+    Long newest = cluster.lookUp("doc").getFirst().job().version();
+    assertThat(runOne().version()).isNotNull().isEqualTo(newest);
+  }
+
+  @Test
+  void ifThatOneIsWrittenOffItSendsPollsToTheOneThatHasTheEdit() {
+    bufferAndEndRound();
+
+    edit("doc", 100);
+    losesOpenings = false;
+    cluster.world.runFor(1_000);
+
+    Long newest = cluster.lookUp("doc").getFirst().job().version();
+    var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 3_000, 60_000);
+    int first = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    int next = ((Refusal.Redirect) cluster.ask(first, poll)).leader();
+    LeaseToken lease = ((WorkerReply.Deliveries) cluster.ask(next, poll)).jobs().getFirst().lease();
+    assertThat(lease.version()).isNotNull().isEqualTo(newest);
+  }
+
+  private void bufferAndEndRound() {
     cluster.enqueue("first");
     runOne();
     cluster.enqueue("doc");
@@ -149,12 +177,5 @@ class EditedJobTest {
           return true;
         });
     cluster.world.await("a new round", () -> opening.contains(shard), 2_000);
-
-    edit("doc", 100);
-    losesOpenings = false;
-    cluster.world.runFor(1_000);
-
-    Long newest = cluster.lookUp("doc").getFirst().job().version();
-    assertThat(runOne().version()).isNotNull().isEqualTo(newest);
   }
 }

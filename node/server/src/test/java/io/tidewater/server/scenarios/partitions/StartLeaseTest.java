@@ -75,6 +75,20 @@ class StartLeaseTest {
   }
 
   @Test
+  void norDoesOneThatIsTheFirstToNeedTheStandby() {
+    cluster.enqueue(idLedByDispatcher(true, 0));
+    cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Action.COMPLETE));
+    String fresh = idLedByDispatcher(true, 1);
+    long killedAtMillis = cluster.world.nowMillis();
+    cluster.host(dispatcher).crash();
+    assertThat(poll(standby, 300)).isEmpty();
+    cluster.enqueue(fresh);
+
+    assertThat(poll(standby, 8_000)).extracting(got -> got.job().id()).containsExactly(fresh);
+    assertThat(cluster.world.nowMillis() - killedAtMillis).isLessThan(500);
+  }
+
+  @Test
   void aJobThatWaitsAtAnIdleDispatcherCostsNoCommitAndStartsAtOnce() {
     buffer(idLedByDispatcher(false, 0));
     cluster.world.runFor(3_000);

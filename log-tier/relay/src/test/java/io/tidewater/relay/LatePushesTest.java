@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TurnPushesTest {
+class LatePushesTest {
   private static final TypeName TYPE = new TypeName(RelayRig.QUEUE, "type");
   private static final String FIRST = OrderedId.whole("key", "first");
   private static final String SECOND = OrderedId.whole("key", "second");
