@@ -52,6 +52,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | When does a client resend? | [resends](resends.md) |
 | What if a passed-on request comes twice? | [repeated-requests](repeated-requests.md) |
 | Who may call a lease stale? | [stale](stale.md) |
+| Which extension of a lease counts, and when has a job begun? | [lease-revisions](lease-revisions.md) |
 | Who renews a lease while its worker is busy? | [renewals-beside-the-work](renewals-beside-the-work.md) |
 | What becomes of jobs that go down with a connection? | [lost-deliveries](lost-deliveries.md) |
 | Which job is charged when a worker crashes? | [crash-suspects](crash-suspects.md) |

@@ -65,7 +65,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `idle-workers-walk-into-hung-nodes` | Fixed | [While a shard was down, idle HTTP workers left good nodes for silent ones](bugs/idle-workers-walk-into-hung-nodes.md) |
 | `java-order-key-merges-different-ids` | Fixed | [An order key merged different IDs](bugs/java-order-key-merges-different-ids.md) |
 | `java-results-hold-up-renewals` | Fixed | [A Java worker's renewals waited behind its large results](bugs/java-results-hold-up-renewals.md) |
-| `job-awaiting-thread-starts-after-expiry` | Fixed in part | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
+| `job-awaiting-thread-starts-after-expiry` | Fixed | [A job that waited in its worker started after its expiry](bugs/job-awaiting-thread-starts-after-expiry.md) |
 | `job-stranded-at-left-dispatcher` | Fixed | [A job stayed for a minute at a dispatcher that its queue's workers had left](bugs/job-stranded-at-left-dispatcher.md) |
 | `killed-work-leaves-timeout-command` | Fixed | [A command under `timeout` outlived a killed `work`](bugs/killed-work-leaves-timeout-command.md) |
 | `lagging-link-starts-purged-jobs` | Fixed | [Behind a link that lags by seconds, a dispatcher starts jobs after their purge was confirmed](bugs/lagging-link-starts-purged-jobs.md) |
@@ -73,8 +73,8 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `last-releases-backup-drops-sequels` | Fixed | [Release 0.3.0's backup of a format 6 cluster forgot what followed its dead letters](bugs/last-releases-backup-drops-sequels.md) |
 | `late-completed-letter-holds-freed-id` | Not a bug | [A dead letter's late completion holds an ID that a cancel had freed](bugs/late-completed-letter-holds-freed-id.md) |
 | `late-delete-queue-deletes-new-queue` | Fixed | [A late copy of DeleteQueue deleted the queue that was created since](bugs/late-delete-queue-deletes-new-queue.md) |
-| `late-extend-copy-shortens-lease` | Fixed in part | [A gateway's own late copy of an extension cut a confirmed lease short](bugs/late-extend-copy-shortens-lease.md) |
-| `late-extend-copy-undoes-shortening` | Open | [A late copy of a long extension undoes a later shortening](bugs/late-extend-copy-undoes-shortening.md) |
+| `late-extend-copy-shortens-lease` | Fixed | [A gateway's own late copy of an extension cut a confirmed lease short](bugs/late-extend-copy-shortens-lease.md) |
+| `late-extend-copy-undoes-shortening` | Fixed | [A late copy of a long extension undoes a later shortening](bugs/late-extend-copy-undoes-shortening.md) |
 | `late-poll-copy-buries-unseen-job` | Fixed | [A poll that came after its notice of loss leased a job to nobody](bugs/late-poll-copy-buries-unseen-job.md) |
 | `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
@@ -113,7 +113,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `merge-reruns-recorded-ticks` | Fixed | [A merge ran jobs twice where only a record showed their completion](bugs/merge-reruns-recorded-ticks.md) |
 | `merge-reruns-remembered-ticks` | Fixed | [A merge ran a schedule's ticks a second time](bugs/merge-reruns-remembered-ticks.md) |
 | `misspelt-schedule-reported-deleted` | Fixed | [Deleting a schedule or limit that did not exist said "Deleted."](bugs/misspelt-schedule-reported-deleted.md) |
-| `model-misses-look-up-inside-resent-extension` | Open | [The model refuses a look-up between an extension and its stale resend](bugs/model-misses-look-up-inside-resent-extension.md) |
+| `model-misses-look-up-inside-resent-extension` | Fixed | [The model refuses a look-up between an extension and its stale resend](bugs/model-misses-look-up-inside-resent-extension.md) |
 | `moved-message-loses-its-id` | Fixed | [Different SQS messages had one MessageId, and a duplicate got a wrong SequenceNumber](bugs/fifo-message-id-repeats.md) |
 | `mute-node-stays-ready-and-hangs-calls` | Fixed in part | [A node that hears its peers but cannot send to them stays ready, and hangs every call](bugs/mute-node-stays-ready-and-hangs-calls.md) |
 | `mute-node-without-shards-stays-ready` | Fixed | [A node without shards that could not send stayed ready, and hung every call](bugs/mute-node-without-shards-stays-ready.md) |
@@ -147,7 +147,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `rate-late-after-split` | Open | [After a split, an idle rate of one a second holds a job for two seconds](bugs/rate-late-after-split.md) |
 | `rated-type-starves-at-lone-poller` | Open | [At a lone poller, a type with a rate falls behind a slow one](bugs/rated-type-starves-at-lone-poller.md) |
 | `record-lacks-worker` | Fixed | [A job that completed just as `keep_finished_ms` was set had no worker in its record](bugs/record-lacks-worker.md) |
-| `recorded-lease-passes-for-start` | Open | [A limited job that went back unseen is spared by a later expiry](bugs/recorded-lease-passes-for-start.md) |
+| `recorded-lease-passes-for-start` | Fixed | [A limited job that went back unseen is spared by a later expiry](bugs/recorded-lease-passes-for-start.md) |
 | `recreated-fifo-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `recreated-standard-queue-drops-messages` | Fixed in part | [A queue that was created again dropped messages](bugs/recreated-fifo-queue-drops-messages.md) |
 | `redrive-restores-older-edit` | Fixed | [A redrive made the recipe for ordered edits write the older text](bugs/redrive-restores-older-edit.md) |

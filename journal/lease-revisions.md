@@ -8,7 +8,7 @@ Two groups of wrong answers came of what a lease's record lacked.
 The earlier patch let a try only lengthen its lease, except for one try after a refusal. That left [this](bugs/late-extend-copy-undoes-shortening.md) and [its mirror](bugs/late-extend-copy-shortens-lease.md).
 
 **The choice.** A lease has a revision. An extension names the one that it replaces, at first 0, and raises it. One that names another changes nothing, and is shown the true revision.
-The gateway tries that only while its caller waits. So every try names a revision that was current before its caller moved on, and the next confirmed extension outdates it.
+The gateway names that only while its caller waits. So every try names a revision that was current before its caller moved on, and the next confirmed extension outdates it.
 
 | Not taken | Why |
 |---|---|
@@ -24,7 +24,12 @@ It therefore starts its own at 2^40. That also outdates any report that the old 
 
 When a shard passes an extension on to the dispatcher, it shows the revision that it has on record. That follows the dispatcher's within a commit, so rulings carry none.
 
-**Cost.** A lease's second and later extensions over HTTP, SQS or by hand take one more round trip to the dispatcher, with no commit. Such an extension is now dropped if its caller hangs up first, as only a shortening was before.
+**A wrong first version.** It sent a first try for any caller, and nothing more for one that had gone. `AbandonedRequestsTest` failed, as a shortening that lay in a paused node's socket was made.
+Worse, every renewal but a lease's first was refused there, which would have [let leases run out again](bugs/abandoned-request-guards-refuse-too-much.md).
+So a revision also has the length that was asked for. For a caller that may have gone, the gateway names none, and the extension counts only if it asks for that length again. On a lease that was never extended, it must ask for no less than the first length.
+That can move the lease's end by how late the request is, and cannot undo another choice of length.
+
+**Cost.** A lease's second and later extensions over HTTP, SQS or by hand take one more round trip to the dispatcher, with no commit. One that changes the length is dropped if its caller hangs up first, as only a shortening was before.
 A held-up HTTP request that reaches a gateway late still looks like a new one.
 
 ## A job that nobody saw

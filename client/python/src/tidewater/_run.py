@@ -116,6 +116,8 @@ class Run:
         self._is_reported = False
         self._ended = ended
         self._has_outcome = threading.Lock()
+        self._deciding = threading.Lock()
+        self._starts: bool | None = None
         self._renewing = False
         self._stale = False
         self._owes_start = bool(delivery.get("expires"))
@@ -128,7 +130,7 @@ class Run:
 
     def handle(self, handler: Handler, watch: Callable[[Run], None]) -> None:
         """`watch` is called once the run has its times."""
-        if not self._may_start():
+        if not self._decide_start(self._may_start()):
             end_turn(self._lease)
             self.release()
             return
@@ -151,8 +153,16 @@ class Run:
 
     def release(self) -> None:
         """Gives the job back uncharged, whatever its handler goes on to do."""
-        self._end({"action": "release"})
+        unseen = {} if self._decide_start(False) else {"precedes_start": True}
+        self._end({"action": "release", **unseen})
         self.job.cancelled.set()
+
+    def _decide_start(self, starts: bool) -> bool:
+        """The first decision stands, so the handler is never called for a job that went back as unseen."""
+        with self._deciding:
+            if self._starts is None:
+                self._starts = starts
+            return self._starts
 
     def due_at(self) -> float:
         """Never before it has started: until then its checks renew the lease, and may yet find it alive."""
@@ -192,9 +202,6 @@ class Run:
                     break
                 self._renew_at = asked_at + self._extension_ms / 3000
                 self._freshness.checked(asked_at)
-            if self._freshness.has_expired() and not self._owes_start:
-                # The cluster takes it for begun, and would run it again if it went back.
-                self._end({"action": "fail", "error": "expired", "permanent": True})
         return False
 
     def _tell_of_start(self) -> None:

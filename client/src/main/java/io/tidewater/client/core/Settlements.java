@@ -4,6 +4,7 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
@@ -40,7 +41,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
     /** The next extension of the same lease, if it came while this one was open. */
     private @Nullable Pending later;
 
-    private long revision = Outcome.FIRST_REVISION;
+    private long revision = Revision.FIRST.number();
 
     /** Whether its last try was refused, and has shown the revision for the next. */
     private boolean hasNewRevision;
@@ -52,7 +53,12 @@ final class Settlements extends Batcher<Settlements.Pending> {
 
     private Outcome toSend() {
       hasNewRevision = false;
-      return isOrdered(outcome) ? outcome.replacing(revision) : outcome;
+      if (!isOrdered(outcome)) {
+        return outcome;
+      }
+      // A caller that has given up may have made the latest revision itself, through another node.
+      revision = caller.waits() ? revision : Revision.ANY_IF_REPEATED;
+      return outcome.replacing(revision);
     }
 
     private void answered(Outcome.Status status, @Nullable Long shownRevision) {
@@ -69,10 +75,12 @@ final class Settlements extends Batcher<Settlements.Pending> {
     @SuppressWarnings("FutureReturnValueIgnored") // A failure is passed on.
     private void foundRevision(long shownRevision) {
       if (later == null) {
+        if (revision == Revision.ANY_IF_REPEATED) {
+          // Its caller has gone, so this ends it.
+          sendFor(caller);
+        }
         revision = shownRevision;
         hasNewRevision = true;
-        // A caller that has given up may have made this revision itself, through another node.
-        sendFor(caller);
       } else if (inFlight.finish(this)) {
         // Another try would undo the later one, which stands in for it.
         later.result.whenComplete((decided, failure) -> {
@@ -123,7 +131,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   }
 
   /**
-   * An extension whose caller has gone is not tried with a newer revision. Any other late outcome
+   * An extension whose caller has gone can only repeat the lease's last one. Any other late outcome
    * finds nothing to undo, and is worth having.
    */
   CompletableFuture<Outcome.Status> report(Outcome outcome, Caller caller) {

@@ -9,6 +9,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 final class CallerTest {
   private static final Outcome EXTENSION =
       Outcome.of(FakeCluster.delivery(1, 1).lease(), Outcome.Action.EXTEND);
+  private static final Outcome REPEAT = EXTENSION.replacing(Revision.ANY_IF_REPEATED);
   private static final Selection ALL = new Selection("", "", 0, Long.MAX_VALUE, List.of());
 
   private final FakeCluster cluster = new FakeCluster();
@@ -68,14 +70,14 @@ final class CallerTest {
   }
 
   @Test
-  void anExtensionGoesOnOnlyWithTheRevisionThatItHad() {
+  void anExtensionGoesOnOnlyAsARepeatOfTheLast() {
     var done = cluster.core.report(EXTENSION, caller);
     var first = cluster.expect(WorkerRequest.Report.class, 10);
     assertThat(first.message().outcomes()).containsExactly(EXTENSION.replacing(0));
     first.link().breakOff();
     waits = false;
     var second = cluster.expect(ShardRequest.Settle.class, 2_000);
-    assertThat(second.message().outcomes()).containsExactly(EXTENSION.replacing(0));
+    assertThat(second.message().outcomes()).containsExactly(REPEAT);
     showLaterRevision(second);
     endsWithNoMore(ShardRequest.Settle.class, done);
   }
@@ -86,6 +88,7 @@ final class CallerTest {
     var first = cluster.expect(WorkerRequest.Report.class, 10);
     waits = false;
     showLaterRevision(first);
+    refuseRepeat();
     endsWithNoMore(WorkerRequest.Report.class, done);
     assertThat(cluster.take(ShardRequest.Settle.class)).isEmpty();
   }
@@ -97,10 +100,17 @@ final class CallerTest {
     batch.giveUp();
     assertThat(batch.statuses()).isCompletedWithValue(List.of(Outcome.Status.UNKNOWN));
     showLaterRevision(first);
+    refuseRepeat();
     cluster.run(2_000);
 
     assertThat(cluster.take(WorkerRequest.Report.class)).isEmpty();
     assertThat(cluster.take(ShardRequest.Settle.class)).isEmpty();
+  }
+
+  private void refuseRepeat() {
+    var repeat = cluster.expect(WorkerRequest.Report.class, 10);
+    assertThat(repeat.message().outcomes()).containsExactly(REPEAT);
+    showLaterRevision(repeat);
   }
 
   private static void showLaterRevision(FakeCluster.Arrival<? extends Request> extension) {

@@ -32,7 +32,7 @@ final class LateExtensionTest {
   /** The lease as its judge has it. The judge's clock stands still. */
   private long leftMillis = 5_000;
 
-  private long revision = Outcome.FIRST_REVISION;
+  private long revision;
 
   @Test
   void aLostTryAtTheDispatcherShortensNothing() {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     For {@code COMPLETE}, how long the worker has held this outcome back
  * @param precedesStart set on the extension that records a limited lease or checks a late one, as
  *     it would pass for a renewal, and on the release of a job that no handler has seen
- * @param replacesRevision set on an extension that may arrive after a later one. It takes effect
- *     only while its lease has this revision, and raises that. Otherwise it gets {@code UNKNOWN}
+ * @param replacesRevision set on an extension that may arrive after a later one. It gets {@code
+ *     UNKNOWN} unless its lease's revision {@linkplain Revision#admits admits} it
  * @param result what a completion leaves for look-ups. It is kept only under {@code
  *     keep_finished_ms}
  */
@@ -26,9 +26,6 @@ public record Outcome(
     @Extension(4200) @Nullable Long replacesRevision,
     @Extension(value = 852, advisory = true) byte @Nullable [] result) {
   public static final long BY_POLICY = -1;
-
-  /** The revision of a lease that has not been extended. */
-  public static final long FIRST_REVISION = 0;
 
   public Outcome {
     error = Excerpt.of(error, Limits.ERROR_CHARS_MAX);

@@ -121,6 +121,17 @@ class AbandonedRequestsTest {
   @ParameterizedTest
   @EnumSource
   void aRenewalThatLayThereIsTaken(Sign sign, @TempDir Path directory) throws Exception {
+    assertRenewalIsTaken(sign, 0, directory);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void alsoOneThatRepeatsEarlierRenewals(Sign sign, @TempDir Path directory) throws Exception {
+    assertRenewalIsTaken(sign, 2, directory);
+  }
+
+  private static void assertRenewalIsTaken(Sign sign, int earlier, Path directory)
+      throws Exception {
     try (LocalCluster cluster = LocalCluster.start(oneNode(directory));
         Socket caller = connect(cluster)) {
       Api api = new Api(cluster);
@@ -129,6 +140,9 @@ class AbandonedRequestsTest {
       String renewal =
           "{'outcomes':[{'lease':%s,'action':'extend','lease_ms':3600000}]}"
               .formatted(job.get("lease"));
+      for (int i = 0; i < earlier; i++) {
+        assertThat(api.post("/v1/outcomes", renewal).statuses()).containsExactly("ok");
+      }
       send(caller, http("GET /healthz", ""));
       assertThat(statusAt(caller)).isEqualTo(200);
 

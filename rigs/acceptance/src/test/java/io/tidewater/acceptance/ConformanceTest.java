@@ -390,7 +390,10 @@ class ConformanceTest {
         assertThat(worker.said("start")).doesNotContain("b 1");
         Api.eventually(() ->
             assertThat(reports)
-                .anyMatch(body -> body.contains("\"b\"") && body.contains("release")));
+                .anyMatch(body ->
+                    body.contains("\"b\"")
+                        && body.contains("release")
+                        && body.contains("precedes_start")));
       }
     }
   }

@@ -22,6 +22,18 @@ class HttpJobOptionsTest {
   }
 
   @Test
+  void aJobThatIsReleasedUnseenExpiresThoughItsLeaseWasExtended() throws InterruptedException {
+    enqueue("unseen", "");
+    var job = api.lease(queue, 1).getFirst();
+    assertThat(api.report(job, "extend", "")).isEqualTo("ok");
+    assertThat(api.report(job, "release", ",'precedes_start':true")).isEqualTo("ok");
+
+    api.call("PUT", "/v1/policies/" + queue + "/*", "{'expires_in_ms':1}").ok();
+
+    Api.eventually(() -> assertThat(listed("dead", "error")).containsExactly("expired"));
+  }
+
+  @Test
   void aJobExpiresWithNoWorkerAndARedriveRestartsItsClock() throws InterruptedException {
     enqueue("keeps", "");
     enqueue("later", ",'delay_ms':3600000,'expires_in_ms':1");

@@ -5,6 +5,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
@@ -375,7 +376,7 @@ public sealed interface RelayMessage extends Message {
       @Extension(value = 151, advisory = true) @Nullable Long leaseMillis,
       @Extension(value = 211, advisory = true) @Nullable Boolean begun,
       @Extension(value = 854, advisory = true) @Nullable LastRun run,
-      @Extension(4202) @Nullable Long revision) {
+      @Extension(4202) @Nullable Revision revision) {
     public Report(
         long id,
         Outcome outcome,

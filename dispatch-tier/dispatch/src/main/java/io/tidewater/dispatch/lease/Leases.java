@@ -304,7 +304,8 @@ public final class Leases {
       dropped.reported(outcome.lease());
       lateJobs.reported(outcome, now);
     }
-    if (lease != null && isOutOfOrder(outcome, lease)) {
+    if (lease != null && lease.isOutOfOrder(outcome)) {
+      // The revision need not be on record to be shown, as a shard's own are all higher.
       answer.setOutOfOrder(index, lease);
       return;
     }
@@ -335,12 +336,6 @@ public final class Leases {
     } else {
       report.await(answer, index);
     }
-  }
-
-  /** The revision need not be on record to be shown, as a shard's own are all higher. */
-  private static boolean isOutOfOrder(Outcome outcome, Lease lease) {
-    Long expected = outcome.replacesRevision();
-    return expected != null && lease.running() && expected != lease.revision();
   }
 
   /** Takes an outcome that came by way of its shard, and gives a {@link RelayMessage.Ruling}. */
@@ -491,13 +486,13 @@ public final class Leases {
     if (outcome.action() == Action.EXTEND) {
       boolean repeat = lease.extension() != null;
       if (outcome.replacesRevision() != null) {
-        lease.raiseRevision();
+        lease.revise(outcome);
       }
       if (outcome.precedesStart() == null) {
         lease.markRenewed();
         lease.setMayHaveStarted(!lease.awaitsStart());
       }
-      PendingReport report = extend(lease, endOf(lease, outcome, now));
+      PendingReport report = extend(lease, now + lease.millisAskedBy(outcome) * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
     }
     // The shard decides whether to keep the result and the run, and may have a newer policy.
@@ -554,12 +549,6 @@ public final class Leases {
     boolean paid = session.hasRoomForResult(bytes) && memory.tryTake(Use.LEASES, bytes);
     session.countResult(paid ? bytes : 0);
     return paid;
-  }
-
-  private static long endOf(Lease lease, Outcome extension, long now) {
-    long millis =
-        extension.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : extension.millis();
-    return now + millis * Nanos.MILLI;
   }
 
   private @Nullable PendingReport payForRepeat(@Nullable PendingReport report) {

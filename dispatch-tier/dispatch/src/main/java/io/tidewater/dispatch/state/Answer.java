@@ -24,7 +24,7 @@ public final class Answer {
   /** Refuses an extension that was for another revision of its lease. */
   public void setOutOfOrder(int index, Lease lease) {
     revisions = revisions.isEmpty() ? new LinkedHashMap<>() : revisions;
-    revisions.put(lease.token().leaseId(), lease.revision());
+    revisions.put(lease.token().leaseId(), lease.revision().number());
     set(index, Outcome.Status.UNKNOWN);
   }
 

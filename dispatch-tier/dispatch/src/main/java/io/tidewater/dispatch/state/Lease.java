@@ -4,6 +4,7 @@ import io.tidewater.dispatch.limits.StartClaim;
 import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,7 @@ public final class Lease extends HeldJob {
   private Taker taker;
   private long deadline;
 
-  /** Rises with each extension that names it. See {@link Outcome#replacesRevision}. */
-  private long revision = Outcome.FIRST_REVISION;
+  private Revision revision = Revision.FIRST;
 
   /** When its job expires, unless it has begun. */
   private long startsBy = Long.MAX_VALUE;
@@ -193,12 +193,24 @@ public final class Lease extends HeldJob {
     deadline = time;
   }
 
-  public long revision() {
+  public Revision revision() {
     return revision;
   }
 
-  public void raiseRevision() {
-    revision++;
+  public long millisAskedBy(Outcome extension) {
+    return extension.millis() == Outcome.BY_POLICY ? lengthMillis : extension.millis();
+  }
+
+  /** Whether it may have been overtaken by another extension of this lease. */
+  public boolean isOutOfOrder(Outcome extension) {
+    Long named = extension.replacesRevision();
+    return named != null
+        && running
+        && !revision.admits(named, millisAskedBy(extension), lengthMillis);
+  }
+
+  public void revise(Outcome extension) {
+    revision = new Revision(revision.number() + 1, millisAskedBy(extension));
   }
 
   public void moveTo(Taker other) {

@@ -2,6 +2,7 @@ package io.tidewater.dispatch.state;
 
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,7 @@ public final class PendingReport {
         lease.lengthMillis(),
         begun,
         null,
-        lease.revision() == Outcome.FIRST_REVISION ? null : lease.revision());
+        lease.revision().equals(Revision.FIRST) ? null : lease.revision());
   }
 
   public void await(Answer answer, int index) {

@@ -10,6 +10,7 @@ import io.tidewater.log.life.Run;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -63,7 +64,7 @@ public record Reporter(
               outcome.replacesRevision(),
               report == null
                   ? null
-                  : Objects.requireNonNullElse(report.revision(), Outcome.FIRST_REVISION));
+                  : Objects.requireNonNullElse(report.revision(), Revision.FIRST));
       case RELEASE -> new Release(run, millis, outcome.isGivingBack());
       case EXPIRE -> new Lose(run, inCompany, report == null ? null : report.losses());
     };

@@ -253,7 +253,7 @@ public final class Settlement {
     return event instanceof Extend extend
             && job instanceof Leased leased
             && extend.isOutOfOrder(leased)
-        ? leased.renewals().revision()
+        ? leased.renewals().revision().number()
         : null;
   }
 

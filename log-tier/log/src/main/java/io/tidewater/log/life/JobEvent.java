@@ -4,6 +4,7 @@ import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.Revision;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public sealed interface JobEvent {
    *
    * @param millis from now; null for the length with which it began
    * @param lengthMillis that length, if the sender knows it
-   * @param replacesRevision from a worker, the only revision of the lease that it may change
+   * @param replacesRevision from a worker, see {@link Revision#admits}
    * @param reachedRevision from a dispatcher, the revision that the lease has there
    */
   record Extend(
@@ -38,15 +39,28 @@ public sealed interface JobEvent {
       @Nullable Long millis,
       @Nullable Long lengthMillis,
       @Nullable Long replacesRevision,
-      @Nullable Long reachedRevision)
+      @Nullable Revision reachedRevision)
       implements OfLease {
     /** Whether it is for this lease, and may have been overtaken by another extension of it. */
     public boolean isOutOfOrder(Leased job) {
-      long revision = job.renewals().revision();
-      return run.is(job.lease())
-          && (reachedRevision != null
-              ? reachedRevision < revision
-              : replacesRevision != null && replacesRevision != revision);
+      Revision last = job.renewals().revision();
+      if (!run.is(job.lease())) {
+        return false;
+      }
+      if (reachedRevision != null) {
+        return reachedRevision.number() < last.number();
+      }
+      return replacesRevision != null
+          && !last.admits(replacesRevision, askedMillisOf(job.lease()), firstMillisOf(job.lease()));
+    }
+
+    long askedMillisOf(Lease lease) {
+      return millis != null ? millis : firstMillisOf(lease);
+    }
+
+    /** Where that is not on record, no length that a worker can name is as long. */
+    private static long firstMillisOf(Lease lease) {
+      return lease.lengthMillis() != null ? lease.lengthMillis() : Long.MAX_VALUE;
     }
   }
 

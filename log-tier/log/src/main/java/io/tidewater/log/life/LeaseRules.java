@@ -29,6 +29,7 @@ import io.tidewater.log.life.JobState.Waiting.Hold;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -117,10 +118,13 @@ final class LeaseRules {
           case Blocked _ -> throw noLeaseIsOpen(job);
         };
     Renewals before = job instanceof Leased leased ? leased.renewals() : Renewals.NONE;
-    long revision =
-        Objects.requireNonNullElse(extend.reachedRevision(), before.nextRevisionAtShard());
+    Lease lease = leaseAfter(job.lease(), extend);
+    Revision revision =
+        extend.reachedRevision() != null
+            ? extend.reachedRevision()
+            : before.nextRevisionAtShard(extend.askedMillisOf(lease));
     var renewals = new Renewals(revision, hasBegun(job, run));
-    return new Leased(leaseAfter(job.lease(), extend), renewals, rerunAt, past, payloadDuring(job));
+    return new Leased(lease, renewals, rerunAt, past, payloadDuring(job));
   }
 
   private Lease leaseAfter(@Nullable Lease before, Extend extend) {

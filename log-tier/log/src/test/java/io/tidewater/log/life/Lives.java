@@ -37,6 +37,7 @@ import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Revision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,15 +119,17 @@ final class Lives {
   private JobEvent event(JobState state) {
     Run run = run(state);
     boolean either = random.nextBoolean();
-    Long revision =
-        state instanceof Leased job && mostly() ? job.renewals().revision() : oneOf(0L, 2L);
+    Revision revision =
+        state instanceof Leased job && mostly()
+            ? job.renewals().revision()
+            : oneOf(Revision.FIRST, new Revision(2, 1_000));
     return switch (random.nextInt(random.nextInt(4) == 0 ? 21 : 8)) {
       case 0, 1 ->
           new Extend(
               run,
               perhaps(1_000L),
               perhaps(500L),
-              run.fromHolder() ? null : perhaps(revision),
+              run.fromHolder() ? null : perhaps(oneOf(revision.number(), Revision.ANY_IF_REPEATED)),
               run.fromHolder() ? revision : null);
       // The shard's own words must mean nothing in a worker's mouth.
       case 2 -> {

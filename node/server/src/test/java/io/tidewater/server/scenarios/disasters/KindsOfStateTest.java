@@ -27,6 +27,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.Standing;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
@@ -156,7 +157,8 @@ class KindsOfStateTest {
     return List.of(
         new Waiting(3_000, new Waiting.Hold(2_000, false), failed, edited),
         new Waiting(900, null, Past.NONE.withPlace(20L), edited.expiringFrom(20), true),
-        new Leased(lease, new Renewals(4, true), null, failed.withPlace(20L), edited),
+        new Leased(
+            lease, new Renewals(new Revision(4, 9_000), true), null, failed.withPlace(20L), edited),
         new Dead(
             JobView.Cause.DISPLACED, 500, null, lease, failed, edited, JobView.Sequel.REPLACEMENT),
         new Remembered(5_000, Remembered.After.COMPLETION));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
@@ -87,6 +88,27 @@ class ExtensionOrderTest {
     assertLateCopiesChangeNothing(leases.size());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "DISPATCHER_LOST"})
+  void forACallerThatHasGoneALeaseIsRenewedOnlyAsItWasLast(Upset upset) {
+    List<LeaseToken> leases = leaseMany();
+    LeaseToken extended = leases.getFirst();
+    LeaseToken untouched = leases.getLast();
+    extend(extended, SHORT_MILLIS);
+    cluster.world.runFor(1_500);
+    cause(upset, extended);
+
+    assertThat(extendLate(extended, HOUR)).isEqualTo(UNKNOWN);
+    assertThat(extendLate(extended, 1)).isEqualTo(UNKNOWN);
+    assertThat(extendLate(extended, SHORT_MILLIS)).isEqualTo(OK);
+    assertThat(extendLate(untouched, 1)).isEqualTo(UNKNOWN);
+    assertThat(extendLate(untouched, HOUR)).isEqualTo(OK);
+  }
+
+  private Outcome.Status extendLate(LeaseToken lease, long millis) {
+    return cluster.tellShard(extension(lease, millis).replacing(Revision.ANY_IF_REPEATED));
+  }
+
   /** Enough to be in every shard, and in both halves of one that splits. */
   private List<LeaseToken> leaseMany() {
     IntStream.range(0, 24).forEach(job -> cluster.enqueue("job-" + job));
@@ -122,7 +144,7 @@ class ExtensionOrderTest {
 
   /** As a gateway does that cannot reach the dispatcher. */
   private void extend(LeaseToken lease, long millis) {
-    long revision = Outcome.FIRST_REVISION;
+    long revision = Revision.FIRST.number();
     for (int left = 10; left > 0; left--) {
       Outcome next = extension(lease, millis).replacing(revision);
       tries.add(next);
