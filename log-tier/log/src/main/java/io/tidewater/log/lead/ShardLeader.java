@@ -297,8 +297,7 @@ public final class ShardLeader implements Issuer.Host {
     var deadLetters =
         new DeadLetterSweeps(
             group, store, proposals, idHolders, removals, policies, this::isOnlyCopy);
-    sweeps =
-        new Sweeps(policies, store, proposals, lookups, unfinished, deadLetters, 2 * entryBytes);
+    sweeps = new Sweeps(store, proposals, lookups, unfinished, deadLetters, 2 * entryBytes);
     withheld = new Withheld(store);
     issuer = new Issuer(this, platform);
     leaseCounts =

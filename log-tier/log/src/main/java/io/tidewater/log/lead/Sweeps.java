@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a shard's jobs by number, and gives each bounded step's jobs to its bulk operation. */
@@ -58,18 +57,15 @@ final class Sweeps {
   private final Lookups lookups;
   private final UnfinishedSweeps unfinished;
   private final DeadLetterSweeps deadLetters;
-  private final Supplier<Policies> policies;
   private final int stepBytes;
 
   Sweeps(
-      Supplier<Policies> policies,
       ShardStore store,
       Proposals proposals,
       Lookups lookups,
       UnfinishedSweeps unfinished,
       DeadLetterSweeps deadLetters,
       int stepBytes) {
-    this.policies = policies;
     this.store = store;
     this.proposals = proposals;
     this.lookups = lookups;
