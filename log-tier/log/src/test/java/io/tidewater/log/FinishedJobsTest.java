@@ -241,6 +241,24 @@ class FinishedJobsTest {
   }
 
   @Test
+  void aReplicaThatMissedARecordWhichDamageThenRuinedShowsNoEarlierOneOfItsId() {
+    cluster.enqueue("job4");
+    complete("job4", 0);
+    cluster.enqueueBacklog("an-earlier-job-that-takes-the-log-past-the-result-", 1_200);
+    cluster.world.runFor(5_000);
+    cluster.host(3).crash();
+    finishAndStore();
+    List.of(1, 2).forEach(node -> damageTables(node, 4_800));
+    List<Integer> kept = kept("job", 100);
+    assertThat(kept).hasSizeGreaterThan(90).doesNotContain(4);
+
+    cluster.host(3).start();
+    cluster.lead(3);
+
+    assertThat(kept("job", 100)).isEqualTo(kept);
+  }
+
+  @Test
   void aMendKeepsThemThoughThePeersStillHaveManyThatHaveExpired() {
     cluster.host(1).crash();
     for (int i = 0; i < 20; i++) {
