@@ -58,7 +58,7 @@ final class Samples {
         exhausted || atQueueQuota,
         silent.stream().limit(SILENT_MAX).toList(),
         fewOf(all.stream().filter(Reading::isOfQueue).map(Samples::flowOf).toList(), 1),
-        atQueueQuota && !exhausted ? true : null);
+        (atQueueQuota && !exhausted) ? true : null);
   }
 
   /** One for each span, in order. */
@@ -93,7 +93,7 @@ final class Samples {
         !refusing.isEmpty(),
         all.stream().flatMap(each -> each.silent().stream()).distinct().limit(SILENT_MAX).toList(),
         fewOf(whole.stream().flatMap(each -> each.queues().stream()).toList(), whole.size()),
-        refusing.isEmpty() || exhausted ? null : true);
+        (refusing.isEmpty() || exhausted) ? null : true);
   }
 
   /** The means of the leading queues over so many samples, and of the rest as one. */
