@@ -41,6 +41,7 @@ None of the losers was built.
 - The search for a twin first skipped records from before the job's first enqueue. In 2 of 60 seeds of `MergeTest`, a cluster whose clock was 20 s behind had redriven the job, and the merge doubled it. A merge now reads all of an ID's records if none of the job's own time is its twin.
 - By reading, deleting a salvaged letter hid every record that had ended before the letter was made, and so the result of its own job. It now goes by its job's enqueue time.
 - The command that a merge prints first lacked `--all`, and so was refused. The manual's drill on real nodes showed that, and `RestoreCommandTest` now runs what is printed.
+- The model's new check of a merge failed at seed 259 of the first 1,500, wrongly. One of the cluster's own letters aged out during the merge, and left a hold under a new key. The check now allows just that hold. It first demanded that the letter be gone, but at seed 2332 one export showed the letter and then its hold.
 - A key whose jobs move seven times has no hole in `BackedUpLinesTest`, but `backup` names it all the same. A job left it in the last round, so nothing has shown that.
 
 ## What users lose

@@ -16,7 +16,7 @@ record MergeCheck(Backup merged, Backup before, Backup after) {
   List<JobKey> addedLetters() {
     Set<JobKey> oldKeys = before.jobs().stream().map(JobView::key).collect(Collectors.toSet());
     List<JobView> added =
-        after.jobs().stream().filter(view -> !oldKeys.contains(view.key())).toList();
+        after.jobs().stream().filter(view -> !oldKeys.contains(view.key()) && !isLeftByAgeing(view)).toList();
     for (JobView letter : added) {
       List<JobView> sources = twinsOf(letter, merged);
       require(
@@ -36,6 +36,17 @@ record MergeCheck(Backup merged, Backup before, Backup after) {
           job);
     }
     return added.stream().map(JobView::key).toList();
+  }
+
+  /** A letter that ages out meanwhile leaves its hold under a new key. One export may show both. */
+  private boolean isLeftByAgeing(JobView hold) {
+    return hold.state() == JobView.State.REMEMBERED
+        && before.jobs().stream()
+            .anyMatch(letter ->
+                letter.job().queue().equals(hold.job().queue())
+                    && letter.job().id().equals(hold.job().id())
+                    && letter.job().enqueuedAtMillis() == hold.job().enqueuedAtMillis()
+                    && mayAgeOut(letter));
   }
 
   private static JobView.Cause causeAfterMerge(JobView source) {
