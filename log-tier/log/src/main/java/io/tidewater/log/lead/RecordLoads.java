@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Reads the records of jobs that cannot be completed without them, many at a time and within a
@@ -39,15 +38,13 @@ final class RecordLoads {
   private final ShardStore store;
   private final StoreReads reads;
   private final Proposals proposals;
-  private final Supplier<Policies> policies;
   private final int bytesPerRead;
   private final ArrayDeque<Reader> waiting = new ArrayDeque<>();
   private int readsOut;
 
-  RecordLoads(ShardStore store, Proposals proposals, Supplier<Policies> policies) {
+  RecordLoads(ShardStore store, Proposals proposals) {
     this.store = store;
     this.proposals = proposals;
-    this.policies = policies;
     reads = new StoreReads(store).promptly();
     bytesPerRead = store.storage().fileBytesMax() / 32;
   }

@@ -98,7 +98,7 @@ public final class Settlement {
     this.policies = policies;
     this.relay = relay;
     reads = new StoreReads(store);
-    loads = new RecordLoads(store, proposals, policies);
+    loads = new RecordLoads(store, proposals);
     endings = proposals.recentOutcomes();
   }
 

@@ -16,7 +16,9 @@ record MergeCheck(Backup merged, Backup before, Backup after) {
   List<JobKey> addedLetters() {
     Set<JobKey> oldKeys = before.jobs().stream().map(JobView::key).collect(Collectors.toSet());
     List<JobView> added =
-        after.jobs().stream().filter(view -> !oldKeys.contains(view.key()) && !isLeftByAgeing(view)).toList();
+        after.jobs().stream()
+            .filter(view -> !oldKeys.contains(view.key()) && !isLeftByAgeing(view))
+            .toList();
     for (JobView letter : added) {
       List<JobView> sources = twinsOf(letter, merged);
       require(
