@@ -28,7 +28,7 @@ class ExtensionOrderTest {
   private static final long HOUR = 3_600_000;
   private static final long SHORT_MILLIS = 60_000;
 
-  private enum Upset {
+  enum Upset {
     NONE,
     DISPATCHER_LOST,
     LEADER_LOST,
