@@ -98,18 +98,17 @@ public final class Guard implements Link {
   }
 
   private void pass(Message message) {
-    if (message instanceof ShardRequest.Lookup lookup && lookup.queues().isEmpty()) {
-      node.accept(this, lookup.in(queuesFor(lookup)));
-    } else if (message instanceof ControlRequest.FetchMap fetch) {
-      node.accept(this, map.anewIfOfAnotherView(fetch));
-    } else if (message instanceof ShardRequest.Sweep sweep) {
-      node.accept(this, sweep.ownedBy(owner));
-    } else if (message instanceof WorkerRequest.Subscribe s) {
-      List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
-      node.accept(this, s.withBusy(busy));
-    } else {
-      node.accept(this, message);
-    }
+    node.accept(
+        this,
+        switch (message) {
+          case ShardRequest.Lookup lookup when lookup.queues().isEmpty() ->
+              lookup.in(queuesFor(lookup));
+          case ControlRequest.FetchMap fetch -> map.anewIfOfAnotherView(fetch);
+          case ShardRequest.Sweep sweep -> sweep.ownedBy(owner);
+          case WorkerRequest.Subscribe s ->
+              s.withBusy(s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList());
+          default -> message;
+        });
   }
 
   /** Only a cancel leaves dead letters out. Empty stands for every queue. */
