@@ -29,8 +29,11 @@ A mistaken roll is then only a partition. With one node of three upgraded the ot
 | From | To | SIGTERM until all are ready | Longest gap in enqueues | Longest gap in starts |
 |---|---|---|---|---|
 | 18d105af | 28d14355 | 11.7 | 7.7 | 10.5 |
+| 18d105af | 713904a9 | 11.6 | 8.3 | 10.9 |
+| e3d323c4 | 713904a9 | 11.8 | 8.3 | 11.1 |
+| 18d105af | 4f159b9f | 12.7 | 9.1 | 11.9 |
 
-The old nodes take 3 s to stop, as each tries to hand over to another that is stopping too. Three JVMs then start side by side in about 5 s, and the format is raised within a second of that. No backlog larger than the script's 3,000 jobs was timed.
+The old nodes take 3 s to stop, as each tries to hand over to another that is stopping too. Three JVMs then start side by side in about 5 s, and the format is raised within a second of that. No backlog larger than the script's 3,000 jobs was timed. The script's other five checks passed from both releases at 380bbb9d.
 
 ## Dead letters from before format 6
 

@@ -360,8 +360,7 @@ public sealed interface RelayMessage extends Message {
    * An outcome for the shard to record. The shard works out retries and dead letters. {@code
    * EXTEND} records the lease, to end {@code millis} from now; any other action gives the job back.
    *
-   * @param sharedLoss the lease expired, but any of its worker's jobs may have been the cause; or
-   *     it is extended, and is a suspect's that runs beside others
+   * @param sharedLoss the lease expired, but any of its worker's jobs may have been the cause
    * @param losses those with which a suspect's expired lease began, as its record may show fewer
    * @param leaseMillis the length with which an extended lease began
    * @param begun its worker has renewed the lease, or was given the job with no expiry
