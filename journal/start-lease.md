@@ -8,7 +8,7 @@ A dispatcher stopped starting a shard's jobs 600 ms after the last feed *arrived
 - [Behind a firewall's resets](bugs/written-off-dispatcher-doubles-recorded-lease.md), the standby got the jobs after 250 ms while the first dispatcher went on for 600.
 - A dispatcher that missed its write-off [counted a gone job as running](bugs/gone-job-counts-as-running.md).
 
-Five earlier patches had each covered a part: a wait of 700 ms for confirmations, a list of lapsing dispatchers, a wait for completions of jobs that might be doubled, and a false gap in the numbering at a write-off and at a resignation. All are gone.
+Earlier patches had each covered a part: a wait of 700 ms for confirmations, a list of lapsing dispatchers, a wait for completions of jobs that might be doubled, and a false gap in the numbering at a write-off and at a resignation. All are gone.
 
 ## The choice
 
@@ -39,6 +39,7 @@ Voters could tell it when they last heard a leader, but a handover to the deputy
 - **A write-off must be in the log before the jobs move.** Otherwise a successor finds one job running at the old dispatcher and buffered at the new, and confirms its completion while the second can start it.
 - **Two dispatchers can still name one job** to a new leader, if a verdict was lost. So older jobs now wait until the opening's drops have been taken. With these two, no completion need wait.
 - **A link that lags for longer than the term** would have stopped the queue for good, as the shard still hears the dispatcher. It now says that its leases come late, and is passed over after a second. A write-off would have run its young jobs twice.
+- **A new leader's first jobs** came before its session with the standby had opened, and so waited with the older ones. `LatePushes` now sends them as soon as there is credit. Those of a type that the standby has asked to hold still wait.
 - **A split's recall missed a session that had yet to open,** which kept its buffered jobs until the split lost patience.
 
 A job that has been sent to a worker needs nothing new, as [workers check a late delivery](late-deliveries.md). Nor does a change of policy: a written-off session holds it up until it lapses, like any other.
@@ -49,6 +50,8 @@ A job that has been sent to a worker needs nothing new, as [workers check a late
 |---|---|---|
 | A killed dispatcher's jobs move | After 250 ms | Within 900 ms, or 1,100 if it led the shard |
 | A silent one's cancels are confirmed | 700 ms after the write-off | With it |
+
+On real processes, 0 of 140 cancelled jobs started behind the lagging link, and 15 cuts with resets doubled none. That is one run of each.
 
 The simulator had no lagging link or reset, and held only the confirming dispatcher to a completion. With those and its new checks, the old code failed 1 of 240 storms from seed 3,000,000,000 (`LONG_LEASE_SURVIVES`, after resets), and the new code none.
 That is a thin catch, so the two planted bugs name tests.
