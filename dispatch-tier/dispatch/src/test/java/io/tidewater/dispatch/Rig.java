@@ -221,6 +221,9 @@ final class Rig implements Clock {
         }
       } else if (message instanceof LimitMessage.PermitsWanted wanted) {
         after(HOP, () -> issuer.receive(id, wanted));
+      } else if (message instanceof RelayMessage.Inquiry inquiry) {
+        // It goes to the replicas in the map, which lists only the issuer's shard.
+        after(HOP, () -> shards.get(inquiry.shard() - 1).receive(inquiry));
       } else {
         FakeShard shard = shards.get(to - SHARD_NODES - 1);
         after(HOP, () -> shard.receive((RelayMessage.ToRelay) message));
