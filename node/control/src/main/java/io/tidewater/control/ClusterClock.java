@@ -79,6 +79,7 @@ public final class ClusterClock implements Clock {
   private boolean storing;
   private long firstAskedAtMillis = NEVER;
   private long disputedAtMillis = NEVER;
+  private long wrongSinceMillis = NEVER;
   private long choseAtMillis;
   private long slewedAtMillis;
   private long storeAtMillis;
@@ -301,7 +302,7 @@ public final class ClusterClock implements Clock {
     if (Math.abs(behindMillis) >= ROUNDING_MILLIS + machines.errorMillis()
         && monotonicMillis() - slewedAtMillis >= MILLIS_PER_MILLI_OF_SLEW) {
       slewedAtMillis = monotonicMillis();
-      offsetMillis = offsetMillis + Long.signum(behindMillis);
+      moveBy(Long.signum(behindMillis));
     }
   }
 
@@ -337,6 +338,11 @@ public final class ClusterClock implements Clock {
     storeAtMillis = monotonicMillis();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the main thread writes it.
+  private void moveBy(long millis) {
+    offsetMillis += millis;
+  }
+
   private void moveTo(long nextOffsetMillis, String what) {
     long stepMillis = nextOffsetMillis - offsetMillis;
     offsetMillis = nextOffsetMillis;
@@ -352,7 +358,7 @@ public final class ClusterClock implements Clock {
     long missedMillis = machine.sleptMillis() - sleptMillis;
     if (missedMillis > TOLERANCE_MILLIS) {
       sleptMillis += missedMillis;
-      offsetMillis = offsetMillis + missedMillis;
+      moveBy(missedMillis);
       peers.startOver();
     }
   }
@@ -375,14 +381,17 @@ public final class ClusterClock implements Clock {
 
   private void warnOfOwnClock() {
     long errorMillis = machineErrorMillis();
-    if (errorMillis != 0 && !warned) {
+    wrongSinceMillis = errorMillis == 0 ? NEVER : Math.min(wrongSinceMillis, monotonicMillis());
+    // Until the peers are asked again, a step of every clock looks like one of this clock alone.
+    if (!warned && monotonicMillis() - 2 * ASK_MILLIS >= wrongSinceMillis) {
+      warned = true;
       LOG.warn(
           "This machine's clock is off cluster time by {} ms. The node goes by cluster time",
           errorMillis + gapMillis);
     } else if (errorMillis == 0 && warned) {
+      warned = false;
       LOG.info("This machine's clock agrees with the others again");
     }
-    warned = errorMillis != 0;
   }
 
   private void store(int format) {

@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Console;
 import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.simulator.faults.ClockFaults;
 import io.tidewater.simulator.faults.Schedule;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.FinalAudit;
@@ -30,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: found a cluster, load it under faults, let it recover, and audit the result. */
@@ -61,7 +63,7 @@ public final class Simulation {
     Scenario scenario = draw(seed, world);
     Throwable failure = null;
     try {
-      ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play());
+      ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play(seed));
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }
@@ -73,15 +75,23 @@ public final class Simulation {
     return draw(seed, new World(seed)).weather();
   }
 
+  /** The faults of clocks take the place of relay failovers, whose strict checks they share. */
   private static Scenario draw(long seed, World world) {
-    return Scenario.draw(seed, world.random().split());
+    return Stream.generate(() -> Scenario.draw(seed, world.random().split()))
+        .filter(each ->
+            seed < ClockFaults.FIRST_SEED || each.weather() == Scenario.Weather.RELAY_FAILOVERS)
+        .findFirst()
+        .orElseThrow();
   }
 
-  private void play() {
+  private void play(long seed) {
     found();
     Schedule faults = new Schedule(world, cluster, scenario, startLoad());
-    faults.start();
-
+    if (seed < ClockFaults.FIRST_SEED) {
+      faults.start();
+    } else {
+      new ClockFaults(world, cluster, scenario).start();
+    }
     world.runFor(scenario.loadMillis());
     faults.end();
     load.stop();

@@ -1,6 +1,7 @@
 package io.tidewater.simulator.faults;
 
 import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.cluster.WatchedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
@@ -10,23 +11,48 @@ import java.util.List;
  * Faults of every clock at once, and of a whole machine's. The checks go by true time, and allow
  * nothing for a fault's size. Most nodes stay up, as nothing can measure a stop of them all.
  */
-final class ClockFaults {
+public final class ClockFaults {
+  /** From here up, runs have these faults and no others. */
+  public static final long FIRST_SEED = 7_000_000_000_000L;
+
+  private static final long MEAN_GAP_MILLIS = 700;
+
   private final Stage stage;
   private final World world;
   private long wholeAtMillis;
 
-  ClockFaults(Stage stage) {
-    this.stage = stage;
-    this.world = stage.world;
+  /** The scenario's log nodes must not dispatch. */
+  public ClockFaults(World world, Cluster cluster, Scenario scenario) {
+    stage = new Stage(world, cluster, scenario);
+    this.world = world;
   }
 
-  List<Fault> all() {
+  /** Strikes at random times for as long as the load lasts, and then undoes what it can. */
+  public void start() {
+    stage.cluster.audits().history().allowBorrowedTime();
+    strikeLater();
+    world.afterMillis(stage.millisLeft(), stage::end);
+  }
+
+  private void strikeLater() {
+    stage.thenAfter(
+        world.random().nextLong(2 * MEAN_GAP_MILLIS),
+        () -> {
+          Fault fault = stage.anyOf(all());
+          world.trace("FAULT " + fault.name());
+          world.count("fault: " + fault.name());
+          fault.strike().run();
+          strikeLater();
+        });
+  }
+
+  private List<Fault> all() {
     return List.of(
         new Fault("every clock stepped", this::stepEveryClock),
         new Fault("every clock creeps", () -> creep(stage.anyOf(List.of(-40, 40)), 100)),
         new Fault("machine paused with its clocks", () -> pauseMachine(false)),
         new Fault("machine paused with its clocks, and its peers away", () -> pauseMachine(true)),
-        new Fault("node killed", this::restartOne));
+        new Fault("log node killed", this::restartOne));
   }
 
   /** As by one time server, whose word reaches each machine at its own time. */
@@ -58,9 +84,7 @@ final class ClockFaults {
     Host<WatchedNode> host = stage.anyOf(leaders);
     host.pauseWithClocks();
     if (withPeersAway) {
-      stage.cluster.running().stream()
-          .filter(peer -> !stage.cluster.settingsOf(peer).dispatch())
-          .forEach(peer -> stage.pauseFor(millis, peer));
+      logNodes().forEach(peer -> stage.pauseFor(millis, peer));
     }
     stage.undoAfter(millis, host::resume);
     // Its time daemon notices in the end.
@@ -70,10 +94,17 @@ final class ClockFaults {
   private void restartOne() {
     long millis = stage.anyMillis();
     if (claimWholeCluster(millis)) {
-      Host<WatchedNode> host = stage.anyNode();
+      Host<WatchedNode> host = stage.anyOf(logNodes());
       stage.kill(host);
       stage.restartAfter(millis, host);
     }
+  }
+
+  /** Dispatchers stay up, so that no job may run twice. */
+  private List<Host<WatchedNode>> logNodes() {
+    return stage.cluster.running().stream()
+        .filter(host -> !stage.cluster.settingsOf(host).dispatch())
+        .toList();
   }
 
   private boolean claimWholeCluster(long forMillis) {
