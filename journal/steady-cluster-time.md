@@ -38,6 +38,8 @@ The minute's wait, the anchor for creeping clocks and the holding back of consen
 
 **A slip.** At first a new cluster's time stayed a guess for its first second, and followed a step in it. Tests that step a clock right after `init` showed that.
 
+**Another.** At first only what dates a wait was held. In simulator seed 7000000000082 a leader that had just woken then showed a due job as delayed. Now reads wait too.
+
 ## What it leaves
 
 - A step forward while every node is down looks like a longer outage.
@@ -46,4 +48,4 @@ The minute's wait, the anchor for creeping clocks and the holding back of consen
 - A sleep is counted by Linux's boot clock. That is tested with a simulated clock only. On other systems a sleep becomes a gap.
 - A preloaded library cannot stop the raw clock, which nodes read straight from the C library. So pauses with the clocks are tested in the simulator only.
 
-**Tests.** `SteppedClocksTest`, `ClusterTimeTest`, and the simulator's weather for clocks.
+**Tests.** `SteppedClocksTest`, `ClusterTimeTest`, and the simulator's `ClockFaults`, which catch the planted bug `paused-leader-dates-at-once`.

@@ -19,9 +19,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back a message from which a shard will count a delay, a lease, a retry or an expiry, until
- * peers have confirmed this node's time. Nothing on a machine shows that it was paused with its
- * clocks, and a wait that it dated by them would be short by the pause.
+ * Holds back a message that a shard will judge by the time, until peers have confirmed this node's.
+ * Nothing on a machine shows that it was paused with its clocks, and a wait that it dated by them
+ * would be short by the pause. Plain enqueues and completions, which are most messages, do not
+ * wait.
  */
 final class DatedMessages {
   /** Shorter than the silence that ends a dispatcher's session. */
@@ -116,9 +117,7 @@ final class DatedMessages {
     return switch (request) {
       case ShardRequest.Enqueue enqueue -> enqueue.jobs().stream().anyMatch(this::isDated);
       case ShardRequest.Settle settle -> settle.outcomes().stream().anyMatch(this::isDated);
-      case ShardRequest.Sweep sweep -> !sweep.operation().lists() && !sweep.dryRun();
-      case ShardRequest.Move _ -> true;
-      default -> false;
+      default -> true;
     };
   }
 
