@@ -26,6 +26,6 @@ The rest was weighed on paper.
 
 **Where it is open,** give such types a lease of three times the longest block, or do the work in a child process.
 
-**Tests.** `ConformanceTest.nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases`, `.aPythonHandlerInALongNativeCallKeepsItsLease`, and `PythonStandbyTest`, whose `aFrozenProgramKeepsItsLeaseWhileBlocked` is expected to fail.
+**Tests.** `ConformanceRuntimesTest.nodeHandlersThatResumeTogetherAndBlockKeepTheirLeases`, `.aPythonHandlerInALongNativeCallKeepsItsLease`, and `PythonStandbyTest`, whose `aFrozenProgramKeepsItsLeaseWhileBlocked` is expected to fail.
 
 This entry also covers the find `python-native-call-loses-lease`.

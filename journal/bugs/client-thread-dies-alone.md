@@ -8,4 +8,4 @@
 
 **Fix.** A Python worker that loses any thread stops, gives its jobs back, and raises the cause from `join`. Senders outlast a result that cannot be given, and the application's code is guarded where it is called. Java already closes the whole client when its thread fails.
 
-**Test.** `HttpMishapsTest.aPythonWorkerThatLosesAThreadStopsAndGivesItsJobsBack` and `.aNodeWorkerOutlastsAListenerThatThrows`. `ConformanceTest.workersUnderLoadMeetNoErrorAndRunNoJobAgain` and `CommandProcessesTest.aWorkerUnderLoadMeetsNoErrorAndLeaksNoDescriptor` look for more.
+**Test.** `HttpMishapsTest.aPythonWorkerThatLosesAThreadStopsAndGivesItsJobsBack` and `.aNodeWorkerOutlastsAListenerThatThrows`. `ConformanceHandlersTest.workersUnderLoadMeetNoErrorAndRunNoJobAgain` and `CommandProcessesTest.aWorkerUnderLoadMeetsNoErrorAndLeaksNoDescriptor` look for more.

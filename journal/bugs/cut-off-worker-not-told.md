@@ -9,4 +9,4 @@ Python and Node.js also asked to renew a lease of over 12 hours by its whole len
 
 **Cost.** An outage longer than the lease makes handlers that watch the signal [give their jobs back](giving-up-completes-job.md).
 
-**Tests.** `ConformanceTest.aHandlerIsToldThatItsLeaseHasRunOutThoughNoNodeAnswers`; `SubscriptionTest.aLeaseIsLostOnceItsLastConfirmedRenewalHasRunOut`.
+**Tests.** `ConformanceFaultsTest.aHandlerIsToldThatItsLeaseHasRunOutThoughNoNodeAnswers`; `SubscriptionTest.aLeaseIsLostOnceItsLastConfirmedRenewalHasRunOut`.

@@ -6,4 +6,4 @@
 
 **Fix.** Such a result fails the attempt, with an error that says why, as an `async` handler does in Python. It costs nothing.
 
-**Test.** `ConformanceTest.aGeneratorThatNeverRanDoesNotCompleteItsJob`.
+**Test.** `ConformanceRuntimesTest.aGeneratorThatNeverRanDoesNotCompleteItsJob`.

@@ -13,4 +13,4 @@ Node.js's event loop, would then end as a dead letter. So *told* means that `isL
 
 **Cost.** A handler that looks, and finishes all the same, has its job run again.
 
-**Test.** `ConformanceTest.aHandlerThatGivesUpOnALostLeaseDoesNotCompleteItsJob`, for each client.
+**Test.** `ConformanceHandlersTest.aHandlerThatGivesUpOnALostLeaseDoesNotCompleteItsJob`, for each client.

@@ -23,6 +23,6 @@
 
 Their checks of late jobs were plain renewals, as HTTP had no other kind, and they did not know when a job expired. A leased job now has `start_within_ms`, an `extend` may have `precedes_start`, and both clients follow Java's rules. 0.3.0 refuses unknown fields, so gateways show the first only from cluster format 6, and the clients send the second only for a job that had it.
 
-`ConformanceTest.aJobThatExpiresOnItsWayFromTheGatewayNeverStarts` and `norDoesOneThatExpiresWhileItIsChecked` failed before for both.
+`ConformanceStartsTest.aJobThatExpiresOnItsWayFromTheGatewayNeverStarts` and `norDoesOneThatExpiresWhileItIsChecked` failed before for both.
 
 **Not covered.** Clusters below format 6. Also, `start_within_ms` counts from the dispatcher's sending, so a job that its gateway had to check can start up to 750 ms late. `LateDeliveryTest.aPollsCheckDoesNotPutOffAJobsDeadline` is expected to fail: after a pause of 900 ms, the figures that a gateway passes on put the deadline 901 ms late.

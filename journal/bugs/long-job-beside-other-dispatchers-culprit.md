@@ -11,4 +11,4 @@ The Node.js and Python clients do the same, with the fields `turn_ms` and `dispa
 
 **Cost.** The one that waits is delivered and released again, at most twice a second.
 
-**Test.** `SeveralQueuesCrashTest`, and `SubscriptionTest.aSuspectGoesBackWhileAnotherDispatchersHasItsTurn`. For HTTP, the test of that name in `ConformanceTest`, and `HttpCrashesTest.fromItsThirdLossASuspectComesWithItsTurn`.
+**Test.** `SeveralQueuesCrashTest`, and `SubscriptionTest.aSuspectGoesBackWhileAnotherDispatchersHasItsTurn`. For HTTP, the test of that name in `ConformanceStartsTest`, and `HttpCrashesTest.fromItsThirdLossASuspectComesWithItsTurn`.

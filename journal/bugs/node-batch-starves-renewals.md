@@ -9,4 +9,4 @@ The first fix only slept for 3 ms, in which a second test saw no I/O happen, and
 
 **Cost.** A round trip for each 100 ms of handlers that only compute. Handlers that block only after an `await` may resume together, and [a thread renews for those](busy-interpreter-loses-leases.md).
 
-**Test.** `ConformanceTest.nodeHandlersThatBlockInTurnKeepTheirLeases`. It passes with the first fix too, so only the reproduction shows the second.
+**Test.** `ConformanceRuntimesTest.nodeHandlersThatBlockInTurnKeepTheirLeases`. It passes with the first fix too, so only the reproduction shows the second.

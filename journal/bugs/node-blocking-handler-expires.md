@@ -15,9 +15,9 @@ A crash between the write and the call errs the other way: the job runs, though 
 **Cost.** A job that can expire starts one write later, and over HTTP its renewal may be a request of its own, on one of up to 64 connections. If the node has just gone silent, the start waits for up to a second. 120 Node.js clients with such jobs held 4,126 descriptors at a node, against 685 with no expiry.
 
 **What it broke.** The wait for that write was taken for a turn of the event loop, but a write to an idle socket does not yield. An independent, model-run test had 128 short, blocking jobs run 183 times, as no renewal left.
-It no longer counts as a turn (`ConformanceTest.soDoShortOnesWhoseJobsCanExpire`). These renewals are also hardly batched: with empty handlers and jobs that can expire, Python workers were 3 to 7 times slower, and Node.js workers 2 to 3 times.
+It no longer counts as a turn (`ConformanceRuntimesTest.soDoShortOnesWhoseJobsCanExpire`). These renewals are also hardly batched: with empty handlers and jobs that can expire, Python workers were 3 to 7 times slower, and Node.js workers 2 to 3 times.
 
-**Tests.** `ConformanceTest.aNodeHandlerThatBlocksAtOnceHasToldOfItsStart` and `norDoesOneWhoseProcessDiesAsItsHandlerBegins`.
+**Tests.** `ConformanceRuntimesTest.aNodeHandlerThatBlocksAtOnceHasToldOfItsStart` and `norDoesOneWhoseProcessDiesAsItsHandlerBegins`.
 
 **The connections.** These renewals now have eight senders in place of 64, and a client keeps 16 idle connections at most (`aBurstOfStartsIsToldInAFewRequests`).
 While all eight await answers, a start waits for the first of them. What that costs in speed was not measured.

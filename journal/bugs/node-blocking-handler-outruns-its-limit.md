@@ -6,4 +6,4 @@
 
 **Fix.** The run looks at the clock when its handler returns. The worker also lets a handler that has returned end its run before it calls the next, which could block and so make it late.
 
-**Test.** `ConformanceTest.aNodeHandlerThatBlocksPastItsLongestRunFailsOnlyItsOwnJob` failed before in both forms.
+**Test.** `ConformanceRuntimesTest.aNodeHandlerThatBlocksPastItsLongestRunFailsOnlyItsOwnJob` failed before in both forms.

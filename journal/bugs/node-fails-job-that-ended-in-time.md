@@ -10,4 +10,4 @@
 
 **What it leaves.** The limit is in elapsed time, so a handler that awaits a timer or I/O is still made late by another that blocks.
 
-**Test.** `ConformanceTest.aNodeHandlerThatBlocksPastItsLongestRunFailsOnlyItsOwnJob`, whose quick handler now awaits 50 times, failed before.
+**Test.** `ConformanceRuntimesTest.aNodeHandlerThatBlocksPastItsLongestRunFailsOnlyItsOwnJob`, whose quick handler now awaits 50 times, failed before.

@@ -7,4 +7,4 @@
 **Fix.** A fork puts the earlier handlers back in the child. That alone leaves a race, as Python drops a signal that arrives before then, so the two signals are blocked across the fork. It costs nothing.
 Node.js and Java start children by `exec`, which resets handlers.
 
-**Test.** `ConformanceTest.theChildrenOfAPythonHandlerCanBeTerminated`.
+**Test.** `ConformanceRuntimesTest.theChildrenOfAPythonHandlerCanBeTerminated`.

@@ -6,4 +6,4 @@
 
 **Fix.** `join` and `close` wake ten times a second.
 
-**Test.** `ConformanceTest.aPythonWorkerStopsThoughAnotherThreadTakesTheSignal`.
+**Test.** `ConformanceRuntimesTest.aPythonWorkerStopsThoughAnotherThreadTakesTheSignal`.

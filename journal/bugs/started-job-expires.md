@@ -23,7 +23,7 @@ Two other ways were weighed, and not built. Asking workers to renew when an expi
 The price is that a job which a worker gave back unstarted, before there was an expiry, will run. Such a release also stores a status now.
 `ExpiryTest.aJobThatWasHandedOutWithNoExpiryRunsAgainThoughOneIsSet` failed before in all five forms.
 
-**Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it. `ConformanceTest.aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire` failed before for each client.
+**Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it. `ConformanceStartsTest.aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire` failed before for each client.
 
 ## Deliveries that were held up (K30)
 

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 
-/** The Java client's part in ConformanceTest, which describes the commands. */
+/** The Java client's part in the conformance tests. Conformance.java describes the commands. */
 public final class Driver {
   private Driver() {}
 

@@ -1,9 +1,10 @@
-"""The Python client's part in ConformanceTest, which describes the commands."""
+"""The Python client's part in the conformance tests. Conformance.java describes the commands."""
 
 import ctypes
 import multiprocessing
 import os
 import signal
+import ssl
 import sys
 import threading
 import time
@@ -76,7 +77,9 @@ def produce(client: Tidewater, queue: str, count: int, pause_ms: int) -> None:
 
 command, servers, queue, *rest = sys.argv[1:]
 numbers = [int(text) for text in rest]
-with Tidewater(servers) as client:
+authority = os.environ.get("TIDEWATER_TLS_CA")
+tls = ssl.create_default_context(cafile=authority) if authority else None
+with Tidewater(servers, token=os.environ.get("TIDEWATER_TOKEN"), tls=tls) as client:
     if command == "work":
         slots, lease_ms, grace_ms = numbers
         handlers = {"t": handle, "lazy": lazy}

@@ -1,25 +1,31 @@
 package io.tidewater.acceptance;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.UUID;
 
-/** The Node.js and Python packages, built and installed as a user would. */
+/**
+ * The clients' packages, built and installed as a user would, beside {@code conformance/}'s
+ * programs.
+ */
 final class ClientPackages {
+  static final Path DIRECTORY = Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
+
+  private static boolean isInstalled;
+
   private ClientPackages() {}
 
-  /** Puts these programs of {@code conformance/} beside them. */
-  static void install(Path directory, String... drivers) throws IOException, InterruptedException {
-    Program.run(Path.of("."), Map.of(), "../../scripts/client-packages", directory.toString());
-    Program.run(
-        directory,
-        Map.of(),
-        "sh",
-        "-c",
-        "npm install --prefix . --offline --no-audit --no-fund ./*.tgz && python3 -m pip install --no-index --target . ./*.whl");
-    for (String driver : drivers) {
-      Files.copy(Path.of("conformance", driver), directory.resolve(driver));
+  /** Does its work once for all the tests of a process. */
+  static synchronized void install() throws IOException, InterruptedException {
+    if (isInstalled) {
+      return;
     }
+    Program.run(Path.of("."), Map.of(), "../../scripts/client-packages", DIRECTORY.toString());
+    Program.run(Path.of("."), Map.of(), "cp", "-R", "conformance/.", DIRECTORY.toString());
+    for (Client client : Client.values()) {
+      Program.run(DIRECTORY, Map.of(), "sh", "-c", client.installation());
+    }
+    isInstalled = true;
   }
 }

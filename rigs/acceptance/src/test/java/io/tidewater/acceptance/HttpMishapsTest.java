@@ -1,13 +1,14 @@
 package io.tidewater.acceptance;
 
+import static io.tidewater.acceptance.Client.Trait.HTTP;
+import static io.tidewater.acceptance.Client.Trait.REMOVALS;
+import static io.tidewater.acceptance.Client.Trait.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -17,25 +18,17 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** No odd argument or dead connection hangs or misleads the Node.js or Python client. */
+/** No odd argument or dead connection hangs or misleads an HTTP client. */
 @ExtendWith(SharedCluster.class)
 class HttpMishapsTest {
-  private static final Path INSTALLED =
-      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
   private static final String JOB =
       """
       {"id":"j","lease":"lease-#","queue":"q","type":"t","payload":"","attempt":1,
        "lease_ms":3000,"max_run_ms":600000}\
       """;
-
-  enum Client {
-    NODE,
-    PYTHON
-  }
 
   private final String queue = UUID.randomUUID().toString();
   private final String node;
@@ -48,11 +41,11 @@ class HttpMishapsTest {
 
   @BeforeAll
   static void install() throws Exception {
-    ClientPackages.install(INSTALLED, "mishaps.mjs", "mishaps.py");
+    ClientPackages.install();
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void aCallEndsAtItsTimeoutThoughTheNodeAnswersProbes(Client client) throws Exception {
     CountDownLatch over = new CountDownLatch(1);
     try (var proxy = new FaultyProxy(node)) {
@@ -69,20 +62,20 @@ class HttpMishapsTest {
 
   /** An empty queue is refused, as by an enqueue, and does not stand for every queue. */
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void nullMeansTheSameToACancelAsToAnEnqueue(Client client) throws Exception {
     assertThat(resultsOf(start(client, "nulls", node))).containsExactly("NotDone", "true");
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, WORKER, REMOVALS})
   void aClosedClientStartsNoWorkerAndMakesNoCall(Client client) throws Exception {
     assertThat(resultsOf(start(client, "closed", node))).containsExactly("NotDone", "NotDone");
   }
 
   /** A job's ID says how it fails. The worker's grace is endless. */
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, WORKER})
   void aFailureWithAnOddWaitOrTextStillSettlesItsJob(Client client) throws Exception {
     api.call("PUT", "/v1/policies/" + queue + "/t", "{'retry_ms':[]}").ok();
     for (String id : List.of("NaN", "Infinity", "object")) {
@@ -99,7 +92,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void connectionsThatARestartHasClosedCostNoTries(Client client) throws Exception {
     CountDownLatch allOpen = new CountDownLatch(40);
     try (var proxy = new FaultyProxy(node)) {
@@ -117,7 +110,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void aBurstFitsAProxysUsualLimitAndIsSplitForALowerOne(Client client) throws Exception {
     try (var proxy = new ReverseProxy(node)) {
       String address = proxy.atRoot();
@@ -129,7 +122,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void aProxyThatRepeatsDeletesDoesNotMakeACancelDenyItsRemoval(Client client) throws Exception {
     try (var proxy = new ReverseProxy(node)) {
       proxy.repeatsDeletes = true;
@@ -138,7 +131,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void aCancelWorksBehindAProxyThatDropsItsHeader(Client client) throws Exception {
     try (var proxy = new ReverseProxy(node)) {
       proxy.droppedHeader = "Tidewater-Method";
@@ -147,7 +140,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void anAddressKeepsItsPathAndAWrongOneIsAnError(Client client) throws Exception {
     assertThat(resultsOf(start(client, "cancel", node + "/wrong"))).containsExactly("NotDone");
     try (var proxy = new ReverseProxy(node)) {
@@ -156,7 +149,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, REMOVALS})
   void aProxyThatTidiesPathsTurnsNoIdIntoAnother(Client client) throws Exception {
     try (var proxy = new ReverseProxy(node)) {
       String tidying = proxy.underAPath();
@@ -166,7 +159,7 @@ class HttpMishapsTest {
 
   /** Unlike a half-close, at which nginx drops a reply that is on its way. */
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, WORKER})
   void aClosingWorkerEndsItsPollByARequest(Client client) throws Exception {
     var polled = new CountDownLatch(1);
     var ended = new CountDownLatch(1);
@@ -189,7 +182,7 @@ class HttpMishapsTest {
 
   /** The result and the first renewal get no answer, while every probe gets one. */
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, WORKER})
   void aRenewalThatHangsBehindAProxyIsSentAgainBeforeItsTryEnds(Client client) throws Exception {
     var renewals = new CountDownLatch(2);
     try (var proxy = new FaultyProxy(node)) {
@@ -209,7 +202,7 @@ class HttpMishapsTest {
 
   /** The lease is so long that no copy goes out beside the first try. */
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, WORKER})
   void anOutcomeIsSentAgainThoughItsTryOutlastedTheTimeoutOfCalls(Client client) throws Exception {
     var completions = new CountDownLatch(2);
     try (var proxy = new FaultyProxy(node)) {
@@ -235,7 +228,7 @@ class HttpMishapsTest {
 
   /** No result is confirmed until a job that has ended is renewed for the second time. */
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith({HTTP, WORKER})
   void aWorkerWhoseResultsLagTakesNoMoreJobsAndKeepsItsLeases(Client client) throws Exception {
     var given = new AtomicInteger();
     var renewed = new CountDownLatch(2);
@@ -305,10 +298,7 @@ class HttpMishapsTest {
   }
 
   private Program start(Client client, String mishap, String server) throws IOException {
-    boolean isNode = client == Client.NODE;
-    String script = isNode ? "mishaps.mjs" : "mishaps.py";
-    return Program.start(
-        INSTALLED, Map.of(), List.of(isNode ? "node" : "python3", script, mishap, server, queue));
+    return client.start("mishaps", mishap, server, queue);
   }
 
   /** Lets it go on to its end, which must come sooner than one unanswered try would end. */

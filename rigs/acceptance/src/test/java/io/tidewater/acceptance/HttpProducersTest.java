@@ -1,5 +1,6 @@
 package io.tidewater.acceptance;
 
+import static io.tidewater.acceptance.Client.Trait.HTTP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,10 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The Node.js and Python clients' enqueues, over a proxy that loses, delays and garbles them.
+ * The HTTP clients' enqueues, over a proxy that loses, delays and garbles them.
  *
  * <p>A driver takes {@code SERVERS QUEUE TIMEOUT_MS MODE}. For each line {@code ID PAYLOAD
  * [run_again]} of its input it starts an enqueue, with a null ID for a dash, and prints the result.
@@ -42,22 +42,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ExtendWith(SharedCluster.class)
 @Timeout(120)
 class HttpProducersTest {
-  private static final Path INSTALLED =
-      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
-
-  enum Client {
-    NODE("node", "producer.mjs"),
-    PYTHON("python3", "producer.py");
-
-    private final String interpreter;
-    private final String driver;
-
-    Client(String interpreter, String driver) {
-      this.interpreter = interpreter;
-      this.driver = driver;
-    }
-  }
-
   private final String queue = UUID.randomUUID().toString();
   private final List<Program> programs = new ArrayList<>();
   private final String node;
@@ -72,7 +56,7 @@ class HttpProducersTest {
 
   @BeforeAll
   static void install() throws Exception {
-    ClientPackages.install(INSTALLED, Client.NODE.driver, Client.PYTHON.driver);
+    ClientPackages.install();
   }
 
   @AfterEach
@@ -84,7 +68,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aLateFirstTryLeavesTheNewerPayload(Client client) throws Exception {
     CompletableFuture<Post> first = holdNext();
     Program producer = start(client);
@@ -95,7 +79,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aClientSaysWhichJobsItMayHaveSavedAlready(Client client) throws Exception {
     List<String> said = new CopyOnWriteArrayList<>();
     proxy.always(post -> {
@@ -109,7 +93,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aLateFirstTryBringsBackNoCancelledJob(Client client) throws Exception {
     Program producer = start(client);
     for (String status : List.of("saved", "duplicate")) {
@@ -125,7 +109,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aResendMakesNoSecondJobThoughTheFirstHasFinished(Client client) throws Exception {
     proxy.next(post -> {
       post.deliver();
@@ -137,7 +121,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void enqueuesThatAreNotAwaitedApplyInOrder(Client client) throws Exception {
     Program producer = start(client);
     CountDownLatch arrived = new CountDownLatch(1);
@@ -160,7 +144,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aJobThatIsResentAloneKeepsItsSerial(Client client) throws Exception {
     Program producer = start(client);
     proxy.next(
@@ -184,7 +168,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aNullIdIsGeneratedOnceForEveryTry(Client client) throws Exception {
     proxy.next(post -> {
       post.deliver();
@@ -196,7 +180,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aProxysOwnRepliesAreTriedAgain(Client client) throws Exception {
     Stream.of(
             "{\"message\":\"down\"}",
@@ -209,7 +193,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aRightThatIsLostBetweenTriesLeavesTheResultUnknown(Client client) throws Exception {
     Reply forbidden =
         new Reply(403, "{\"results\":[{\"status\":\"invalid\",\"code\":\"forbidden\"}]}");
@@ -222,7 +206,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aJobThatWasSentBeforeTheNetworkFailedIsUnknown(Client client) throws Exception {
     Program producer;
     Socket silent;
@@ -237,7 +221,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aClientWithASlowClockGoesByTheNodes(Client client) throws Exception {
     proxy.setNodeAhead(3_600_000);
     assertThat(enqueue(start(client), "a x")).isEqualTo("saved a");
@@ -259,7 +243,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aClientWithTlsSettingsSendsNothingInClear(Client client) throws Exception {
     try (ServerSocket listener = listen()) {
       String address = "127.0.0.1:" + listener.getLocalPort();
@@ -273,7 +257,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void anEnqueueThatRunsOutOfTimeNamesTheLastTrouble(Client client) throws Exception {
     proxy.always(_ -> new Reply(503, "{\"error\":{\"code\":\"busy\",\"message\":\"the cause\"}}"));
     assertThat(enqueue(start(client, proxy.address(), 3_000, "explain"), "a x"))
@@ -282,7 +266,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aLinkThatCarriesTheLargestJobCarriesEveryBatch(Client client) throws Exception {
     proxy.always(post -> post.body().length() > 1_100_000 ? null : post.deliver());
     proxy.next(post -> {
@@ -341,7 +325,7 @@ class HttpProducersTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void aClientThatWakesPastItsTimeoutResendsNothing(Client client) throws Exception {
     // By then it waits over half a second between tries.
     CountDownLatch tries = new CountDownLatch(7);
@@ -353,16 +337,16 @@ class HttpProducersTest {
     send(producer, "late x");
     var _ = tries.await(20, TimeUnit.SECONDS);
     Thread.sleep(200);
-    Program.run(INSTALLED, Map.of(), "sh", "-c", "kill -STOP " + producer.process().pid());
+    Program.run(Path.of("."), Map.of(), "sh", "-c", "kill -STOP " + producer.process().pid());
     Thread.sleep(5_000);
     proxy.always(Post::deliver);
-    Program.run(INSTALLED, Map.of(), "sh", "-c", "kill -CONT " + producer.process().pid());
+    Program.run(Path.of("."), Map.of(), "sh", "-c", "kill -CONT " + producer.process().pid());
     assertThat(results(producer, 1).getFirst()).startsWith("Unknown");
     api.get(pathOf("late")).error(404);
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(HTTP)
   void norDoesItResendThemInHalvesOfARefusedBatch(Client client) throws Exception {
     AtomicInteger tries = new AtomicInteger();
     proxy.always(post -> {
@@ -430,17 +414,7 @@ class HttpProducersTest {
 
   private Program start(Client client, String servers, int timeoutMillis, String mode)
       throws IOException {
-    programs.add(
-        Program.start(
-            INSTALLED,
-            Map.of(),
-            List.of(
-                client.interpreter,
-                client.driver,
-                servers,
-                queue,
-                Integer.toString(timeoutMillis),
-                mode)));
+    programs.add(client.start("producer", servers, queue, timeoutMillis, mode));
     return programs.getLast();
   }
 

@@ -1,27 +1,25 @@
 package io.tidewater.acceptance;
 
+import static io.tidewater.acceptance.Client.Trait.REMOVALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.acceptance.FaultyProxy.Post;
 import io.tidewater.cli.LocalCluster;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The Node.js and Python clients' purges, deletions and cancels. */
 @ExtendWith(SharedCluster.class)
 class HttpRemovalsTest {
-  private static final Path INSTALLED =
-      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
-
   private final String queue = UUID.randomUUID().toString();
   private final String node;
   private final Api api;
@@ -33,18 +31,21 @@ class HttpRemovalsTest {
 
   @BeforeAll
   static void install() throws Exception {
-    ClientPackages.install(INSTALLED, "remover.mjs", "remover.py");
+    ClientPackages.install();
+  }
+
+  static Stream<Arguments> removals() {
+    return Client.with(REMOVALS).stream()
+        .flatMap(client ->
+            Stream.of(
+                Arguments.of(client, "purge", "/v1/purge"),
+                Arguments.of(client, "delete", "/v1/dead/delete")));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "node, remover.mjs, purge, /v1/purge",
-    "node, remover.mjs, delete, /v1/dead/delete",
-    "python3, remover.py, purge, /v1/purge",
-    "python3, remover.py, delete, /v1/dead/delete"
-  })
-  void neitherARetryNorALateCopyRemovesALaterJob(
-      String interpreter, String driver, String action, String path) throws Exception {
+  @MethodSource("removals")
+  void neitherARetryNorALateCopyRemovesALaterJob(Client client, String action, String path)
+      throws Exception {
     IntConsumer save =
         action.equals("purge")
             ? count -> api.enqueue(queue, "t", count)
@@ -60,7 +61,7 @@ class HttpRemovalsTest {
         save.accept(10);
         return null;
       });
-      assertThat(run(interpreter, driver, proxy.address(), action)).containsExactly("20");
+      assertThat(run(client, proxy.address(), action)).containsExactly("20");
       save.accept(30);
       sent.forEach(Post::deliver);
     }
@@ -69,14 +70,14 @@ class HttpRemovalsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"node, remover.mjs", "python3, remover.py"})
-  void aCancelWithAKeyTakesOnlyThatJob(String interpreter, String driver) throws Exception {
-    assertThat(run(interpreter, driver, node, "cancel")).containsExactly("1", "0", "1", "0");
+  @ClientsWith(REMOVALS)
+  void aCancelWithAKeyTakesOnlyThatJob(Client client) throws Exception {
+    assertThat(run(client, node, "cancel")).containsExactly("1", "0", "1", "0");
   }
 
   @ParameterizedTest
-  @CsvSource({"node, remover.mjs", "python3, remover.py"})
-  void aCountIncludesTheJobsOfLostReplies(String interpreter, String driver) throws Exception {
+  @ClientsWith(REMOVALS)
+  void aCountIncludesTheJobsOfLostReplies(Client client) throws Exception {
     for (int i = 0; i < 5; i++) {
       api.enqueue(queue, "t", 900);
     }
@@ -86,14 +87,12 @@ class HttpRemovalsTest {
         FaultyProxy.Reply reply = post.deliver();
         return replies.incrementAndGet() % 2 == 0 ? null : reply;
       });
-      assertThat(run(interpreter, driver, proxy.address(), "purge")).containsExactly("4500");
+      assertThat(run(client, proxy.address(), "purge")).containsExactly("4500");
     }
   }
 
-  private List<String> run(String interpreter, String driver, String server, String action)
-      throws Exception {
-    try (Program program =
-        Program.start(INSTALLED, Map.of(), List.of(interpreter, driver, server, queue, action))) {
+  private List<String> run(Client client, String server, String action) throws Exception {
+    try (Program program = client.start("remover", server, queue, action)) {
       assertThat(program.awaitExit()).as(program::text).isZero();
       return program.said("removed");
     }

@@ -1,44 +1,39 @@
 package io.tidewater.acceptance;
 
+import static io.tidewater.acceptance.Client.Trait.HTTP;
+import static io.tidewater.acceptance.Client.Trait.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.acceptance.FaultyProxy.Post;
 import io.tidewater.acceptance.FaultyProxy.Reply;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A Node.js or Python client with two workers, of which a driver closes the idle one. The proxy
- * plays a node that has an endless backlog for the other.
+ * An HTTP client with two workers, of which a driver closes the idle one. The proxy plays a node
+ * that has an endless backlog for the other.
  */
 class HttpWorkerCloseTest {
-  private static final Path INSTALLED =
-      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
   private static final Pattern OUTCOME = Pattern.compile("\"action\"");
 
   private long batches;
 
   @BeforeAll
   static void install() throws Exception {
-    ClientPackages.install(INSTALLED, "closer.mjs", "closer.py");
+    ClientPackages.install();
   }
 
   @ParameterizedTest
-  @CsvSource({"node, closer.mjs", "python3, closer.py"})
-  void aWorkerClosesThoughAnotherAlwaysHasAnOutcomeUnderWay(String interpreter, String driver)
-      throws Exception {
+  @ClientsWith({HTTP, WORKER})
+  void aWorkerClosesThoughAnotherAlwaysHasAnOutcomeUnderWay(Client client) throws Exception {
     try (var node = new FaultyProxy("http://127.0.0.1")) {
       node.always(post -> post.body().startsWith("{\"outcomes\"") ? settle(post) : lease(post));
-      try (Program program =
-          Program.start(INSTALLED, Map.of(), List.of(interpreter, driver, node.address()))) {
+      try (Program program = client.start("closer", node.address())) {
         assertThat(program.process().waitFor(1, TimeUnit.MINUTES)).as(program::text).isTrue();
         assertThat(program.said("closed")).as(program::text).containsExactly("idle");
       }

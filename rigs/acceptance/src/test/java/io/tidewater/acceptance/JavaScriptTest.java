@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,12 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ExtendWith(SharedCluster.class)
 class JavaScriptTest {
-  @TempDir private static Path packages;
-
   @BeforeAll
   static void install() throws Exception {
     run(Map.of(), "npm", "ci", "--prefer-offline", "--no-audit", "--no-fund", "--ignore-scripts");
-    ClientPackages.install(packages);
+    ClientPackages.install();
   }
 
   @ParameterizedTest
@@ -40,7 +37,7 @@ class JavaScriptTest {
             "TIDEWATER_HTTP",
             cluster.nodes().getFirst().http(),
             "TIDEWATER_PACKAGES",
-            packages.toString()),
+            ClientPackages.DIRECTORY.toString()),
         "node",
         "--test",
         "--test-timeout=240000",

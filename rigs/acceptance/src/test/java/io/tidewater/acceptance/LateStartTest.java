@@ -1,8 +1,9 @@
 package io.tidewater.acceptance;
 
+import static io.tidewater.acceptance.Client.Trait.HTTP;
+import static io.tidewater.acceptance.Client.Trait.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.acceptance.ConformanceTest.Client;
 import io.tidewater.acceptance.FaultyProxy.Reply;
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
@@ -17,16 +18,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** No client starts a job long after it was cancelled. {@link ConformanceTest} has the drivers. */
+/** No client starts a job long after it was cancelled. {@link Conformance} has the drivers. */
 @ExtendWith(SharedCluster.class)
 @Timeout(120)
 class LateStartTest {
-  @TempDir private static Path installed;
-
   private final String queue = UUID.randomUUID().toString();
   private final LocalCluster cluster;
   private final Api api;
@@ -40,11 +37,11 @@ class LateStartTest {
 
   @BeforeAll
   static void install() throws Exception {
-    ClientPackages.install(installed, "driver.mjs", "driver.py", "Driver.java");
+    ClientPackages.install();
   }
 
   @ParameterizedTest
-  @EnumSource
+  @ClientsWith(WORKER)
   void aWorkerThatWasPausedSkipsWhatWasCancelledMeanwhile(Client client) throws Exception {
     try (Program worker = work(client)) {
       enqueue("first", "x");
@@ -79,7 +76,7 @@ class LateStartTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NODE", "PYTHON"})
+  @ClientsWith({HTTP, WORKER})
   void aLinkThatIsAlwaysSlowStillGetsItsJobs(Client client) throws Exception {
     proxy.always(post -> {
       Reply reply = post.deliver();
@@ -94,7 +91,7 @@ class LateStartTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NODE", "PYTHON"})
+  @ClientsWith({HTTP, WORKER})
   void aLongPollIsNotCheckedForHavingWaited(Client client) throws Exception {
     List<String> sent = new CopyOnWriteArrayList<>();
     CountDownLatch polls = new CountDownLatch(1);
@@ -117,7 +114,7 @@ class LateStartTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NODE", "PYTHON"})
+  @ClientsWith({HTTP, WORKER})
   void anOlderNodesPollThatOutlastedTheLeaseStillGivesAWholeRun(Client client) throws Exception {
     proxy.next(post -> {
       Thread.sleep(3_100);
@@ -136,7 +133,7 @@ class LateStartTest {
   }
 
   private Program work(Client client, int leaseMillis) throws IOException {
-    return client.start(installed, cluster, proxy.address(), "work", queue, 8, leaseMillis, 0);
+    return client.drive(cluster, proxy.address(), "work", queue, 8, leaseMillis, 0);
   }
 
   private void enqueue(String id, String payload) {
@@ -168,6 +165,6 @@ class LateStartTest {
   }
 
   private static void signal(Program worker, String name) throws Exception {
-    Program.run(installed, Map.of(), "sh", "-c", "kill -" + name + " " + worker.process().pid());
+    Program.run(Path.of("."), Map.of(), "sh", "-c", "kill -" + name + " " + worker.process().pid());
   }
 }

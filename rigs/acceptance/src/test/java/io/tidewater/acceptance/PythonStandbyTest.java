@@ -25,7 +25,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PythonStandbyTest {
-  private Path installed;
   private LocalCluster cluster;
   private Path authority;
   private String token;
@@ -34,8 +33,7 @@ class PythonStandbyTest {
 
   @BeforeAll
   void install(@TempDir Path directory) throws Exception {
-    installed = directory;
-    ClientPackages.install(installed, "blocker.py");
+    ClientPackages.install();
     cluster =
         LocalCluster.start(
             new LocalCluster.Settings(directory.resolve("cluster"))
@@ -146,7 +144,7 @@ class PythonStandbyTest {
         time.sleep(600)
         """;
     List<String> command = List.of("python3", "-c", script, url(), token, lease);
-    try (Program program = Program.start(installed, Map.of(), command)) {
+    try (Program program = Program.start(ClientPackages.DIRECTORY, Map.of(), command)) {
       Api.eventually(() ->
           assertThat(program.text()).contains("the worker has not accepted this certificate"));
     }
@@ -182,7 +180,7 @@ class PythonStandbyTest {
 
   private Program startWorker(Map<String, String> environment) throws IOException {
     return Program.start(
-        installed,
+        ClientPackages.DIRECTORY,
         environment,
         List.of("python3", "blocker.py", url(), queue, authority.toString()));
   }
@@ -210,6 +208,6 @@ class PythonStandbyTest {
   }
 
   private void signal(String name, long process) throws Exception {
-    Program.run(installed, Map.of(), "sh", "-c", "kill -" + name + " " + process);
+    Program.run(ClientPackages.DIRECTORY, Map.of(), "sh", "-c", "kill -" + name + " " + process);
   }
 }

@@ -51,7 +51,7 @@ class ScriptedInterfacesTest {
   /** The scripts mostly wait, so all of them run at once. */
   @BeforeAll
   void start(@TempDir Path directory) throws Exception {
-    ClientPackages.install(directory, "caller.mjs", "caller.py");
+    ClientPackages.install();
     URI node = URI.create(nodeWith(new LocalCluster.Settings(directory.resolve("one"))).http());
     HttpCalls direct = new HttpCalls(node.toString());
 
@@ -76,12 +76,17 @@ class ScriptedInterfacesTest {
     LossyLink fifo = linkTo(node.getPort());
     play("FIFO", fifo, new SqsCalls(fifo, /* fifo= */ true, direct));
     LossyLink js = linkTo(node.getPort());
-    play("Node", js, open(new DriverCalls("node", directory.resolve("caller.mjs"), js, direct)));
+    play(
+        "Node",
+        js,
+        open(new DriverCalls("node", ClientPackages.DIRECTORY.resolve("caller.mjs"), js, direct)));
     LossyLink python = linkTo(node.getPort());
     play(
         "Python",
         python,
-        open(new DriverCalls("python3", directory.resolve("caller.py"), python, direct)));
+        open(
+            new DriverCalls(
+                "python3", ClientPackages.DIRECTORY.resolve("caller.py"), python, direct)));
   }
 
   @AfterAll

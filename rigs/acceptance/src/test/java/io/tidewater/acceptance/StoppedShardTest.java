@@ -1,5 +1,7 @@
 package io.tidewater.acceptance;
 
+import static io.tidewater.acceptance.Client.Trait.HTTP;
+import static io.tidewater.acceptance.Client.Trait.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
@@ -26,14 +28,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Outcomes for a shard that has no majority hold up no HTTP worker's other outcomes. */
 @ExtendWith(SharedCluster.class)
 class StoppedShardTest {
-  private static final Path INSTALLED =
-      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
-
   /** A gateway's own timeout, which is how long a reply would otherwise wait. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -41,13 +39,13 @@ class StoppedShardTest {
 
   @BeforeAll
   static void install() throws Exception {
-    ClientPackages.install(INSTALLED, "driver.mjs", "driver.py");
+    ClientPackages.install();
   }
 
   @ParameterizedTest
-  @CsvSource({"node, driver.mjs", "python3, driver.py"})
-  void aClientGoesOnReportingWhileOutcomesAreUnanswered(
-      String interpreter, String driver, LocalCluster cluster) throws Exception {
+  @ClientsWith({HTTP, WORKER})
+  void aClientGoesOnReportingWhileOutcomesAreUnanswered(Client client, LocalCluster cluster)
+      throws Exception {
     Semaphore held = new Semaphore(0);
     CountDownLatch ended = new CountDownLatch(1);
     try (FaultyProxy proxy = new FaultyProxy(cluster.nodes().getFirst().http())) {
@@ -58,9 +56,7 @@ class StoppedShardTest {
         }
         return post.deliver();
       });
-      List<String> command =
-          List.of(interpreter, driver, "work", proxy.address(), queue, "8", "600000", "0");
-      try (Program worker = Program.start(INSTALLED, Map.of(), command)) {
+      try (Program worker = client.drive(cluster, proxy.address(), "work", queue, 8, 600_000, 0)) {
         for (int job = 0; job < 6; job++) {
           new Api(cluster).enqueue(queue, "t", 1);
           assertThat(held.tryAcquire(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
@@ -72,9 +68,9 @@ class StoppedShardTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"node, driver.mjs", "python3, driver.py"})
-  void aWorkerTriesItsNextNodeAfterAnEmptyReplyThatLacksAShard(
-      String interpreter, String driver, LocalCluster cluster) throws Exception {
+  @ClientsWith({HTTP, WORKER})
+  void aWorkerTriesItsNextNodeAfterAnEmptyReplyThatLacksAShard(Client client, LocalCluster cluster)
+      throws Exception {
     try (FaultyProxy one = new FaultyProxy(cluster.nodes().getFirst().http());
         FaultyProxy other = new FaultyProxy(cluster.nodes().getFirst().http())) {
       var asked = Map.of(one, new CountDownLatch(1), other, new CountDownLatch(1));
@@ -84,9 +80,7 @@ class StoppedShardTest {
             return new FaultyProxy.Reply(200, "{\"jobs\":[]}", Map.of("Tidewater-Partial", "true"));
           }));
       String servers = one.address() + "," + other.address();
-      List<String> command =
-          List.of(interpreter, driver, "work", servers, queue, "8", "600000", "0");
-      try (Program worker = Program.start(INSTALLED, Map.of(), command)) {
+      try (Program worker = client.drive(cluster, servers, "work", queue, 8, 600_000, 0)) {
         for (CountDownLatch latch : asked.values()) {
           assertThat(latch.await(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
         }
@@ -140,9 +134,8 @@ class StoppedShardTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"node, driver.mjs", "python3, driver.py"})
-  void butNotANodeThatGivesNoAnswer(String interpreter, String driver, LocalCluster cluster)
-      throws Exception {
+  @ClientsWith({HTTP, WORKER})
+  void butNotANodeThatGivesNoAnswer(Client client, LocalCluster cluster) throws Exception {
     try (FaultyProxy good = new FaultyProxy(cluster.nodes().getFirst().http());
         ServerSocket mute = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       AtomicInteger lostPolls = new AtomicInteger();
@@ -153,9 +146,7 @@ class StoppedShardTest {
         return new FaultyProxy.Reply(200, "{\"jobs\":[]}", Map.of("Tidewater-Partial", "true"));
       });
       String servers = good.address() + ",127.0.0.1:" + mute.getLocalPort();
-      List<String> command =
-          List.of(interpreter, driver, "work", servers, queue, "8", "600000", "0");
-      try (Program worker = Program.start(INSTALLED, Map.of(), command)) {
+      try (Program worker = client.drive(cluster, servers, "work", queue, 8, 600_000, 0)) {
         assertThat(asked.await(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
         // It may have begun there.
         assertThat(lostPolls).hasValueLessThanOrEqualTo(1);
