@@ -75,7 +75,11 @@ class MergeTest {
     List<JobView> first = source.backUp();
     target.restore(first);
     List<JobView> stages = liveOn(source, random);
-    liveOn(target, random);
+    List<JobKey> keysOfFirst =
+        liveOn(target, random).stream()
+            .filter(view -> identitiesOf(List.of(view)).equals(identitiesOf(first)))
+            .map(JobView::key)
+            .toList();
     Collections.shuffle(stages, random);
     List<JobView> before = target.sweep(Operation.EXPORT, ALL);
     List<JobKey> oldKeys = before.stream().map(JobView::key).toList();
@@ -92,7 +96,7 @@ class MergeTest {
         .filteredOn(view -> !oldKeys.contains(view.key()))
         .allMatch(view -> view.state() == JobView.State.DEAD || !view.isWhole());
     // An edited job still has the record of its first payload, which no export shows.
-    boolean hasFirst = before.stream().anyMatch(view -> view.job().version() != null);
+    boolean hasFirst = before.stream().anyMatch(view -> keysOfFirst.contains(view.key()) && view.job().version() != null);
     assertThat(identitiesOf(after))
         .doesNotHaveDuplicates()
         .containsAll(

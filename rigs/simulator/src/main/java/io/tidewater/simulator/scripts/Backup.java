@@ -9,6 +9,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.simulator.load.NativeCalls;
 import java.util.ArrayList;
@@ -72,6 +73,12 @@ record Backup(ClusterMap map, List<JobView> jobs) {
     return nodes.call(core -> core.startImport(random.nextLong(), name).save(jobs));
   }
 
+  private static CompletableFuture<Long> timeOf(Nodes nodes) {
+    return nodes
+        .call(core -> core.control(id -> new ControlRequest.GetStats(id, true, false)))
+        .thenApply(reply -> ((ControlReply.Stats) reply).stats().timeMillis());
+  }
+
   /** Checks the letters that it adds, and deletes them, which must leave the cluster as it was. */
   CompletableFuture<?> mergeInto(Nodes nodes, RandomGenerator random) {
     List<JobView> whole = jobs.stream().filter(JobView::isWhole).toList();
@@ -79,7 +86,7 @@ record Backup(ClusterMap map, List<JobView> jobs) {
         .thenCompose(before ->
             send(whole, null, nodes, random)
                 .thenCompose(_ -> of(nodes))
-                .thenApply(after -> new MergeCheck(this, before, after).addedLetters()))
+                .thenCompose(after -> timeOf(nodes).thenApply(now -> new MergeCheck(this, before, after, now).addedLetters())))
         .thenCompose(keys -> {
           var deletion = new Sweep(Operation.DELETE_DEAD, Selections.keys(keys), false);
           return nodes.call(core -> NativeCalls.sweep(core, deletion, null));

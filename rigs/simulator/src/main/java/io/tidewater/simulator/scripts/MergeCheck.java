@@ -10,8 +10,10 @@ import java.util.stream.Collectors;
 /**
  * Checks what a merge has added: one dead letter for each of the backup's jobs that the cluster
  * lacked, and nothing else. The model then checks that the merge has changed nothing.
+ *
+ * @param endedAtMillis cluster time once {@code after} had been read
  */
-record MergeCheck(Backup merged, Backup before, Backup after) {
+record MergeCheck(Backup merged, Backup before, Backup after, long endedAtMillis) {
   /** Returns the keys of the letters, or throws. */
   List<JobKey> addedLetters() {
     Set<JobKey> oldKeys = before.jobs().stream().map(JobView::key).collect(Collectors.toSet());
@@ -33,7 +35,7 @@ record MergeCheck(Backup merged, Backup before, Backup after) {
           !job.isWhole()
               || !twinsOf(job, before).isEmpty()
               || !twinsOf(job, after).isEmpty()
-              || mayAgeOut(job),
+              || isPastKeeping(job),
           "a merge has dropped a job",
           job);
     }
@@ -48,7 +50,7 @@ record MergeCheck(Backup merged, Backup before, Backup after) {
                 letter.job().queue().equals(hold.job().queue())
                     && letter.job().id().equals(hold.job().id())
                     && letter.job().enqueuedAtMillis() == hold.job().enqueuedAtMillis()
-                    && mayAgeOut(letter));
+                    && isPastKeeping(letter));
   }
 
   private static JobView.Cause causeAfterMerge(JobView source) {
@@ -56,12 +58,14 @@ record MergeCheck(Backup merged, Backup before, Backup after) {
   }
 
   /** The rig sends a letter that {@code Backups} would refuse for the cluster's policy. */
-  private boolean mayAgeOut(JobView job) {
+  private boolean isPastKeeping(JobView job) {
+    Long keepMillis =
+        new Topology(after.map(), List.of())
+            .policyOf(job.job().queue(), job.job().type())
+            .keepDeadMillis();
     return causeAfterMerge(job) != JobView.Cause.SALVAGED
-        && new Topology(after.map(), List.of())
-                .policyOf(job.job().queue(), job.job().type())
-                .keepDeadMillis()
-            != null;
+        && keepMillis != null
+        && job.atMillis() + keepMillis <= endedAtMillis;
   }
 
   private static List<JobView> twinsOf(JobView job, Backup among) {
