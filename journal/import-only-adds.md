@@ -44,6 +44,18 @@ None of the losers was built.
 - The model's new check of a merge failed at seed 259 of the first 1,500, wrongly. One of the cluster's own letters aged out during the merge, and left a hold under a new key. The check now allows just that hold. It first demanded that the letter be gone, but at seed 2332 one export showed the letter and then its hold.
 - A key whose jobs move seven times has no hole in `BackedUpLinesTest`, but `backup` names it all the same. A job left it in the last round, so nothing has shown that.
 
+## What an independent, model-run test then found
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Three uploads of one backup at once left the cluster open with 1,376 of 2,000 jobs, and no way to resume | A run looks for jobs again once it has closed the cluster, and reopens it if a producer got in. It took another run's jobs for a producer's | The closure has two stages. Jobs are loaded only under the second, and that look can reopen only the first. A run that was cut short in the first now also looks again |
+| A repeat of a restore that had finished unseen advised a merge. If workers had drained the cluster, it ran 50 of 50 jobs again | Nothing recorded that a restore had finished | The map names the last backup that was loaded whole, and a repeat is refused |
+| By reading: after an abandoned restore of 0.3.0's backup, a bulk redrive ran letters that may have been replaced | Their mark came after the jobs | It comes before them |
+
+The repeat could have been answered with success, but that is false once the jobs have been purged. The name could have stayed in the closing policy, but would then show in every list of policies.
+
+Still so: a merge does not mark the letters of 0.3.0's backups, as the mark is one time for the whole cluster. Bytes behind a backup's end are ignored, as a tape may add some, so of two joined backups only the first is read.
+
 ## What users lose
 
 Producers and workers wait during a restore, which must fit the disk. Merged jobs do not run unasked, and a job that finished in either cluster can come back as a letter. A job that completed during a backup runs again.

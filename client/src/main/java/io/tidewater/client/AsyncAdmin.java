@@ -209,6 +209,10 @@ public final class AsyncAdmin {
     return change(id -> new ControlRequest.RecordUses(id, usedAtMillis));
   }
 
+  CompletableFuture<Long> recordRestore(String backup) {
+    return change(id -> new ControlRequest.RecordRestore(id, backup));
+  }
+
   CompletableFuture<Long> markLettersFrom(long millis) {
     return change(id -> new ControlRequest.MarkLettersFrom(id, millis));
   }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Copies a cluster's jobs and settings to a file, and from there into another cluster. Blocking.
  */
 public final class Backups {
+  /** The code of the error that a restore gets if an earlier run of it has finished. */
+  public static final String ALREADY_RESTORED = "already_restored";
 
   /**
    * What a backup holds.
@@ -155,7 +157,8 @@ public final class Backups {
    * it held. It checks the whole file before it changes anything.
    *
    * <p>The cluster is closed until the restore has ended, and refuses other calls as {@code
-   * restoring}. If this throws and leaves it so, call it again, or call {@link #abandonRestore}.
+   * restoring}. If this throws and leaves it so, call it again, or call {@link #abandonRestore}. A
+   * repeat of a restore that has finished is refused as {@link #ALREADY_RESTORED}.
    *
    * @param merge adds the jobs to any cluster instead, as salvaged dead letters, and changes
    *     nothing else. {@link Admin#redrive} runs them
@@ -194,7 +197,7 @@ public final class Backups {
     return wasClosed;
   }
 
-  private Load loadOf(InputStream in, boolean merge) throws IOException {
+  Load loadOf(InputStream in, boolean merge) throws IOException {
     var backup = new BackupReader(in);
     if (!merge) {
       return new Restore(engine, admin, backup, presentMap());

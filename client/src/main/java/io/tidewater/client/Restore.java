@@ -11,6 +11,7 @@ import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into an empty cluster, which is {@linkplain ClosedForRestore closed} meanwhile.
@@ -23,7 +24,7 @@ final class Restore implements Backups.Load {
   private final Admin admin;
   private final BackupReader backup;
   private final RestoredSettings settings;
-  private final boolean isResumed;
+  private final Policy closureFound;
 
   /** Throws if the cluster cannot take this backup. */
   Restore(Engine engine, Admin admin, BackupReader backup, ClusterMap map) {
@@ -35,26 +36,31 @@ final class Restore implements Backups.Load {
           "this backup was taken from this very cluster; restore it into a new one, or merge it");
     }
     String closedFor = ClosedForRestore.backupOf(map);
-    isResumed = closedFor != null;
-    if (isResumed && !backup.name().equals(closedFor)) {
+    if (closedFor != null && !backup.name().equals(closedFor)) {
       throw refusal(
           "the restore of another backup is unfinished; run that again, or run `tidewater restore"
               + " --abandon`");
     }
-    if (!isResumed && hasJobs()) {
-      throw notEmpty();
+    closureFound = map.policies().getOrDefault(CLOSED, Policy.EMPTY);
+    TidewaterException objection = closedFor == null ? objectionToStart(map) : null;
+    if (objection != null) {
+      throw objection;
     }
     settings = new RestoredSettings(admin, backup.start(), map);
     settings.check();
   }
 
-  private boolean hasJobs() {
+  private @Nullable TidewaterException objectionToStart(ClusterMap map) {
+    // The cluster may be empty again, as workers have run the jobs.
+    if (backup.name().equals(map.restoredBackup())) {
+      return new TidewaterException.NotDone(
+          Backups.ALREADY_RESTORED,
+          "an earlier restore of this backup has finished, so there is nothing left to do");
+    }
     ClusterStats stats = admin.stats(false);
-    return stats.unfinished() + stats.dead() > 0;
-  }
-
-  private static TidewaterException notEmpty() {
-    return refusal("the cluster has jobs already; restore into an empty one, or merge");
+    return stats.unfinished() + stats.dead() > 0
+        ? refusal("the cluster has jobs already; restore into an empty one, or merge")
+        : null;
   }
 
   @Override
@@ -65,16 +71,9 @@ final class Restore implements Backups.Load {
   @Override
   public long run(LongConsumer progress) throws IOException {
     Policy closed = ClosedForRestore.policyFor(backup.name());
-    replaceClosure(isResumed ? closed : Policy.EMPTY, closed);
-    // A producer may have got in since the first look.
-    if (!isResumed && hasJobs()) {
-      replaceClosure(closed, Policy.EMPTY);
-      throw notEmpty();
-    }
+    replaceClosure(closureFound.equals(closed) ? closed : closeIfEmpty(), closed);
     settings.setLimitsAndPolicies();
-    long jobs = backup.forEachPart(Backups.sender(engine, backup.name()), progress);
-    // Schedules come last, so that the time which the restore takes owes no ticks.
-    settings.setSchedules();
+    // These come before the jobs, which need them also if the restore is abandoned.
     Map<String, Long> used = backup.start().usedQueues();
     if (used != null) {
       engine.await(() -> admin.async().recordUses(used));
@@ -83,20 +82,49 @@ final class Restore implements Backups.Load {
     if (unmarkedBefore != null) {
       engine.await(() -> admin.async().markLettersFrom(unmarkedBefore));
     }
+    long jobs = backup.forEachPart(Backups.sender(engine, backup.name()), progress);
+    // Schedules come last, so that the time which the restore takes owes no ticks.
+    settings.setSchedules();
+    engine.await(() -> admin.async().recordRestore(backup.name()));
     replaceClosure(closed, Policy.EMPTY);
     return jobs;
   }
 
+  /**
+   * Looks again once the cluster is closed, as a producer may have got in since the first look. No
+   * run loads a job under the closure that this returns, so the jobs of another run that has got
+   * ahead cannot make this one open the cluster.
+   */
+  private Policy closeIfEmpty() {
+    Policy unchecked = ClosedForRestore.uncheckedPolicyFor(backup.name());
+    replaceClosure(closureFound, unchecked);
+    TidewaterException objection =
+        objectionToStart(engine.await(() -> admin.async().presentTopology()).map());
+    if (objection != null) {
+      replaceClosure(unchecked, Policy.EMPTY);
+      throw objection;
+    }
+    return unchecked;
+  }
+
   /** It fails sooner than close or open the cluster for another restore. */
   private void replaceClosure(Policy before, Policy after) {
+    // A resend meets its own first try. Unlike a read, the second edit waits until that is in
+    // force.
+    if (!tryReplacing(before, after) && !tryReplacing(after, after)) {
+      throw refusal("somebody else has begun, finished or abandoned a restore meanwhile");
+    }
+  }
+
+  private boolean tryReplacing(Policy before, Policy after) {
     try {
       admin.changePolicy(CLOSED.queue(), CLOSED.type(), PolicyChange.replacing(before, after));
+      return true;
     } catch (TidewaterException e) {
       if (!e.code().equals(PolicyChange.CONFLICT)) {
         throw e;
       }
-      // A resend meets its own first try. Unlike a read, this also waits until that is in force.
-      admin.changePolicy(CLOSED.queue(), CLOSED.type(), PolicyChange.replacing(after, after));
+      return false;
     }
   }
 }

@@ -164,6 +164,7 @@ final class FakeCluster implements Dialer, Clock {
             List.of(),
             null,
             null,
+            null,
             null);
   }
 

@@ -28,6 +28,11 @@ public final class ClosedForRestore {
     return Policy.EMPTY.withLabels(Map.of(BACKUP_LABEL, backup));
   }
 
+  /** As {@link #policyFor}, while the restore has yet to see that the closed cluster is empty. */
+  public static Policy uncheckedPolicyFor(String backup) {
+    return Policy.EMPTY.withLabels(Map.of(BACKUP_LABEL, backup, "stage", "unchecked"));
+  }
+
   /** The name of the backup that is being restored, or null if the cluster is open. */
   public static @Nullable String backupOf(ClusterMap map) {
     Policy policy = map.policies().get(POLICY);

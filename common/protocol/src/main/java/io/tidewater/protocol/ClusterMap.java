@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundingNodes how many log nodes must join before the first shards are founded
  * @param removed former members, whose IDs are never used again
  * @param usedQueues the {@link UsedQueues}, each with the time at which its use was noticed
+ * @param restoredBackup the name of the last backup that a restore has loaded whole
  */
 public record ClusterMap(
     long clusterId,
@@ -40,7 +41,8 @@ public record ClusterMap(
     List<Integer> removed,
     @Extension(81) @Nullable Definitions definitions,
     @Extension(value = 970, advisory = true) @Nullable Map<String, Long> usedQueues,
-    @Extension(value = 4001, advisory = true) @Nullable Long lettersMarkedFromMillis) {
+    @Extension(value = 4001, advisory = true) @Nullable Long lettersMarkedFromMillis,
+    @Extension(value = 4800, advisory = true) @Nullable String restoredBackup) {
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
@@ -53,7 +55,7 @@ public record ClusterMap(
   public static final ClusterMap NONE =
       new ClusterMap(
           0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
-          List.of(), 0, List.of(), null, null, null);
+          List.of(), 0, List.of(), null, null, null, null);
 
   public ClusterMap with(@Nullable Definitions others) {
     return Records.with(ClusterMap.class, this, "definitions", others);
@@ -86,7 +88,8 @@ public record ClusterMap(
         removed,
         definitions,
         usedQueues == null ? null : only(usedQueues, queues),
-        lettersMarkedFromMillis);
+        lettersMarkedFromMillis,
+        restoredBackup);
   }
 
   static <K, V> Map<K, V> only(Map<K, V> all, Predicate<K> wanted) {

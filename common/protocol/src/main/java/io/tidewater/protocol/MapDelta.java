@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param usedQueues those that are new; a time of 0 deletes one
  * @param lettersMarkedFromMillis only in the step that leaves a format below 6, or restores letters
  *     from one
+ * @param restoredBackup only in the step that sets it
  */
 public record MapDelta(
     long clusterId,
@@ -39,7 +40,8 @@ public record MapDelta(
     List<Integer> removed,
     @Extension(82) Definitions.@Nullable Change definitions,
     @Extension(value = 971, advisory = true) @Nullable Map<String, Long> usedQueues,
-    @Extension(value = 4002, advisory = true) @Nullable Long lettersMarkedFromMillis) {
+    @Extension(value = 4002, advisory = true) @Nullable Long lettersMarkedFromMillis,
+    @Extension(value = 4801, advisory = true) @Nullable String restoredBackup) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -73,7 +75,8 @@ public record MapDelta(
         Stream.concat(map.removed().stream(), removed.stream()).toList(),
         definitions == null ? map.definitions() : definitions.applyTo(map.defined()),
         usedAfter(map),
-        lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis());
+        lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis(),
+        restoredBackup != null ? restoredBackup : map.restoredBackup());
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
@@ -99,7 +102,8 @@ public record MapDelta(
         removed,
         definitions,
         usedQueues == null ? null : ClusterMap.only(usedQueues, queues),
-        lettersMarkedFromMillis);
+        lettersMarkedFromMillis,
+        restoredBackup);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

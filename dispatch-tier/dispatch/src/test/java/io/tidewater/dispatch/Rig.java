@@ -176,6 +176,7 @@ final class Rig implements Clock {
                 List.of(),
                 definitions,
                 null,
+                null,
                 null));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
   }

@@ -110,6 +110,7 @@ class IssuerTest {
               List.of(),
               null,
               null,
+              null,
               null));
     }
 

@@ -127,7 +127,8 @@ final class LogCluster {
                     List.of(),
                     null,
                     null,
-                    lettersMarkedFromMillis)
+                    lettersMarkedFromMillis,
+                    null)
                 .with(definitions));
     onEach(node -> node.log.topologyChanged(topology));
   }

@@ -96,7 +96,9 @@ class MergeTest {
         .filteredOn(view -> !oldKeys.contains(view.key()))
         .allMatch(view -> view.state() == JobView.State.DEAD || !view.isWhole());
     // An edited job still has the record of its first payload, which no export shows.
-    boolean hasFirst = before.stream().anyMatch(view -> keysOfFirst.contains(view.key()) && view.job().version() != null);
+    boolean hasFirst =
+        before.stream()
+            .anyMatch(view -> keysOfFirst.contains(view.key()) && view.job().version() != null);
     assertThat(identitiesOf(after))
         .doesNotHaveDuplicates()
         .containsAll(

@@ -61,6 +61,7 @@ final class RelayRig {
                 List.of(),
                 null,
                 null,
+                null,
                 null));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);

@@ -99,15 +99,7 @@ final class BackupCommands {
     }
 
     private void restore(Admin admin, Path backup) throws IOException {
-      long jobs;
-      try {
-        jobs = load(admin.backups(), backup, "restored");
-      } catch (IOException | TidewaterException e) {
-        if (count.get() > 0) {
-          output.note("The restore was cut short. Run it again, or give it up with --abandon.");
-        }
-        throw e;
-      }
+      long jobs = load(admin.backups(), backup, "restored");
       output.print(
           json -> json.writeNumberProperty("restored", jobs),
           String.format(Locale.ROOT, "%,d jobs restored", jobs));
@@ -140,6 +132,14 @@ final class BackupCommands {
     private long load(Backups backups, Path backup, String verb) throws IOException {
       try (var _ = new Progress(verb, count::get)) {
         return backups.restore(backup, merge, count::set);
+      } catch (IOException | TidewaterException e) {
+        if (count.get() > 0) {
+          output.note(
+              merge
+                  ? "The merge was cut short, and its letters so far stay. Run it again."
+                  : "The restore was cut short. Run it again, or give it up with --abandon.");
+        }
+        throw e;
       }
     }
   }

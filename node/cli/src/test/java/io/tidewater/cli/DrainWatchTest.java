@@ -66,6 +66,7 @@ class DrainWatchTest {
         List.of(),
         null,
         null,
+        null,
         null);
   }
 }

@@ -45,6 +45,7 @@ final class Draft {
   private Definitions definitions;
   private int formatVersion;
   private @Nullable Long lettersMarkedFromMillis;
+  private @Nullable String restoredBackup;
   private int lastGroupId;
   private long policyBytes;
 
@@ -283,6 +284,11 @@ final class Draft {
     reasons.add("the dead letters so far may lack marks");
   }
 
+  void recordRestore(String backup) {
+    restoredBackup = backup;
+    reasons.add("a restore has loaded all of its backup");
+  }
+
   boolean hasChanges() {
     return !reasons.isEmpty()
         || !changedPolicies.isEmpty()
@@ -316,7 +322,8 @@ final class Draft {
             ? null
             : Definitions.Change.between(base.defined(), definitions),
         changedUses.isEmpty() ? null : new TreeMap<>(changedUses),
-        lettersMarkedFromMillis);
+        lettersMarkedFromMillis,
+        restoredBackup);
   }
 
   private boolean ownsHashes(Shard group) {

@@ -205,6 +205,7 @@ final class Founding {
         List.of(),
         null,
         null,
+        null,
         null);
   }
 

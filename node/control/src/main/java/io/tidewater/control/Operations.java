@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.NodeView;
 import io.tidewater.protocol.Policy;
@@ -110,6 +111,7 @@ final class Operations {
             recordUses(uses.usedAtMillis(), draft);
             yield null;
           }
+          case ControlRequest.RecordRestore restore -> recordRestore(restore, draft);
           case ControlRequest.MarkLettersFrom mark -> {
             draft.markLettersFrom(Math.min(mark.millis(), clock.wallMillis()));
             yield null;
@@ -136,6 +138,7 @@ final class Operations {
           case ControlRequest.SetDuty _,
               ControlRequest.RaiseFormat _,
               ControlRequest.RecordUses _,
+              ControlRequest.RecordRestore _,
               ControlRequest.MarkLettersFrom _ ->
               new ControlReply.Done(id, topology.map().clusterId(), topology.map().version());
         };
@@ -227,6 +230,16 @@ final class Operations {
         ? null
         : DefinitionOperations.objectionToJoining(
             request.requestId(), request.name().queue(), after.limit(), draft);
+  }
+
+  private static Refusal.@Nullable Rejected recordRestore(
+      ControlRequest.RecordRestore request, Draft draft) {
+    String problem = Limits.checkName("backup", request.backup());
+    if (problem != null) {
+      return new Refusal.Rejected(request.requestId(), "invalid", problem);
+    }
+    draft.recordRestore(request.backup());
+    return null;
   }
 
   private long roomFor(TypeName name) {

@@ -61,6 +61,7 @@ final class PlannedCluster {
             List.of(),
             null,
             null,
+            null,
             null);
   }
 

@@ -14,13 +14,16 @@ import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.TidewaterException;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsLabels;
+import io.tidewater.protocol.TypeName;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,6 +98,59 @@ class RestoreAndMergeTest {
       assertThat(admin.stats(false).dead()).isZero();
       assertThat(admin.purge(Selections.all()).run()).isEqualTo(JOBS);
       assertThat(admin.policies()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRepeatOfAFinishedRestoreSaysSoAndLoadsNothingThoughItsJobsHaveRun() throws Exception {
+    byte[] backup;
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      old.client().enqueue(JobRequest.of("t", "").queue("q"));
+      backup = backUp(old);
+      restore(fresh, backup, false);
+
+      assertThatThrownBy(() -> restore(fresh, backup, false)).hasMessageContaining("has finished");
+      report(fresh.client(), "q", Outcome.Action.COMPLETE, 0);
+    }
+    try (DatedNode fresh = start("fresh")) {
+      assertThatThrownBy(() -> restore(fresh, backup, false))
+          .isInstanceOfSatisfying(
+              TidewaterException.class,
+              e -> assertThat(e.code()).isEqualTo(Backups.ALREADY_RESTORED));
+
+      assertThat(fresh.client().admin().stats(false).unfinished()).isZero();
+      assertThat(fresh.client().enqueue("t", "").isSaved()).isTrue();
+    }
+  }
+
+  @Test
+  void aRestoreThatWasCutShortAsItClosedAClusterWithJobsOpensItAndLoadsNothing() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      Admin admin = live.client().admin();
+      byte[] whole = fillAndBackUp(old);
+      cutShort(live, whole, false);
+      long present = admin.stats(false).unfinished();
+      String name = Objects.requireNonNull(ClosedForRestore.backupOf(admin.topology().map()));
+      TypeName closure = ClosedForRestore.POLICY;
+      set(live, closure.queue(), closure.type(), ClosedForRestore.uncheckedPolicyFor(name));
+
+      assertThatThrownBy(() -> restore(live, whole, false)).hasMessageContaining("has jobs");
+
+      assertThat(admin.purge(Selections.all()).run()).isEqualTo(present);
+    }
+  }
+
+  @Test
+  void theProgressThatAnEarlierReleaseKeptOfARestoreStaysInItsCluster() throws Exception {
+    try (DatedNode half = start("half");
+        DatedNode fresh = start("fresh")) {
+      set(half, PolicyChange.RESTORE_QUEUE, "1f", Policy.EMPTY.withLabels(Map.of("parts", "1")));
+
+      restore(fresh, backUp(half), false);
+
+      assertThat(fresh.client().admin().policies()).isEmpty();
     }
   }
 

@@ -1,10 +1,13 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Admin;
 import io.tidewater.client.Selections;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens data directories with the calendar set to when they were written, so none ever ages. */
 @Timeout(180)
@@ -34,8 +38,9 @@ class StoredFormatTest {
     checkWhole(Path.of("src/test/resources/formats", name), indexVersion, marksLetters);
   }
 
-  @Test
-  void aRestoreKeepsWhichLettersMayLackMarks() throws Exception {
+  @ParameterizedTest(name = "it is abandoned: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRestoreKeepsWhichLettersMayLackMarks(boolean isAbandoned) throws Exception {
     new SampleCheck(Path.of("src/test/resources/formats/data-0.3.0.zip"), copy)
         .checkWhatIsSpilled();
     Path backup = copy.resolve("backup");
@@ -45,9 +50,17 @@ class StoredFormatTest {
     }
 
     try (DatedNode restored = DatedNode.start(copy.resolve("restored"), later.plusSeconds(600))) {
-      restored.client().admin().backups().restore(backup, /* merge= */ false, _ -> {});
-
       Admin admin = restored.client().admin();
+      if (isAbandoned) {
+        byte[] whole = Files.readAllBytes(backup);
+        var cut = new ByteArrayInputStream(whole, 0, whole.length - 1);
+        assertThatThrownBy(() -> admin.backups().restore(cut, /* merge= */ false, _ -> {}))
+            .hasMessageContaining("cut short");
+        admin.backups().abandonRestore();
+      } else {
+        admin.backups().restore(backup, /* merge= */ false, _ -> {});
+      }
+
       assertThat(admin.redrive(Selections.all()).run()).isZero();
       assertThat(admin.listDead(Selections.all(), 1_000, null).jobs()).isNotEmpty();
     }

@@ -76,6 +76,7 @@ class HttpBackupTest {
       assertThat(after.get("/v1/backup").error(503)).contains("restore");
       BodyPublisher chunked = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(whole));
       assertThat(restore(fresh, "", chunked).ok()).isEqualTo(Api.json("{'restored':62}"));
+      assertThat(restore(fresh, "", chunked).error(409)).contains("has finished");
       assertThat(after.call("DELETE", "/v1/restore", "").ok())
           .isEqualTo(Api.json("{'abandoned':false}"));
       assertThat(restore(fresh, "?merge=true", chunked).ok())

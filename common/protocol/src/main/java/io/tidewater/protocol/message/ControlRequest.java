@@ -174,6 +174,10 @@ public sealed interface ControlRequest extends Request {
   @Tag(4001)
   record MarkLettersFrom(long requestId, long millis) implements ForLeader {}
 
+  /** A restore has loaded all of the backup of this name. Answered by {@link ControlReply.Done}. */
+  @Tag(4802)
+  record RecordRestore(long requestId, String backup) implements ForLeader {}
+
   /** Answered by {@link ControlReply.DefinitionsFound} with that limit alone. Null deletes it. */
   @Tag(62)
   record PutLimit(

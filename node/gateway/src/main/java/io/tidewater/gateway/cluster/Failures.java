@@ -1,5 +1,6 @@
 package io.tidewater.gateway.cluster;
 
+import io.tidewater.client.Backups;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.http.HttpError;
@@ -59,7 +60,11 @@ public final class Failures {
       case "invalid" -> HttpError.invalid(message);
       case "unauthorized", "unauthenticated" -> new HttpError(401, "unauthenticated", message);
       case "forbidden" -> new HttpError(403, code, message);
-      case "ambiguous", "limit_in_use", "too_many_definitions", "too_many_policies" ->
+      case Backups.ALREADY_RESTORED,
+          "ambiguous",
+          "limit_in_use",
+          "too_many_definitions",
+          "too_many_policies" ->
           new HttpError(409, code, message);
       case "quota_exhausted" -> new HttpError(507, code, message);
       default -> new HttpError(503, code, message);

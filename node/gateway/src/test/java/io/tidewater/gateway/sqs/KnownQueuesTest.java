@@ -41,6 +41,7 @@ class KnownQueuesTest {
         List.of(),
         null,
         used,
+        null,
         null);
   }
 }

@@ -66,6 +66,7 @@ public final class Audit {
       case ControlRequest.SetDuty _,
           ControlRequest.RaiseFormat _,
           ControlRequest.MarkLettersFrom _,
+          ControlRequest.RecordRestore _,
           ControlRequest.AcceptRisk _,
           ControlRequest.AcceptClocks _,
           ControlRequest.Init _ ->

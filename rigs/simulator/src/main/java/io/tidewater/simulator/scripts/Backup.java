@@ -86,7 +86,9 @@ record Backup(ClusterMap map, List<JobView> jobs) {
         .thenCompose(before ->
             send(whole, null, nodes, random)
                 .thenCompose(_ -> of(nodes))
-                .thenCompose(after -> timeOf(nodes).thenApply(now -> new MergeCheck(this, before, after, now).addedLetters())))
+                .thenCompose(after ->
+                    timeOf(nodes)
+                        .thenApply(now -> new MergeCheck(this, before, after, now).addedLetters())))
         .thenCompose(keys -> {
           var deletion = new Sweep(Operation.DELETE_DEAD, Selections.keys(keys), false);
           return nodes.call(core -> NativeCalls.sweep(core, deletion, null));
