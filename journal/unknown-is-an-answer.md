@@ -61,3 +61,8 @@ Ten new browser tests fail on 0.4.0's page.
 | [Ages of blocked jobs](bugs/ordered-backlog-shows-no-age.md) | Each pass also finds the first 256 types that only the index knows. The manual says that others may show 0. The cost was not measured |
 | [Cause after a restart](bugs/restart-hides-slow-cause.md) | The history's samples are corrected too, and a node with no copy yet says `unknown`. The new test then failed for a reason that we had not seen: a job from before the restart ended 27 ms into its rerun, and passed for a recovery |
 | [Old history](bugs/returning-node-gives-old-history.md) | It was already marked `partial`. The page now says so |
+
+## A later check
+
+An independent, model-run test cut one real node off, with its dashboard open. The page reported an outage of every shard, as it can ask only its own node. It now says first that the others may be serving, and so does the 503 of `/v1/stats`.
+With one link cut, every node's page said "3 shards: no leader", which was one follower's view. It now names that node. The metrics had no sign of counts that lag, and now have a gauge.

@@ -173,3 +173,41 @@ test('the meter of a full disk has the colour of trouble', async () => {
   const toneOf = (selector) => page.$eval(selector, (each) => getComputedStyle(each).getPropertyValue('--tone'));
   assert.equal(await toneOf('#nodes progress'), await toneOf('#nodes .pill'));
 });
+
+test('a node that hears no other says that the others may be serving', async () => {
+  const { nodes } = await call('GET', 'stats');
+  const silent_nodes = [2, 3].map((id) => ({ id, address: `${id}` }));
+  await scriptStats(page, () => ({ types: [], nodes: nodes.slice(0, 1), silent_nodes, missing_shards: [1] }));
+  assert.match(await textOf('#troubles li:first-child'), /only 1 of 3 nodes. The others may be serving/);
+});
+
+test('a shard is not called leaderless because one follower is cut off from its leader', async () => {
+  const [node] = (await call('GET', 'stats')).nodes;
+  const nodes = [{ leading: true }, {}, { trouble: 'no leader' }].map((replica, at) => ({
+    ...node,
+    id: at + 1,
+    replicas: [{ shard: 1, ...replica }],
+  }));
+  await scriptStats(page, () => ({ types: [], nodes }));
+  assert.equal(await textOf('#troubles'), 'Shard 1: led by another node, but node 3 says: no leader');
+});
+
+test('rates and incidents go on after cluster time is set back', async () => {
+  let now = NOW;
+  await page.route(/v1\/history/, (route) => {
+    const began = { ...episode(now === NOW ? 'before' : 'after', 'no_workers', 0, 20), began_at_ms: now - 9000, last_seen_at_ms: now };
+    const samples = [{ time_ms: now, span_ms: 10_000, silent_nodes: [], queues: [] }];
+    const isNew = now > Number(new URL(route.request().url()).searchParams.get('after_ms'));
+    return route.fulfill({ json: isNew ? { samples, episodes: [began] } : { samples: [], episodes: [] } });
+  });
+  const step = await scriptStats(page, (second) => ({
+    time_ms: now + 1000 * second,
+    types: [{ ...idle, type: 't', enqueued: 777 * second }],
+  }));
+  await page.locator('#headline', { hasText: 'before' }).waitFor();
+  now -= 3_600_000;
+  await step();
+  await step();
+  assert.match(await textOf('#types tbody'), /777/);
+  await page.locator('#headline', { hasText: 'after' }).waitFor();
+});

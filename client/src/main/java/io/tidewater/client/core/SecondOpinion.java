@@ -1,6 +1,5 @@
 package io.tidewater.client.core;
 
-import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -43,15 +42,11 @@ final class SecondOpinion {
       LongFunction<ControlRequest> question,
       ControlReply first,
       Consumer<ControlReply> done) {
-    if (first instanceof ControlReply.Stats narrow && lacksMostNodes(narrow.stats())) {
+    if (first instanceof ControlReply.Stats narrow && narrow.stats().lacksMostNodes()) {
       new SecondOpinion(cluster, question, narrow, done).ask(cluster);
     } else {
       done.accept(first);
     }
-  }
-
-  private static boolean lacksMostNodes(ClusterStats stats) {
-    return !stats.silent().isEmpty() && stats.silent().size() >= stats.nodes().size();
   }
 
   private void ask(Cluster cluster) {
@@ -70,7 +65,7 @@ final class SecondOpinion {
   }
 
   private void finishIfSettled() {
-    if (open.isEmpty() || !lacksMostNodes(widest.stats())) {
+    if (open.isEmpty() || !widest.stats().lacksMostNodes()) {
       finish();
     }
   }

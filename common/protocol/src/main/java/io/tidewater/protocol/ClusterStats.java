@@ -37,6 +37,11 @@ public record ClusterStats(
             .filter(NodeStats.Replica::leading));
   }
 
+  /** Then the node that gathered these may be cut off, while the others serve. */
+  public boolean lacksMostNodes() {
+    return !silent.isEmpty() && silent.size() >= nodes.size();
+  }
+
   /** Whether a node that should dispatch the queue is silent, so that its workers are not known. */
   public boolean lacksDispatcherOf(String queue, Topology topology) {
     return !silent.isEmpty()

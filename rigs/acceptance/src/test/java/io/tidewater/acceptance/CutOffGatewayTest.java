@@ -46,6 +46,7 @@ class CutOffGatewayTest {
                   .text())
           .contains("cut off");
       assertThat(api.get("/v1/stats?partial=true").ok().get("missing_shards")).isNotEmpty();
+      assertThat(api.get("/v1/stats").text()).contains("may be cut off");
 
       cluster.restart(2);
       cluster.restart(3);

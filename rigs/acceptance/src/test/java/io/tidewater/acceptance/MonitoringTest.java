@@ -103,7 +103,7 @@ class MonitoringTest {
       List<String> scrapes = Stream.generate(() -> api.get("/metrics").text()).limit(3).toList();
       assertThat(String.join("", scrapes))
           .contains(wanted)
-          .contains("tidewater_type_oldest_job_age_seconds{");
+          .contains("tidewater_type_oldest_job_age_seconds{", "\ntidewater_counts_lag 0");
       List<String> samples =
           scrapes.getFirst().lines().filter(line -> !line.startsWith("#")).toList();
       assertThat(samples).hasSizeLessThan(1_800).allMatch(line -> line.startsWith("tidewater_"));

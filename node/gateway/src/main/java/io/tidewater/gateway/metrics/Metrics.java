@@ -84,6 +84,10 @@ public final class Metrics {
     counters.addTo(families, types, labels::labelOf);
     new BacklogGauges(stats.timeMillis()).addTo(families, types, held, labels::labelOf);
     families.gauge(
+        "tidewater_counts_lag",
+        "1 while the counts of a shard led here may be out of date",
+        stats.countsLag() == null ? 0 : 1);
+    families.gauge(
         "tidewater_certificate_expiry_timestamp_seconds",
         "When the TLS certificate in use, or its authority, runs out",
         Map.of(Labels.EMPTY, certificateExpiry.getAsDouble()));

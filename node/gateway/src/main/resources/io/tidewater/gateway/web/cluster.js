@@ -20,6 +20,7 @@ export function showCluster(stats) {
   $('#shards-note').textContent = note(shards);
 
   const troubles = [
+    ...(lacksMostNodes(stats) ? [describeDoubt(stats.nodes.length, nodes.length)] : []),
     ...(stats.restoring ? ['The cluster takes and starts no job until its restore ends'] : []),
     ...(stats.refusing ? [stats.refusal] : []),
     ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
@@ -32,10 +33,17 @@ export function showCluster(stats) {
     ),
   ];
   if (troubles.length === 0) showHealth(`${plural(nodes.length, 'node')}, all well`, 'good', []);
+  else if (lacksMostNodes(stats)) showHealth('Cut off from most nodes', 'bad', troubles);
   else if (stats.refusing) showHealth('Refusing enqueues', 'bad', troubles);
   else if (unwell([...nodes, ...shards]).length === 0 && stats.counts_lag) showHealth('Counts lag', 'warn', troubles);
   else showHealth(`${plural(unwell(nodes).length, 'node')} and ${plural(unwell(shards).length, 'shard')} unwell`, 'bad', troubles);
 }
+
+/** A node cannot tell its own isolation from the loss of its peers. */
+const lacksMostNodes = ({ nodes, silent_nodes }) => silent_nodes.length > 0 && silent_nodes.length >= nodes.length;
+
+const describeDoubt = (heard, all) =>
+  `This page covers only ${heard} of ${all} nodes. The others may be serving, so open the dashboard of one of them before you act`;
 
 export function showHealth(text, tone, troubles) {
   Object.assign($('#health'), { textContent: text, className: `pill ${tone}` });
@@ -61,9 +69,10 @@ function judgeShards({ nodes, missing_shards, copies }) {
     const own = replicas.get(id) ?? [];
     const name = id === 0 ? 'The control group' : `Shard ${id}`;
     const leader = own.find((replica) => replica.leading);
-    const trouble = own.find((replica) => replica.trouble)?.trouble;
-    if (!leader) return { id, name, tone: 'bad', state: trouble ?? 'no leader' };
-    if (trouble) return { id, name, tone: 'warn', state: trouble };
+    const troubled = leader?.trouble ? leader : own.find((replica) => replica.trouble);
+    if (!leader) return { id, name, tone: 'bad', state: troubled?.trouble ?? 'no leader' };
+    if (troubled === leader) return { id, name, tone: 'warn', state: leader.trouble };
+    if (troubled) return { id, name, tone: 'warn', state: `led by another node, but node ${troubled.node} says: ${troubled.trouble}` };
     if (own.length < copies) return { id, name, tone: 'warn', state: `${own.length} of ${copies} copies answer` };
     return { id, name, tone: 'good', state: `led by node ${leader.node}` };
   });

@@ -4,14 +4,18 @@ import { showCluster, showHealth } from './cluster.js';
 import { followDead } from './dead.js';
 import { duration } from './format.js';
 import { clusterIncidents, typeIncidents } from './incidents.js';
-import { chartPoints, followPast, past } from './past.js';
+import { chartPoints, followPast, forgetPast, past } from './past.js';
 import { showSummary } from './summary.js';
 import { headlineOf, showTimeline } from './timeline.js';
 import { Trends } from './trends.js';
 import { doubtTypes, showTypes } from './types.js';
 
 const SILENCE_MS = 3000;
-const trends = new Trends();
+
+/** Nodes' times differ by less than this, and answers come in order. */
+const SET_BACK_MS = 1000;
+let trends = new Trends();
+let latestTime = -Infinity;
 
 // Redrawing between a press and its release would swallow the click.
 let pressed = false;
@@ -40,6 +44,12 @@ async function refresh() {
     tookMs = performance.getEntriesByType('resource').findLast(({ name }) => name.includes('/stats?'))?.duration ?? 0;
     performance.clearResourceTimings();
     shownAt = Date.now();
+    // An operator can set cluster time back, and what was seen before then lies in the future.
+    if (stats.time_ms < latestTime - SET_BACK_MS) {
+      trends = new Trends();
+      forgetPast();
+    }
+    latestTime = stats.time_ms;
     trends.add(stats);
     showSummary(stats);
     showPast(stats);

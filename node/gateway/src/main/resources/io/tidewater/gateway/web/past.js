@@ -14,6 +14,11 @@ export const past = { samples: [], episodes: [], error: undefined, isLoaded: fal
 let askedAt = -Infinity;
 let loadedAt = -Infinity;
 
+export function forgetPast() {
+  Object.assign(past, { samples: [], episodes: [], isLoaded: false });
+  askedAt = -Infinity;
+}
+
 /** Asks for news if some is due, and resolves to whether it did. */
 export async function followPast() {
   const now = performance.now();
