@@ -46,6 +46,7 @@ The minute's wait, the anchor for creeping clocks and the holding back of consen
 - A paused machine whose peers stay silent goes on by its own time: after 3 s at most for a client's request, and after 0.4 s for a dispatcher's report, as its session would otherwise end.
 - Completions do not wait for peers, as they are most of all traffic. So one in the moment after a pause is remembered and kept for less time.
 - A sleep is counted by Linux's boot clock. That is tested with a simulated clock only. On other systems a sleep becomes a gap.
-- A preloaded library cannot stop the raw clock, which nodes read straight from the C library. So pauses with the clocks are tested in the simulator only.
+- A preloaded library cannot stop the raw clock, which nodes read straight from the C library. So pauses with the clocks are tested in the simulator, and on real nodes only in a build that reads `System.nanoTime`.
+- On that build, two machines of three were paused together eight times. Mostly they outvoted the third, and once they took its time. No wait ended early, but one that they had dated for each other just before taking it would have.
 
 **Tests.** `SteppedClocksTest`, `ClusterTimeTest`, and the simulator's `ClockFaults`, which catch the planted bug `paused-leader-dates-at-once`.

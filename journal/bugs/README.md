@@ -357,6 +357,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A pause applied late if a link was cut](pause-late-in-link-cut.md)
 - [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
+- [A dispatcher that was paused with its clocks starts a cancelled job](paused-dispatcher-starts-cancelled-job.md)
 - [A paused machine made delayed jobs run early](paused-machine-runs-jobs-early.md)
 - [A node that had been paused sent SQS messages by old settings](paused-node-sends-by-old-settings.md)
 - [A paused type's job shows as leased after its lease has ended](paused-orphan-lease-never-ends.md)
@@ -614,6 +615,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a salvage, every past tick made its job again](ticks-after-salvage.md)
 - [Thousands of ticks a second fell ever further behind](ticks-fall-behind.md)
 - [The simulator wanted a schedule's ticks while dead letters filled the disks](ticks-wait-for-room.md)
+- [After cluster time is set back, a backlog has no age, and can stall](time-set-back-hides-backlog.md)
 - [A client's timeout did not bound a call](timeout-does-not-bound-call.md)
 - [An enqueue that timed out unsent was a refusal](timeout-is-a-refusal.md)
 - [Clients with TLS settings sent their token in clear](tls-option-ignored.md)

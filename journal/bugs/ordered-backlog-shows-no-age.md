@@ -1,6 +1,6 @@
 # A backlog behind an order key had an age of zero
 
-Fixed. **Found by** an independent, model-run test of the monitoring.
+Fixed, but for [a corner](#what-is-still-open). **Found by** an independent, model-run test of the monitoring.
 
 **How it showed.** 99 jobs waited for 10 s behind one that had failed. The statistics, metrics and history gave an age of 0, so no alert could fire, and the dashboard said "Clear".
 
@@ -15,4 +15,8 @@ Fixed. **Found by** an independent, model-run test of the monitoring.
 
 **Test.** `BlockedAgeTest`, hot and spilled.
 
-**Closed in 0.5.0.** [A later entry](../unknown-is-an-answer.md#what-earlier-fixes-had-left) says what became of the rest.
+## What is still open
+
+[A later fix](../unknown-is-an-answer.md#what-earlier-fixes-had-left) gave an age to the first 256 types that only the index knows. Any further one still shows 0, and nothing marks that as unknown. `BlockedAgeTest.evenIfHundredsOfSuchTypesAreOlder` is expected to fail.
+
+Raising the number only moves the bound, as each age takes memory. Setting `counts_lag` was weighed on paper: it would stay set for as long as the backlog lasts, and turn every type's cause on the dashboard to unknown.

@@ -269,7 +269,8 @@ final class NodeCommands {
       name = "accept-clocks",
       header = "Set cluster time to the machines' clocks, after those were stepped.",
       description =
-          "If they are ahead, the delays, retries, leases and expiries that are under way end sooner by as much.")
+          "If they are ahead, the delays, retries, leases and expiries that are under way end sooner by as much."
+              + " If they are behind, the jobs that are already saved can wait longer by as much.")
   static final class AcceptClocks extends ClientCommand {
     @Override
     boolean run(Tidewater client) {
@@ -279,9 +280,11 @@ final class NodeCommands {
           json -> json.writeNumberProperty("moved_ms", gapMillis),
           gapMillis == 0
               ? "Cluster time agrees with the machines' clocks."
-              : "Cluster time has moved %s by %s, to the machines' clocks."
+              : "Cluster time has moved %s by %s, to the machines' clocks. Earlier jobs now seem that much %s."
                   .formatted(
-                      gapMillis > 0 ? "forward" : "back", Units.showMillis(Math.abs(gapMillis))));
+                      gapMillis > 0 ? "forward" : "back",
+                      Units.showMillis(Math.abs(gapMillis)),
+                      gapMillis > 0 ? "older" : "younger"));
       return true;
     }
   }

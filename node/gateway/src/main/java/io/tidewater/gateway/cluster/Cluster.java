@@ -172,7 +172,9 @@ public record Cluster(
                 "incomplete",
                 "no leader answers for shards "
                     + stats.shardsMissing()
-                    + (stats.lacksMostNodes() ? ", but this node may be cut off, so ask another" : "")
+                    + (stats.lacksMostNodes()
+                        ? ", but this node may be cut off, so ask another"
+                        : "")
                     + "; /v1/stats?partial=true leaves them out");
           }
           Executor later =

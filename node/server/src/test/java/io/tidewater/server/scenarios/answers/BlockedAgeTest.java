@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedAgeTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -52,6 +53,16 @@ class BlockedAgeTest {
 
   @Test
   void soIsOneOfATypeThatOnlyTheIndexKnows() {
+    assertAgeOfUnlistedTypeBehind(0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "ordered-backlog-shows-no-age", withExceptions = AssertionError.class)
+  void evenIfHundredsOfSuchTypesAreOlder() {
+    assertAgeOfUnlistedTypeBehind(300);
+  }
+
+  private void assertAgeOfUnlistedTypeBehind(int olderTypes) {
     List<NewJob> jobs =
         IntStream.range(0, 20_000)
             .mapToObj(i -> new NewJob("j" + i, QUEUE, "type" + i, 0, 0, Map.of(), new byte[1]))
@@ -59,6 +70,7 @@ class BlockedAgeTest {
     jobs.stream().gather(Gatherers.windowFixed(1_000)).forEach(cluster::enqueueAtOnce);
     cluster.spillAll();
     enqueue("head", "head", 0);
+    IntStream.range(0, olderTypes).forEach(type -> enqueue("older" + type, "older" + type, 0));
     long firstAt = enqueue("first", "edit", 0);
     cluster.spillAll();
     jobs.stream()

@@ -15,6 +15,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
@@ -179,6 +180,8 @@ class ClusterTimeTest {
   void aStallBetweenReadingTheTwoClocksDoesNotSetTimeBack(long stallMillis) {
     StallingClock machine = new StallingClock();
     List<Long> errors = new ArrayList<>();
+    var member = new ClusterMap.Member(4, "4", "", "", true, true);
+    ClusterMap alone = Records.with(ClusterMap.class, ClusterMap.NONE, "members", List.of(member));
     Host<HostedNode> host =
         cluster.world.addHost(
             4,
@@ -186,17 +189,17 @@ class ClusterTimeTest {
               machine.nextStallMillis = stallMillis;
               ClusterClock clock = new ClusterClock(platform.withClock(machine));
               errors.add(clock.wallMillis() - machine.wallMillis());
-              for (long stall : List.of(0L, stallMillis)) {
-                machine.elapsedMillis += 1_000;
-                machine.nextStallMillis = stall;
-                clock.tick(cluster.node(1).topology().map());
-                errors.add(clock.wallMillis() - machine.wallMillis());
-              }
+              // With no peer to ask, a tick takes the time from the machine.
+              machine.elapsedMillis += 1_000;
+              machine.nextStallMillis = stallMillis;
+              clock.tick(alone);
+              assertThat(clock.isAgreed()).isTrue();
+              errors.add(clock.wallMillis() - machine.wallMillis());
               return HostedNode.on(platform);
             });
     host.start();
 
-    assertThat(errors).containsExactly(0L, 0L, 0L);
+    assertThat(errors).containsExactly(0L, 0L);
   }
 
   @ParameterizedTest
