@@ -30,6 +30,12 @@ enum Client {
       HTTP,
       WORKER,
       REMOVALS),
+  GO(
+      "tar -xzf tidewater-go-*.tar.gz && cd go && go mod edit -replace tidewater=../tidewater-go"
+          + " && GOPROXY=off CGO_ENABLED=0 go build -buildvcs=false -o bin/ ./...",
+      "go/bin/%s",
+      HTTP,
+      WORKER),
   PYTHON(
       "python3 -m pip install --no-index --target . ./*.whl",
       "python3 %s.py",

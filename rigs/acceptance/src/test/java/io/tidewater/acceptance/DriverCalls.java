@@ -7,31 +7,35 @@ import io.tidewater.model.history.Call;
 import io.tidewater.model.history.Name;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Makes each call that the Node.js and Python clients have, through their {@code caller} programs.
- * Those read lines of {@code [NUMBER, VERB, FORM]}, and write {@code [NUMBER, RESULT]}.
+ * Makes each call that an HTTP client has, through its {@code caller} program. That reads lines of
+ * {@code [NUMBER, VERB, FORM]}, and writes {@code [NUMBER, RESULT]}.
  *
  * <p>{@code work} starts a worker that stops at its first job, whose handler runs until {@code
  * end}.
  */
 final class DriverCalls implements RealDoor.Calls, AutoCloseable {
   private final RealDoor.Calls others;
+  private final boolean hasRemovals;
   private final Process process;
   private final PrintStream requests;
   private final List<CompletableFuture<JsonNode>> results = new CopyOnWriteArrayList<>();
 
-  DriverCalls(String interpreter, Path program, LossyLink link, RealDoor.Calls others)
-      throws IOException {
+  DriverCalls(Client client, LossyLink link, RealDoor.Calls others) throws IOException {
     this.others = others;
+    hasRemovals = Client.with(Client.Trait.REMOVALS).contains(client);
     process =
-        new ProcessBuilder(interpreter, program.toString(), link.address())
+        new ProcessBuilder(
+                Stream.concat(client.command("caller").stream(), Stream.of(link.address()))
+                    .toList())
+            .directory(ClientPackages.DIRECTORY.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     requests = new PrintStream(process.getOutputStream(), true, UTF_8);
@@ -54,11 +58,13 @@ final class DriverCalls implements RealDoor.Calls, AutoCloseable {
             case "duplicate" -> new Answer.Duplicate(null);
             default -> new Answer.Invalid();
           };
-      case Call.LookUp(Name name, long waitMillis) ->
+      case Call.LookUp(Name name, long waitMillis) when hasRemovals ->
           HttpCalls.lookedUp(ask("look", formOf(name).put("wait_ms", waitMillis)));
-      case Call.Cancel(Name name, String key) -> count("cancel", formOf(name).put("key", key));
+      case Call.Cancel(Name name, String key) when hasRemovals ->
+          count("cancel", formOf(name).put("key", key));
       case Call.Bulk(var sweep, var filter, boolean dryRun)
-          when !dryRun
+          when hasRemovals
+              && !dryRun
               && filter.keys() == null
               && (sweep == Call.Sweep.PURGE || sweep == Call.Sweep.DELETE_DEAD) ->
           count(sweep == Call.Sweep.PURGE ? "purge" : "delete", HttpCalls.formOf(filter));

@@ -45,7 +45,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @ClientsWith({HTTP, REMOVALS})
+  @ClientsWith(HTTP)
   void aCallEndsAtItsTimeoutThoughTheNodeAnswersProbes(Client client) throws Exception {
     CountDownLatch over = new CountDownLatch(1);
     try (var proxy = new FaultyProxy(node)) {
@@ -68,7 +68,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @ClientsWith({HTTP, WORKER, REMOVALS})
+  @ClientsWith({HTTP, WORKER})
   void aClosedClientStartsNoWorkerAndMakesNoCall(Client client) throws Exception {
     assertThat(resultsOf(start(client, "closed", node))).containsExactly("NotDone", "NotDone");
   }
@@ -83,7 +83,10 @@ class HttpMishapsTest {
     }
     try (Program worker = start(client, "failures", node)) {
       Api.eventually(() -> {
-        assertThat(job("NaN").path("error").asString("")).contains("the wait must be a number");
+        // A Go program cannot give a wait that is not a number.
+        if (client != Client.GO) {
+          assertThat(job("NaN").path("error").asString("")).contains("the wait must be a number");
+        }
         assertThat(job("Infinity").get("state").asString()).isEqualTo("delayed");
         assertThat(job("object").path("error").asString("")).containsAnyOf("no text", "be shown");
       });
@@ -110,7 +113,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @ClientsWith({HTTP, REMOVALS})
+  @ClientsWith(HTTP)
   void aBurstFitsAProxysUsualLimitAndIsSplitForALowerOne(Client client) throws Exception {
     try (var proxy = new ReverseProxy(node)) {
       String address = proxy.atRoot();

@@ -75,18 +75,10 @@ class ScriptedInterfacesTest {
     play("SQS", sqs, new SqsCalls(sqs, /* fifo= */ false, direct));
     LossyLink fifo = linkTo(node.getPort());
     play("FIFO", fifo, new SqsCalls(fifo, /* fifo= */ true, direct));
-    LossyLink js = linkTo(node.getPort());
-    play(
-        "Node",
-        js,
-        open(new DriverCalls("node", ClientPackages.DIRECTORY.resolve("caller.mjs"), js, direct)));
-    LossyLink python = linkTo(node.getPort());
-    play(
-        "Python",
-        python,
-        open(
-            new DriverCalls(
-                "python3", ClientPackages.DIRECTORY.resolve("caller.py"), python, direct)));
+    for (Client each : List.of(Client.NODE, Client.PYTHON, Client.GO)) {
+      LossyLink link = linkTo(node.getPort());
+      play(each.name(), link, open(new DriverCalls(each, link, direct)));
+    }
   }
 
   @AfterAll
@@ -97,7 +89,7 @@ class ScriptedInterfacesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HTTP", "SQS", "FIFO", "Java", "Node", "Python"})
+  @ValueSource(strings = {"HTTP", "SQS", "FIFO", "Java", "NODE", "PYTHON", "GO"})
   void theModelAllowsEveryAnswer(String door) throws Exception {
     Run run = Objects.requireNonNull(runs.get(door));
     List<Trial> trials = run.trials.get();

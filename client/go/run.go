@@ -1,0 +1,138 @@
+package tidewater
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// A policy may grant more at first than an extension can.
+const extensionMax = 12 * time.Hour
+
+// A delivery is a leased job, as the HTTP API gives it.
+type delivery struct {
+	ID       string            `json:"id"`
+	Queue    string            `json:"queue"`
+	Type     string            `json:"type"`
+	Tenant   string            `json:"tenant"`
+	Priority Priority          `json:"priority"`
+	Text     string            `json:"payload"`
+	Bytes    []byte            `json:"payload_base64"`
+	Headers  map[string]string `json:"headers"`
+	Attempt  int               `json:"attempt"`
+	OrderKey string            `json:"order_key"`
+	Sequence int64             `json:"sequence"`
+
+	Lease             string `json:"lease"`
+	LeaseMillis       int64  `json:"lease_ms"`
+	MaxRunMillis      int64  `json:"max_run_ms"`
+	Expires           bool   `json:"expires"`
+	StartWithinMillis *int64 `json:"start_within_ms"`
+	TurnMillis        *int64 `json:"turn_ms"`
+	Dispatcher        int64  `json:"dispatcher"`
+}
+
+func (d *delivery) job() *Job {
+	return &Job{
+		ID: d.ID, Queue: d.Queue, Type: d.Type, Tenant: d.Tenant, Priority: orDefault(d.Priority, Normal),
+		Payload: append(d.Bytes, d.Text...), Headers: d.Headers,
+		Attempt: d.Attempt, OrderKey: d.OrderKey, Sequence: d.Sequence,
+	}
+}
+
+// A run is one attempt at one job. It renews the lease until its one outcome is confirmed.
+type run struct {
+	*worker
+	delivery  *delivery
+	extension time.Duration
+	// The lease lasts for an extension from renewedAt, at the least.
+	renewedAt time.Time
+}
+
+func (w *worker) run(job *delivery, leasedAt time.Time) {
+	r := &run{w, job, least(duration(job.LeaseMillis), extensionMax), leasedAt}
+	renewing, stopRenewing := context.WithCancel(context.Background())
+	defer stopRenewing()
+
+	// This also takes back any word of the job's start.
+	end := outcome{Action: "release", PrecedesStart: true}
+	if r.awaitStart() && process.beginTurn(job) {
+		ctx, stopHandler := context.WithCancel(w.grace)
+		go r.keepLease(renewing, stopHandler)
+		end = r.handle(ctx)
+		stopHandler()
+	}
+	end.Lease = job.Lease
+	w.reportingBegins(end)
+	defer w.reportingEnds(end)
+	if _, err := w.reporter.send(context.Background(), end, r.extension); err != nil {
+		w.OnWarning(err)
+	}
+}
+
+// awaitStart takes the steps of "Before you start a job" in docs/reference/http.md, and says whether the job may start.
+func (r *run) awaitStart() bool {
+	fresh := newFreshness(r.renewedAt, r.delivery.StartWithinMillis)
+	// Only an extension keeps a job from expiring half done.
+	owesStart := r.delivery.Expires
+	for r.stop.Err() == nil {
+		isFresh := fresh.holds()
+		if isFresh && !owesStart {
+			return true
+		}
+		held, _ := r.extend(r.stop, owesStart && !isFresh && r.delivery.StartWithinMillis != nil)
+		if !held || fresh.hasExpired() {
+			return false
+		}
+		fresh.checked(r.renewedAt)
+		owesStart = owesStart && !isFresh
+	}
+	return false
+}
+
+// handle stops waiting for the handler once its longest run or the worker's grace is over.
+func (r *run) handle(ctx context.Context) outcome {
+	overrun := time.NewTimer(duration(r.delivery.MaxRunMillis))
+	defer overrun.Stop()
+	ended := make(chan outcome, 1)
+	go r.handlerOf(r.delivery.Type).call(ctx, r.delivery.job(), func(end outcome) {
+		process.endTurn(r.delivery)
+		ended <- end
+	})
+	select {
+	case end := <-ended:
+		return end
+	case <-r.grace.Done():
+		return outcome{Action: "release"}
+	case <-overrun.C:
+		r.OnWarning(fmt.Errorf("tidewater: job %q ran for longer than max_run_ms", r.delivery.ID))
+		return outcome{Action: "fail", Error: "it ran for longer than max_run_ms"}
+	}
+}
+
+// keepLease renews until ctx ends. It calls lose if the lease is lost, or runs out with no node in reach.
+func (r *run) keepLease(ctx context.Context, lose func()) {
+	leaseEnd := time.AfterFunc(time.Until(r.renewedAt.Add(r.extension)), lose)
+	defer leaseEnd.Stop()
+	for askedAt := r.renewedAt; sleep(ctx, time.Until(askedAt.Add(r.extension/3))); {
+		askedAt = time.Now()
+		if held, err := r.extend(ctx, false); held {
+			leaseEnd.Reset(time.Until(r.renewedAt.Add(r.extension)))
+		} else if err == nil {
+			lose()
+			return
+		}
+	}
+}
+
+func (r *run) extend(ctx context.Context, precedesStart bool) (held bool, err *Error) {
+	askedAt := time.Now()
+	renewal := outcome{Lease: r.delivery.Lease, Action: "extend", LeaseMillis: millis(r.extension), PrecedesStart: precedesStart}
+	held, err = r.reporter.send(ctx, renewal, r.extension)
+	if held {
+		r.renewedAt = askedAt
+	} else if err != nil && ctx.Err() == nil {
+		r.OnWarning(err)
+	}
+	return held, err
+}
