@@ -50,6 +50,7 @@ None of the losers was built.
 |---|---|---|
 | Three uploads of one backup at once left the cluster open with 1,376 of 2,000 jobs, and no way to resume | A run looks for jobs again once it has closed the cluster, and reopens it if a producer got in. It took another run's jobs for a producer's | The closure has two stages. Jobs are loaded only under the second, and that look can reopen only the first. A run that was cut short in the first now also looks again |
 | A repeat of a restore that had finished unseen advised a merge. If workers had drained the cluster, it ran 50 of 50 jobs again | Nothing recorded that a restore had finished | The map names the last backup that was loaded whole, and a repeat is refused |
+| `work --until-idle` exited 0 beside 8,192 jobs | A closed cluster looked idle | It counts as an outage |
 | By reading: after an abandoned restore of 0.3.0's backup, a bulk redrive ran letters that may have been replaced | Their mark came after the jobs | It comes before them |
 
 The repeat could have been answered with success, but that is false once the jobs have been purged. The name could have stayed in the closing policy, but would then show in every list of policies.

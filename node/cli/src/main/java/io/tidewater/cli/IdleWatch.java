@@ -1,6 +1,6 @@
 package io.tidewater.cli;
 
-import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -15,7 +15,10 @@ final class IdleWatch {
   private final long idleMillis;
   private final long outageMillisMax;
   private final LongSupplier clock;
-  private final Supplier<List<Integer>> leaderlessShards;
+
+  /** What keeps the cluster from delivering jobs now. */
+  private final Supplier<Optional<String>> outage;
+
   private volatile long busyAtMillis;
   private long settledAtMillis = Long.MIN_VALUE;
   private long askAtMillis = Long.MIN_VALUE;
@@ -26,11 +29,11 @@ final class IdleWatch {
       long idleMillis,
       long outageMillisMax,
       LongSupplier clock,
-      Supplier<List<Integer>> leaderlessShards) {
+      Supplier<Optional<String>> outage) {
     this.idleMillis = idleMillis;
     this.outageMillisMax = outageMillisMax;
     this.clock = clock;
-    this.leaderlessShards = leaderlessShards;
+    this.outage = outage;
   }
 
   /** The idle time counts from now. Safe on any thread. */
@@ -53,19 +56,19 @@ final class IdleWatch {
   }
 
   private void ask(long askedAtMillis) {
-    List<Integer> leaderless = leaderlessShards.get();
+    Optional<String> cause = outage.get();
     long now = clock.getAsLong();
     askAtMillis = now + ASK_EVERY_MILLIS;
     // A slow answer may have waited out an outage, unless all are slow.
     boolean slow = now - askedAtMillis > ASK_EVERY_MILLIS;
-    if (!leaderless.isEmpty() || (slow && !wasSlow)) {
+    if (cause.isPresent() || (slow && !wasSlow)) {
       settledAtMillis = now + SETTLE_MILLIS;
     }
     wasSlow |= slow;
     boolean goesOn = outageSinceMillis != NONE && busyAtMillis < outageSinceMillis;
-    outageSinceMillis = leaderless.isEmpty() ? NONE : goesOn ? outageSinceMillis : now;
-    if (!leaderless.isEmpty() && now - outageSinceMillis >= outageMillisMax) {
-      throw new UserError("shards " + leaderless + " have no leader, so jobs may still be waiting");
+    outageSinceMillis = cause.isEmpty() ? NONE : goesOn ? outageSinceMillis : now;
+    if (cause.isPresent() && now - outageSinceMillis >= outageMillisMax) {
+      throw new UserError(cause.get() + ", so jobs may still be waiting");
     }
   }
 }

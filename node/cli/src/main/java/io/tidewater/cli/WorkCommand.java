@@ -1,9 +1,11 @@
 package io.tidewater.cli;
 
+import io.tidewater.client.Admin;
 import io.tidewater.client.JobFailure;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
+import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -148,13 +151,22 @@ final class WorkCommand extends ClientCommand {
     return true;
   }
 
+  private static Optional<String> outageOf(Admin admin) {
+    List<Integer> leaderless = admin.stats(false).shardsMissing();
+    if (!leaderless.isEmpty()) {
+      return Optional.of("shards " + leaderless + " have no leader");
+    }
+    return Optional.ofNullable(ClosedForRestore.backupOf(admin.topology().map()))
+        .map(_ -> "the cluster is closed until its restore ends");
+  }
+
   private void stopWhenIdle(Tidewater client, Duration limit) throws InterruptedException {
     var watch =
         new IdleWatch(
             limit.toMillis(),
             timeout().toMillis(),
             () -> System.nanoTime() / 1_000_000,
-            () -> client.admin().stats(false).shardsMissing());
+            () -> outageOf(client.admin()));
     watch.restart();
     idle = watch;
     while (!done.isDone()) {

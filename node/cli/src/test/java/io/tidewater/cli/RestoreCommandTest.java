@@ -41,14 +41,29 @@ final class RestoreCommandTest {
     }
   }
 
+  private static void close(Tidewater client) {
+    var closing = PolicyChange.restoring(ClosedForRestore.policyFor("lost"));
+    client
+        .admin()
+        .changePolicy(ClosedForRestore.POLICY.queue(), ClosedForRestore.POLICY.type(), closing);
+  }
+
+  @Test
+  void aWorkerDoesNotTakeAClosedClusterForAnIdleOne() throws Exception {
+    try (LocalCluster cluster = start();
+        Tidewater client = Tidewater.connect(cluster.addresses().getFirst())) {
+      close(client);
+
+      Run.on(cluster, "", "work", "--until-idle", "1s", "--timeout", "5s", "--", "true")
+          .failedWith("closed");
+    }
+  }
+
   @Test
   void statusFailsAndSaysHowToOpenAClosedCluster() throws Exception {
     try (LocalCluster cluster = start();
         Tidewater client = Tidewater.connect(cluster.addresses().getFirst())) {
-      var closing = PolicyChange.restoring(ClosedForRestore.policyFor("lost"));
-      client
-          .admin()
-          .changePolicy(ClosedForRestore.POLICY.queue(), ClosedForRestore.POLICY.type(), closing);
+      close(client);
 
       Run status = Run.on(cluster, "", "status");
       assertThat(status.exitCode()).isOne();
