@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Runs ranges of seeds, or replays one. */
+/** Runs a range of seeds, or replays one. */
 @Command(
     name = "simulate",
     mixinStandardHelpOptions = true,
@@ -28,11 +28,8 @@ public final class Main implements Callable<Integer> {
   private static final int SEEDS_SHOWN = 8;
   private static final int SEEDS_PER_REPORT = 1_000;
 
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "SEED",
-      description = "The first seed of each range. Ranges take turns.")
-  private long[] firsts = {};
+  @Parameters(paramLabel = "SEED", description = "The first seed.")
+  private long first;
 
   @Option(names = "--count", description = "How many seeds to run. Default: 1.")
   private long count = 1;
@@ -89,7 +86,7 @@ public final class Main implements Callable<Integer> {
   }
 
   private void replay() {
-    Result result = Simulation.run(firsts[0], trace ? System.out::println : null);
+    Result result = Simulation.run(first, trace ? System.out::println : null);
     System.out.println(result.scenario());
     if (result.failure() != null) {
       System.out.println("At " + result.simulatedMillis() + " ms:");
@@ -100,8 +97,7 @@ public final class Main implements Callable<Integer> {
 
   private void runRange() throws InterruptedException, ExecutionException {
     long[] seeds =
-        LongStream.iterate(0, n -> n + 1)
-            .map(n -> firsts[(int) (n % firsts.length)] + n / firsts.length)
+        LongStream.iterate(first, seed -> seed + 1)
             .filter(seed -> weather == null || Simulation.weatherOf(seed) == weather)
             .limit(count)
             .toArray();

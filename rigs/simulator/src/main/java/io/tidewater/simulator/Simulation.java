@@ -12,7 +12,6 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Console;
 import io.tidewater.simulator.cluster.Scenario;
-import io.tidewater.simulator.faults.ClockFaults;
 import io.tidewater.simulator.faults.Schedule;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.FinalAudit;
@@ -31,7 +30,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: found a cluster, load it under faults, let it recover, and audit the result. */
@@ -60,10 +58,10 @@ public final class Simulation {
     if (tracer != null) {
       world.traceTo(tracer);
     }
-    Scenario scenario = draw(seed, world);
+    Scenario scenario = draw(world);
     Throwable failure = null;
     try {
-      ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play(seed));
+      ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play());
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }
@@ -72,26 +70,17 @@ public final class Simulation {
   }
 
   static Scenario.Weather weatherOf(long seed) {
-    return draw(seed, new World(seed)).weather();
+    return draw(new World(seed)).weather();
   }
 
-  /** The faults of clocks take the place of relay failovers, whose strict checks they share. */
-  private static Scenario draw(long seed, World world) {
-    return Stream.generate(() -> Scenario.draw(seed, world.random().split()))
-        .filter(each ->
-            seed < ClockFaults.FIRST_SEED || each.weather() == Scenario.Weather.RELAY_FAILOVERS)
-        .findFirst()
-        .orElseThrow();
+  private static Scenario draw(World world) {
+    return Scenario.draw(world.random().split());
   }
 
-  private void play(long seed) {
+  private void play() {
     found();
     Schedule faults = new Schedule(world, cluster, scenario, startLoad());
-    if (seed < ClockFaults.FIRST_SEED) {
-      faults.start();
-    } else {
-      new ClockFaults(world, cluster, scenario).start();
-    }
+    faults.start();
     world.runFor(scenario.loadMillis());
     faults.end();
     load.stop();

@@ -2,8 +2,6 @@ package io.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.simulator.cluster.Scenario;
-import io.tidewater.simulator.faults.ClockFaults;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,14 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
   static LongStream seeds() throws IOException {
-    LongStream lopsided =
-        LongStream.range(0, 20).map(i -> Scenario.FIRST_SEED_WITH_LOPSIDED_EDITS + 2 * i);
-    LongStream beating = LongStream.range(0, 30).map(i -> Scenario.FIRST_SEED_WITH_BEAT + i);
-    LongStream tenants = LongStream.range(0, 30).map(i -> Scenario.FIRST_SEED_WITH_TENANTS + 3 * i);
-    LongStream clocks = LongStream.range(0, 30).map(i -> ClockFaults.FIRST_SEED + i);
-    return Stream.of(LongStream.range(0, 200), lopsided, beating, tenants, clocks, onceFailed())
-        .flatMapToLong(seeds -> seeds)
-        .distinct();
+    return LongStream.concat(LongStream.range(0, 200), onceFailed()).distinct();
   }
 
   private static LongStream onceFailed() throws IOException {

@@ -23,7 +23,7 @@ public final class Grammar {
   /** A step that only SQS has, and so is never drawn. */
   public static final String FIND_QUEUE = "find-queue";
 
-  /** Steps that are put into drawn scripts afterwards, so that each seed keeps its script. */
+  /** Steps that only some runs can play, and so are put into drawn scripts afterwards. */
   private static final Set<String> DISASTERS = Set.of("backup", "merge", "salvage", "accept-loss");
 
   private static final String TIMES = "200 700 2000 5000 60000";
@@ -197,21 +197,6 @@ public final class Grammar {
     return FEATURES;
   }
 
-  /**
-   * Whether it came after the simulator's seeds that once failed, which must keep their scripts.
-   */
-  public static boolean isRecent(String feature) {
-    return feature.endsWith(" tenant")
-        || feature.endsWith(" priority")
-        || feature.endsWith(" order")
-        || feature.endsWith(" result")
-        || feature.endsWith(" await")
-        || feature.endsWith(" headers")
-        || feature.startsWith("set-keep-")
-        || feature.startsWith("set-key-concurrency")
-        || feature.startsWith("work");
-  }
-
   /** The script of this seed, among those that have only the allowed features. */
   public static Script draw(long seed, Predicate<String> allowed) {
     Grammar grammar = new Grammar(seed, allowed);
@@ -236,9 +221,6 @@ public final class Grammar {
   private List<Step> drawSteps(List<Verb> verbs, int count) {
     List<Verb> urn = new ArrayList<>();
     for (Verb verb : verbs) {
-      if (takesNoDraw(verb.name)) {
-        continue;
-      }
       int least = verb.name.equals("enqueue") ? 1 : 0;
       int weight = verb.weight * Math.max(least, emphasisOf(verb.name));
       urn.addAll(Collections.nCopies(allowed.test(verb.name) ? weight : 0, verb));
@@ -264,9 +246,6 @@ public final class Grammar {
   private Step drawStep(Verb verb) {
     List<String> words = new ArrayList<>();
     for (Option option : verb.options) {
-      if (takesNoDraw(verb.name + " " + option.name)) {
-        continue;
-      }
       int percent =
           option.percent == 100 ? 100 : Math.min(85, option.percent * emphasisOf(option.name));
       if (random.nextInt(100) < percent && allowed.test(verb.name + " " + option.name)) {
@@ -275,11 +254,6 @@ public final class Grammar {
       }
     }
     return new Step(verb.name, words);
-  }
-
-  /** So that without the newest features, a seed has the script that it had before them. */
-  private boolean takesNoDraw(String feature) {
-    return isRecent(feature) && !allowed.test(feature);
   }
 
   private int emphasisOf(String name) {

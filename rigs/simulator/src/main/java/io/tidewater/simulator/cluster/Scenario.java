@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
  * @param denseBacklog whether most jobs are large and wait, so that the log's segments are kept
  * @param lopsidedEdits whether many jobs have their payloads replaced, by ones of very different
  *     sizes and delays
+ * @param tenants whether jobs have tenants and priorities
  */
 public record Scenario(
     Weather weather,
@@ -42,23 +43,6 @@ public record Scenario(
     boolean denseBacklog,
     boolean lopsidedEdits,
     boolean tenants) {
-  /** Lower seeds have none, so that those which once failed keep their workloads. */
-  public static final long FIRST_SEED_WITH_LOPSIDED_EDITS = 1_000_000_000;
-
-  /** From here up to the seeds with tenants, nodes read their clients on a beat. */
-  public static final long FIRST_SEED_WITH_BEAT = 3_000_000_000L;
-
-  /** Likewise, for tenants and priorities. */
-  public static final long FIRST_SEED_WITH_TENANTS = 300_000_000_000L;
-
-  /**
-   * In its scripts and faults. The seeds that once failed have neither a beat nor tenants, and keep
-   * theirs.
-   */
-  public boolean hasNewestFeatures() {
-    return beatMicros > 0 || tenants;
-  }
-
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
     /** None, so no job runs twice and offers are prompt. */
@@ -71,6 +55,8 @@ public record Scenario(
     ROLLING_RESTARTS,
     /** Nodes stand still again and again, each time for under a second, so no job runs twice. */
     STARVATION,
+    /** Clocks are stepped, creep or stand still, and dispatchers stay up, so no job runs twice. */
+    CLOCKS,
     /** A storm in which another program always takes the last byte of every disk. */
     FULL_DISKS,
     /** Any fault. */
@@ -81,12 +67,13 @@ public record Scenario(
     }
   }
 
-  public static Scenario draw(long seed, RandomGenerator random) {
-    int die = random.nextInt(14);
-    Weather weather = die < 6 ? Weather.values()[die] : Weather.STORM;
+  public static Scenario draw(RandomGenerator random) {
+    int die = random.nextInt(15);
+    Weather weather = die < 7 ? Weather.values()[die] : Weather.STORM;
     boolean apart =
         weather == Weather.RELAY_FAILOVERS
             || weather == Weather.DISPATCHER_LOSSES
+            || weather == Weather.CLOCKS
             || random.nextInt(4) == 0;
     int minorQueues = oneOf(random, 0, 0, 0, 0, 0, 0, 4, 16);
     int copies = random.nextInt(4) == 0 ? 5 : 3;
@@ -102,9 +89,7 @@ public record Scenario(
         Math.max(oneOf(random, 64, 128, 4_096), 12 * minorQueues) * 1_024L,
         oneOf(random, 50, 200, 2_000),
         oneOf(random, 100, 500, 4_000),
-        seed >= FIRST_SEED_WITH_BEAT && seed < FIRST_SEED_WITH_TENANTS
-            ? oneOf(random, 2_000, 8_000)
-            : 0,
+        oneOf(random, 0, 0, 2_000, 8_000),
         random.nextInt(8) == 0,
         oneOf(random, 4_000, 8_000, 14_000),
         oneOf(random, 20, 60, 150),
@@ -115,8 +100,8 @@ public record Scenario(
         random.nextInt(3) == 0,
         minorQueues,
         random.nextInt(4) == 0,
-        seed >= FIRST_SEED_WITH_LOPSIDED_EDITS && seed % 2 == 0,
-        seed >= FIRST_SEED_WITH_TENANTS && seed % 3 != 2);
+        random.nextInt(3) == 0,
+        random.nextBoolean());
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */

@@ -1,7 +1,6 @@
 package io.tidewater.simulator.faults;
 
 import io.tidewater.simulator.cluster.Cluster;
-import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.cluster.WatchedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
@@ -11,42 +10,18 @@ import java.util.List;
  * Faults of every clock at once, and of a whole machine's. The checks go by true time, and allow
  * nothing for a fault's size. Most nodes stay up, as nothing can measure a stop of them all.
  */
-public final class ClockFaults {
-  /** From here up, runs have these faults and no others. */
-  public static final long FIRST_SEED = 7_000_000_000_000L;
-
-  private static final long MEAN_GAP_MILLIS = 700;
-
+final class ClockFaults {
   private final Stage stage;
   private final World world;
   private long wholeAtMillis;
 
   /** The scenario's log nodes must not dispatch. */
-  public ClockFaults(World world, Cluster cluster, Scenario scenario) {
-    stage = new Stage(world, cluster, scenario);
-    this.world = world;
+  ClockFaults(Stage stage) {
+    this.stage = stage;
+    this.world = stage.world;
   }
 
-  /** Strikes at random times for as long as the load lasts, and then undoes what it can. */
-  public void start() {
-    stage.cluster.audits().history().allowBorrowedTime();
-    strikeLater();
-    world.afterMillis(stage.millisLeft(), stage::end);
-  }
-
-  private void strikeLater() {
-    stage.thenAfter(
-        world.random().nextLong(2 * MEAN_GAP_MILLIS),
-        () -> {
-          Fault fault = stage.anyOf(all());
-          world.trace("FAULT " + fault.name());
-          world.count("fault: " + fault.name());
-          fault.strike().run();
-          strikeLater();
-        });
-  }
-
-  private List<Fault> all() {
+  List<Fault> all() {
     return List.of(
         new Fault("every clock stepped", this::stepEveryClock),
         new Fault("every clock creeps", () -> creep(stage.anyOf(List.of(-40, 40)), 100)),

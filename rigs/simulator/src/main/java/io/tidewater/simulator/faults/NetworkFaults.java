@@ -41,13 +41,9 @@ final class NetworkFaults {
             "connections stalled",
             () ->
                 onConnections(
-                    link -> link.stall(Math.min(stage.anyMillis(), stage.millisLeft())))));
-  }
-
-  /** Under these a dispatcher and a shard disagree for longest about whether they are in touch. */
-  List<Fault> misleading() {
-    return List.of(
-        new Fault("lagging links", this::lag), cut("node's connections reset", this::reset));
+                    link -> link.stall(Math.min(stage.anyMillis(), stage.millisLeft())))),
+        new Fault("lagging links", this::lag),
+        cut("node's connections reset", this::reset));
   }
 
   private Fault cut(String name, Runnable cuts) {

@@ -35,6 +35,10 @@ public final class Schedule {
       case ROLLING_RESTARTS ->
           repeat(List.of(new Fault("rolling restart", this::restartOne)), 1_000);
       case STARVATION -> cluster.nodes().forEach(this::starve);
+      case CLOCKS -> {
+        cluster.audits().history().allowBorrowedTime();
+        repeat(new ClockFaults(stage).all(), 700);
+      }
       case FULL_DISKS -> {
         startStorm();
         long millis = world.random().nextLong(stage.scenario.loadMillis());
@@ -78,11 +82,7 @@ public final class Schedule {
   /** A storm has only some kinds of fault, so that each gets its chance to go deep. */
   private void startStorm() {
     cluster.audits().runs().allowReruns();
-    var network = new NetworkFaults(stage, clients);
-    List<Fault> faults = new ArrayList<>(network.all());
-    if (stage.scenario.hasNewestFeatures()) {
-      faults.addAll(network.misleading());
-    }
+    List<Fault> faults = new ArrayList<>(new NetworkFaults(stage, clients).all());
     faults.addAll(new HostFaults(stage).all());
     faults.addAll(new DataFaults(stage).all());
     faults.add(new Fault("client frozen", this::freezeClient));

@@ -177,7 +177,7 @@ final class Scripts implements Door {
   private @Nullable Upset upset() {
     return switch (scenario.weather()) {
       case CALM -> scenario.growing() ? Upset.MOVE : null;
-      case RELAY_FAILOVERS, ROLLING_RESTARTS, STARVATION -> Upset.RESTART;
+      case RELAY_FAILOVERS, ROLLING_RESTARTS, STARVATION, CLOCKS -> Upset.RESTART;
       case DISPATCHER_LOSSES -> Upset.FAILOVER;
       case FULL_DISKS, STORM -> Upset.STORM;
     };
@@ -198,9 +198,7 @@ final class Scripts implements Door {
 
   /** The run has faults of its own, and its audit of the quota knows nothing of these jobs. */
   private boolean allows(String feature) {
-    return !Grammar.UPSETS.contains(feature)
-        && (scenario.hasNewestFeatures() || !Grammar.isRecent(feature))
-        && !feature.equals("enqueue bytes");
+    return !Grammar.UPSETS.contains(feature) && !feature.equals("enqueue bytes");
   }
 
   private void ended(CompletableFuture<?> played) {

@@ -8,8 +8,6 @@ import io.tidewater.model.script.Trial;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,17 +96,6 @@ class ScriptsTest {
       Trial trial = WorldDoor.play(Script.parse("seed " + seed + "\n" + steps), null);
       assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
     }
-  }
-
-  /** The simulator's seeds that once failed play these. The sum is that of 0a8de011. */
-  @Test
-  void withoutTheNewestFeaturesASeedKeepsItsScript() {
-    List<String> scripts =
-        LongStream.range(0, 100)
-            .mapToObj(seed -> Grammar.draw(seed, feature -> !Grammar.isRecent(feature)).toString())
-            .toList();
-
-    assertThat(scripts.hashCode()).isEqualTo(1467320147);
   }
 
   @Test
