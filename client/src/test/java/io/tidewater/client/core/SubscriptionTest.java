@@ -618,6 +618,28 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aSubscriptionWhoseResizeMayHaveCrossedAMoveIsEndedAgain() {
+    worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 60, 0), this);
+    cluster.run(10);
+    cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
+    Arrival<Subscribe> resized = feeds.get(first);
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 2));
+    // The client learns the map as it dials again.
+    feeds.get(standby).link().breakOff();
+    cluster.run(100);
+    assertThat(slotsAsked().get(first)).isBetween(1, 59);
+
+    long id = resized.message().subscription();
+    resized.answer(new WorkerReply.Move(id, standby));
+    cluster.run(20);
+
+    assertThat(cluster.take(Subscribe.class))
+        .filteredOn(ask -> ask.message().subscription() == id)
+        .extracting(ask -> ask.message().slots())
+        .containsExactly(0);
+  }
+
+  @Test
   void aLargeWorkerOfAWideQueueDividesItsSlotsAndComesBackWhenSentAway() {
     cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
     cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 50, 0), this);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
@@ -210,6 +211,45 @@ class LeaseTest {
     rig.runMillis(200);
     assertThat(recorded).extracting(Outcome::action).containsExactly(Action.EXTEND);
     assertThat(recorded.getFirst().millis()).isBetween(4_800L, 5_000L);
+  }
+
+  @Test
+  void aDispatcherHoldsJobsUntilTheShardHasConfirmedItsLastOutcome() {
+    shard.cut = true;
+    worker.report(lease, Action.COMPLETE);
+    rig.runMillis(3_000);
+
+    assertThat(job.finished).isFalse();
+    assertThat(rig.node(1).dispatcher.holdsJobs()).isTrue();
+  }
+
+  @Test
+  void anEmptyDispatcherHoldsJobsForAsLongAsAShardMayFeedIt() {
+    worker.report(lease, Action.COMPLETE);
+    rig.runMillis(100);
+    assertThat(job.finished).isTrue();
+    assertThat(rig.node(1).dispatcher.holdsJobs()).isTrue();
+
+    shard.cut = true;
+    rig.runMillis(3_000);
+
+    assertThat(rig.node(1).dispatcher.holdsJobs()).isFalse();
+  }
+
+  @Test
+  void aRecordedLeaseIsLeftToItsShardsCountOnceThatIsOutOfTouch() {
+    worker.report(new Outcome(lease, Action.EXTEND, "", 60_000));
+    rig.runMillis(100);
+    assertThat(rig.node(1).dispatcher.typeStats())
+        .extracting(DispatchType::running)
+        .containsExactly(1);
+
+    shard.cut = true;
+    rig.runMillis(10_000);
+
+    assertThat(rig.node(1).dispatcher.typeStats())
+        .extracting(DispatchType::running)
+        .containsExactly(0);
   }
 
   @Test

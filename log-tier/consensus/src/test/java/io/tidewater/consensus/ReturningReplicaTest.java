@@ -384,6 +384,27 @@ class ReturningReplicaTest {
   }
 
   @Seeds
+  void aFounderRolledBackToItsTimeAloneDoesNotLeadWhileItsPeersAreSilent(long seed) {
+    Cluster cluster = new Cluster(seed, 3, WAL_BYTES);
+    cluster.found(1, List.of(A));
+    cluster.commit(1, 5, 100);
+    Drive.Snapshot old = cluster.host(A).drive().snapshot();
+    cluster.aim(1, List.of(A, B, C), 0);
+    cluster.awaitHealthy(1_000);
+    cluster.commit(1, 5, 100);
+    cluster.host(B).crash();
+    cluster.host(C).crash();
+
+    cluster.reboot(A, drive -> drive.rollBackTo(old));
+
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 0, 5_000)).isFalse();
+    cluster.host(B).start();
+    cluster.host(C).start();
+    cluster.commit(1, 5, 100);
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
   void aSoleVoterReturnsFromAPowerCut(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 1, WAL_BYTES);
     cluster.startLoad(1, 5_000);

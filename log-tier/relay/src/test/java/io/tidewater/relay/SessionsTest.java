@@ -156,6 +156,17 @@ class SessionsTest {
   }
 
   @Test
+  void aNewLeadersSplitWaitsToHearWhatASlowDispatcherHasLeased() {
+    holdOneJobWithBothSessionsOpen();
+    rig.first.pause();
+    rig.restartNode();
+    rig.node.execute(node -> node.attached.forEach(relay -> relay.recallBuffered()));
+    rig.world.runFor(100);
+
+    assertThat(rig.node.program().attached).anyMatch(relay -> relay.hasShortLeasesFrom(0));
+  }
+
+  @Test
   void aSplitRecallsTheJobsOfADispatcherThatAnswersANewLeaderLate() {
     holdOneJobWithBothSessionsOpen();
     rig.first.pause();

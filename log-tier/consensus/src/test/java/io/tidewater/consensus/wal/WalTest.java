@@ -123,6 +123,30 @@ class WalTest {
   }
 
   @Seeds
+  void aSpareThatReadsAsClearedAtAStartStaysSoThroughAPowerCut(long seed) throws IOException {
+    Cluster cluster = Cluster.ofOneGroup(seed, 1, 128 << 10);
+    cluster.commit(1, 5, 100);
+    cluster.host(1).crash();
+    Drive drive = cluster.host(1).drive();
+    DiskFile spare = drive.open(SegmentFile.FOLDER + "/99");
+    byte[] old = new byte[(int) drive.open(SegmentFile.FOLDER + "/1").size()];
+    Arrays.fill(old, 0, BatchHeader.BLOCK_BYTES, (byte) 1);
+    spare.write(0, ByteBuffer.wrap(old));
+    drive.syncAll();
+    spare.write(0, ByteBuffer.allocate(BatchHeader.BLOCK_BYTES));
+    drive.failNextSync();
+    assertThatThrownBy(spare::sync).isInstanceOf(IOException.class);
+
+    cluster.host(1).start();
+    cluster.host(1).powerLoss();
+
+    assertThat(drive.list(SegmentFile.FOLDER)).contains("99");
+    ByteBuffer first = ByteBuffer.allocate(BatchHeader.BLOCK_BYTES);
+    drive.open(SegmentFile.FOLDER + "/99").read(0, first);
+    assertThat(first.array()).containsOnly(0);
+  }
+
+  @Seeds
   void damageInTheMiddleForfeitsTheVoteUntilALeaderRefillsTheLog(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.host(3).crash();

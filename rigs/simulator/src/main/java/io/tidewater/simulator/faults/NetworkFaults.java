@@ -40,8 +40,7 @@ final class NetworkFaults {
         new Fault(
             "connections stalled",
             () ->
-                onConnections(
-                    link -> link.stall(Math.min(stage.anyMillis(), stage.millisLeft())))),
+                onConnections(link -> link.stall(Math.min(stage.anyMillis(), stage.millisLeft())))),
         new Fault("lagging links", this::lag),
         cut("node's connections reset", this::reset));
   }

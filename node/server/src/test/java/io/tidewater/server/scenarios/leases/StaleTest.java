@@ -104,6 +104,18 @@ class StaleTest {
   }
 
   @Test
+  void aResentFailureLeavesTheNextLeaseAlone() {
+    var failure = new Outcome(leaseOne(60_000), FAIL, "", 0);
+    assertThat(cluster.tellDispatcher(failure)).isEqualTo(OK);
+    LeaseToken next = cluster.lease(60_000).getFirst();
+
+    assertThat(cluster.tellShard(failure, true)).isEqualTo(OK);
+
+    assertThat(cluster.lease(60_000)).isEmpty();
+    assertThat(cluster.tellDispatcher(Outcome.of(next, EXTEND))).isEqualTo(OK);
+  }
+
+  @Test
   void aResentReleaseIsConfirmedThoughTheJobHasSinceFinished() {
     Outcome release = Outcome.of(leaseOne(60_000), RELEASE);
     assertThat(cluster.tellDispatcher(release)).isEqualTo(OK);
