@@ -11,6 +11,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import IO
 from urllib.parse import SplitResult
 
 from ._lease_table import TABLE_BYTES, Cover, LeaseTable
@@ -52,10 +53,12 @@ class Standby:
             with contextlib.ExitStack() as files:
                 # A Python that was built for an old C library has no memfd_create.
                 memory = open(os.memfd_create("tidewater"), "rb") if hasattr(os, "memfd_create") else None
-                table = files.enter_context(memory or tempfile.TemporaryFile()).fileno()
-                status = files.enter_context(open("/proc/self/stat", "rb")).fileno()
+                table = _descriptor_to_pass(memory or tempfile.TemporaryFile(), files)
+                status = _descriptor_to_pass(open("/proc/self/stat", "rb"), files)
                 os.ftruncate(table, TABLE_BYTES)
                 self._table = LeaseTable(table)
+                # The child ends once it gets this lock. No fork inherits it, and an exit or an exec frees it.
+                os.lockf(table, os.F_LOCK, 0)
                 with self._lock:
                     process = self._spawn(table, status)
                 _start_thread(self._supervise, process, files.pop_all(), table, status)
@@ -131,6 +134,16 @@ class Standby:
         greet_nodes()
         while not self._closed.wait(GREETING_S):
             greet_nodes()
+
+
+def _descriptor_to_pass(file: IO[bytes], files: contextlib.ExitStack) -> int:
+    """Moves the file above the numbers of the standard streams, which are free if the program has closed its own."""
+    import fcntl  # Windows has none.
+
+    with file:
+        descriptor = fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, 3)
+    files.callback(os.close, descriptor)
+    return descriptor
 
 
 def _start_thread(task: Callable[..., None], *arguments: object) -> None:

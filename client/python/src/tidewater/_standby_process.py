@@ -71,6 +71,7 @@ def main() -> None:
     for number in STOP_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
     setup = json.loads(sys.stdin.readline())
+    threading.Thread(target=_end_with_worker, args=[setup["table"]], daemon=True).start()
     certificates: set[str] = set()
     threading.Thread(target=_read_certificates, args=[certificates], daemon=True).start()
 
@@ -84,23 +85,27 @@ def main() -> None:
     tls.verify_mode = ssl.CERT_NONE
     nodes = Nodes([urlsplit(node) for node in setup["nodes"]], setup["token"], tls, check)
     renewer = Renewer(LeaseTable(setup["table"]), nodes)
-    while (state := _state_of(setup["status"])) not in b"ZX":
+    while True:
         # A paused worker must lose its jobs.
-        if state not in b"Tt":
+        if _is_running(setup["status"]):
             renewer.scan()
         time.sleep(SCAN_S)
+
+
+def _end_with_worker(table: int) -> None:
+    """The worker holds the table's lock. Its pipe cannot tell of its end, as its forks may hold that open."""
+    os.lockf(table, os.F_LOCK, 0)
     os._exit(0)
 
 
 def _read_certificates(certificates: set[str]) -> None:
     for line in sys.stdin:
         certificates.add(line.strip())
-    os._exit(0)
 
 
-def _state_of(status: int) -> bytes:
-    """The worker's state, as proc(5) spells it. The pipe cannot tell of its end, as its forks may hold that open."""
+def _is_running(status: int) -> bool:
+    """By the worker's state, as proc(5) spells it."""
     try:
-        return os.pread(status, 4096, 0).rpartition(b") ")[2][:1]
+        return os.pread(status, 4096, 0).rpartition(b") ")[2][:1] not in b"Tt"
     except ProcessLookupError:
-        return b"X"
+        return False

@@ -102,6 +102,22 @@ class PythonStandbyTest {
   }
 
   @Test
+  void aWorkerThatBecomesAnotherProgramLosesItsLeaseThoughItsForkLivesOn() throws Exception {
+    try (Program worker = startWorker(Map.of("TOKEN", token, "EXEC", "yes"))) {
+      block(worker, 600);
+      assertThat(attemptsOfferedWithin(15_000)).containsExactly("2");
+    }
+  }
+
+  @Test
+  void aBlockedWorkerWithNoStandardInputKeepsItsLease() throws Exception {
+    try (Program worker = startWorker(Map.of("TOKEN", token, "NO_INPUT", "yes"))) {
+      block(worker, 600);
+      assertThat(attemptsOfferedWithin(7_000)).isEmpty();
+    }
+  }
+
+  @Test
   void aKilledStandbyIsReplaced() throws Exception {
     try (Program worker = startWorker()) {
       block(worker, 0);
