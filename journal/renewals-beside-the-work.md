@@ -22,6 +22,24 @@ A lease stays in the table until its outcome is confirmed, since another handler
 
 **What is left.** A context's client certificate cannot be read out of it, so behind a proxy that demands one the job above still ran again. A frozen program has no interpreter to start. Both go on as before, and log a warning. Other systems than Linux have no such `/proc`, and start no child.
 
+### What an independent, model-run test found
+
+It tried some thirty ways for a worker to block, fork, stop or end, on three real nodes.
+
+| Find | What was done |
+|---|---|
+| A worker that called `exec` while a fork of it lived kept its leases, until `max_run_ms`. The fork held the pipe open, and `/proc` showed the new program | The child now ends when it gets a record lock that the worker holds. That replaces both signs |
+| With standard input or output closed, the table took that descriptor's number, and the child failed | Both descriptors are moved above 2 |
+| A handler that calls `os.wait()` until no child is left hangs | An upgrade step. A grandchild would avoid it, but could not be killed safely, and would stay a zombie where nothing reaps orphans |
+| Jobs that arrive during a block are not renewed, and go back | Nothing. With four slots, 96 jobs that each blocked for longer than their lease all started once, at attempt 1. They count as lost for another job's sake |
+
+## Node.js and Python: waiting results must leave room for their renewals
+
+The same test gave a Python worker 4,000 jobs that each failed with 2 KB of text, under leases of 4 s, on an uplink of 2 Mbit/s. 388 ran twice.
+The 4 MiB of outcomes that may wait were 2,000 leases, whose renewals would by themselves about fill that link.
+
+A waiting outcome now weighs at least its lease's share of 400 renewals a second. Under the default lease that is about the least weight that it had before. Under a lease of 4 s, about 530 may wait (`WaitingResultsTest`).
+
 ## Java: renewals pass the results
 
 Pacing the results [had been tried and undone](bugs/stopped-shard-holds-up-java-results.md), as an answer that does not come may mean a thin link or a stopped shard. Now no result waits in the worker.

@@ -8,6 +8,9 @@ const BULKY_CHARS_MIN = 1000;
 /** Enough to keep every sender busy. */
 const BACKLOG_CHARS_MAX = 4 << 20;
 
+/** The leases of that backlog are renewed over the same link, three times in each lease's length. */
+const BACKLOG_RENEWALS_PER_S_MAX = 400;
+
 /** Renewals wait behind these. */
 const SMALL_BACKLOG_CHARS_MAX = 256 << 10;
 
@@ -18,6 +21,9 @@ const TIMEOUT_MS_MIN = 60_000;
 export const patienceFor = (leaseMs: number): number => leaseMs / 4;
 
 const sizeOf = ({ result, result_base64, error }: Outcome): number => (result ?? result_base64 ?? error ?? '').length;
+
+/** The share of the backlog that one lease's renewals take up. */
+const weightOfRenewals = (leaseMs: number): number => Math.floor((BACKLOG_CHARS_MAX * 3000) / (leaseMs * BACKLOG_RENEWALS_PER_S_MAX));
 
 /** Whether it may wait for long, behind others of its size. */
 export const isBulky = (outcome: Outcome): boolean => sizeOf(outcome) >= BULKY_CHARS_MIN;
@@ -38,7 +44,7 @@ export class Outcomes {
   send(lease: string, leaseMs: number, outcome: Outcome, written?: () => void): Promise<Result> {
     const weight = sizeOf(outcome);
     return isBulky(outcome)
-      ? this.#bulky.send({ lease, ...outcome }, { weight })
+      ? this.#bulky.send({ lease, ...outcome }, { weight: Math.max(weight, weightOfRenewals(leaseMs)) })
       : this.#small.send({ lease, ...outcome }, { weight, written, patienceMs: patienceFor(leaseMs) });
   }
 

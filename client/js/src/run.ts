@@ -14,8 +14,7 @@ const ERROR_END_CHARS = 2000;
 
 const RESULT_BYTES_MAX = 64 << 10;
 
-/** For a job that the cluster takes for begun, and would run again if it went back. */
-/** It also takes back any word of the job's start. */
+/** For a job that no handler has seen. It also takes back any word of the job's start. */
 const UNSEEN: Outcome = { action: 'release', precedes_start: true };
 
 /** Higher ones go first within a type and within a shared limit. */

@@ -58,6 +58,10 @@ const cases = {
     client.work((job) => job.setResult('x'.repeat(60_000)), { queue });
     await text(process.stdin);
   },
+  async modest() {
+    client.work((job) => job.setResult('x'.repeat(1000)), { queue });
+    await text(process.stdin);
+  },
   async impatient() {
     client.work(() => {}, { queue });
     await text(process.stdin);

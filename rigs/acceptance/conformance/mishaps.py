@@ -64,6 +64,9 @@ match case:
     case "results":
         client.work(lambda job: job.set_result("x" * 60_000), queue=queue)
         sys.stdin.read()
+    case "modest":
+        client.work(lambda job: job.set_result("x" * 1000), queue=queue)
+        sys.stdin.read()
     case "impatient":
         client.work(lambda _: None, queue=queue)
         sys.stdin.read()

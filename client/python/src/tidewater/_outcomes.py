@@ -13,6 +13,9 @@ BULKY_CHARS_MIN = 1000
 # Enough to keep every sender busy.
 BACKLOG_CHARS_MAX = 4 << 20
 
+# The leases of that backlog are renewed over the same link, three times in each lease's length.
+BACKLOG_RENEWALS_PER_S_MAX = 400
+
 # Renewals wait behind these.
 SMALL_BACKLOG_CHARS_MAX = 256 << 10
 
@@ -25,6 +28,11 @@ TIMEOUT_S_MIN = 60
 
 def _size_of(outcome: Json) -> int:
     return len(outcome.get("result_base64") or outcome.get("error") or "")
+
+
+def _weight_of_renewals(lease_ms: int) -> int:
+    """The share of the backlog that one lease's renewals take up."""
+    return BACKLOG_CHARS_MAX * 3000 // (lease_ms * BACKLOG_RENEWALS_PER_S_MAX)
 
 
 def is_bulky(outcome: Json) -> bool:
@@ -44,7 +52,7 @@ class Outcomes:
         self, outcome: Json, lease_ms: int, done: Callable[[Verdict], None], written: threading.Event | None = None
     ) -> None:
         if is_bulky(outcome):
-            self._bulky.send(outcome, done, weight=_size_of(outcome))
+            self._bulky.send(outcome, done, weight=max(_size_of(outcome), _weight_of_renewals(lease_ms)))
         else:
             self._small.send(outcome, done, written, PATIENCE_SHARE * lease_ms / 1000, _size_of(outcome))
 
