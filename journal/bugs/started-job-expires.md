@@ -17,6 +17,8 @@ The clients first renewed after a third of the lease, so a shutdown or a crash b
 
 **What no fix can tell.** A job that is lost before that renewal is recorded looks just like one that never arrived. Recording first would only turn this round: a job that was recorded and never begun would start after its expiry. The clients [send it first](node-blocking-handler-expires.md).
 
+One fault is enough for that. In a model-run test with 6,744 jobs and 15 faults, a dispatcher's node was kept from sending for about 5 s. Eleven jobs that a Python worker had just begun there expired, and were then completed. The guarantees now list it as a limit.
+
 **An expiry that is set later.** A job that went out with no expiry sends no early renewal, so it still expired if it was cut short and a policy was set. The dispatcher now counts such a delivery as a start,
 and says so when it records, releases or loses the lease. It does not for a job that it knows never arrived.
 Two other ways were weighed, and not built. Asking workers to renew when an expiry is set cannot reach pollers. Marking only the leases that are open at that moment misses a job that was cut short just before.
