@@ -104,6 +104,13 @@ public sealed interface RelayMessage extends Message {
   @Tag(4100)
   record Inquiry(int shard, long round) implements ToRelay {}
 
+  /**
+   * The leader's time has jumped forward, as after a pause of its machine, so the leases that it has
+   * just recorded may end too early. The dispatcher is to report each anew, in whatever round.
+   */
+  @Tag(5100)
+  record RecordLeasesAgain(int shard, long round) implements FromShard {}
+
   /** The dispatcher may forget the conversation, with any jobs and leases that it has from it. */
   @Tag(103)
   record Close(int shard, long round) implements FromShard {}

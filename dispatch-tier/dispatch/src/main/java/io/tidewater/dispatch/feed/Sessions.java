@@ -110,6 +110,11 @@ public final class Sessions {
               now);
         }
       }
+      case RelayMessage.RecordLeasesAgain _ -> {
+        if (session != null) {
+          leases.recordAgain(session);
+        }
+      }
       case Close close -> {
         if (session != null && close.round() >= session.round()) {
           if (!session.jobs().isEmpty()) {

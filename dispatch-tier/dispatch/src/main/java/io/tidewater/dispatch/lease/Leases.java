@@ -361,6 +361,17 @@ public final class Leases {
     }
   }
 
+  /** Replaces every record of this shard's running leases, made or on its way. */
+  public void recordAgain(Session session) {
+    for (HeldJob job : session.jobs().values()) {
+      if (job instanceof Lease lease
+          && lease.running()
+          && (lease.recorded() || lease.extension() != null)) {
+        record(lease);
+      }
+    }
+  }
+
   /** Tells its shard whether the job has started. One with an epoch cannot until it is recorded. */
   public void recordOrRelease(Lease lease, long now) {
     if (!lease.running() || lease.recorded() || lease.extension() != null) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back a message that a shard will judge by the time, until peers have confirmed this node's.
  * Nothing on a machine shows that it was paused with its clocks, and a wait that it dated by them
- * would be short by the pause. Plain enqueues and completions, which are most messages, do not
+ * would be short by the pause. Plain enqueues, completions and records of leases, which are most messages, do not
  * wait.
  */
 final class DatedMessages {
@@ -59,7 +59,7 @@ final class DatedMessages {
   void pass(int dispatcher, RelayMessage.ToRelay message, Runnable delivery) {
     int shard =
         message instanceof RelayMessage.Demand demand
-                && demand.reports().stream().anyMatch(report -> isDated(report.outcome()))
+                && demand.reports().stream().anyMatch(this::isDated)
             ? demand.shard()
             : NO_SHARD;
     pass(ofDispatchers, dispatcher, shard, delivery);
@@ -119,6 +119,11 @@ final class DatedMessages {
       case ShardRequest.Settle settle -> settle.outcomes().stream().anyMatch(this::isDated);
       default -> true;
     };
+  }
+
+  /** A dispatcher records its leases anew if the time proves wrong, so those need not wait. */
+  private boolean isDated(RelayMessage.Report report) {
+    return report.outcome().action() != Outcome.Action.EXTEND && isDated(report.outcome());
   }
 
   private boolean isDated(Outcome outcome) {
