@@ -40,8 +40,22 @@ The minute's wait, the anchor for creeping clocks and the holding back of consen
 
 **Another.** At first only what dates a wait was held. In simulator seed 7000000000082 a leader that had just woken then showed a due job as delayed. Now reads wait too.
 
+**A third.** At first a lease's record waited too. Beside slow jobs those come all the time, so the questions never stopped, and two cases of `PastCapacityTest` failed.
+
+| Enqueue p99, simulated ms | Workers stuck (limit 30) | A lag beside slow jobs (limit 100) |
+|---|---|---|
+| Every record waits | 36 | 137 |
+| Only one question in flight | 34 | 115 |
+| Only the node's own dispatcher waits | 36 | 137 |
+| No report waits | Passes | Passes |
+| **Records do not wait, and are made anew when the time jumps** | Passes | Passes |
+
+The dispatcher knows by its own steady clock what remains of each lease, so a record can be mended, which a retry's date cannot. `PausedLeaderLeaseTest` fails without the mending.
+Failures, releases and delayed enqueues still wait. What that costs a workload that is full of them is not measured.
+
 ## What it leaves
 
+- If a lease's dispatcher dies between a leader's waking and its first word from a peer, a record that was made meanwhile stays short by the pause.
 - A step forward while every node is down looks like a longer outage.
 - A paused machine whose peers stay silent goes on by its own time: after 3 s at most for a client's request, and after 0.4 s for a dispatcher's report, as its session would otherwise end.
 - Completions do not wait for peers, as they are most of all traffic. So one in the moment after a pause is remembered and kept for less time.
