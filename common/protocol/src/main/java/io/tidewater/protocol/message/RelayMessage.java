@@ -105,8 +105,8 @@ public sealed interface RelayMessage extends Message {
   record Inquiry(int shard, long round) implements ToRelay {}
 
   /**
-   * The leader's time has jumped forward, as after a pause of its machine, so the leases that it has
-   * just recorded may end too early. The dispatcher is to report each anew, in whatever round.
+   * The leader's time has jumped forward, as after a pause of its machine, so the leases that it
+   * has just recorded may end too early. The dispatcher is to report each anew, in whatever round.
    */
   @Tag(5100)
   record RecordLeasesAgain(int shard, long round) implements FromShard {}

@@ -20,7 +20,9 @@ record StatsApi(Executor heavyWork) {
             ? call.cluster().admin().stats(withTypes)
             : call.cluster().wholeStats(withTypes))
         .thenCombineAsync(
-            call.cluster().admin().cachedTopology(),
+            // A cached map could still show a cluster as open, or closed, just after a restore has
+            // changed that.
+            call.cluster().admin().topology(),
             (stats, topology) -> {
               JsonObject json = StatsForms.of(stats, topology);
               return Response.of(

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back a message that a shard will judge by the time, until peers have confirmed this node's.
  * Nothing on a machine shows that it was paused with its clocks, and a wait that it dated by them
- * would be short by the pause. Plain enqueues, completions and records of leases, which are most messages, do not
- * wait.
+ * would be short by the pause. Plain enqueues, completions and records of leases, which are most
+ * messages, do not wait.
  */
 final class DatedMessages {
   /** Shorter than the silence that ends a dispatcher's session. */

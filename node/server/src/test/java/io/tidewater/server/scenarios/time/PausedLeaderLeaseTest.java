@@ -2,18 +2,20 @@ package io.tidewater.server.scenarios.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.server.scenarios.SmallCluster;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One of three nodes has a job's only copy and its lease, and is paused together with its clocks. */
+/**
+ * One of three nodes has a job's only copy and its lease, and is paused together with its clocks.
+ */
 class PausedLeaderLeaseTest {
   @Test
   void anExtensionThatItRecordsAsItWakesLastsItsWholeLengthAfterARestart() {
