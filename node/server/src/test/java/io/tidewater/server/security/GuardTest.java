@@ -234,6 +234,15 @@ class GuardTest {
   }
 
   @Test
+  void aPageStillSaysWhatARedriveOrABackupLeftOut() {
+    Client client = new Client("*", Right.ADMIN);
+
+    client.guard.send(new ShardReply.Page(1, 0, List.of(), new byte[0], 12));
+
+    assertThat(((ShardReply.Page) client.heard.getLast()).skipped()).isEqualTo(12);
+  }
+
+  @Test
   void aSubscriptionKeepsAllThatItSaysOfItsWorker() {
     Client client = new Client("mail", Right.WORK);
     var foreign = new WorkerRequest.LongJobs(Map.of("slow", 2), 1);
