@@ -99,7 +99,10 @@ final class DefinitionOperations {
             "limit names " + policy.limit() + ", which must be defined first");
   }
 
-  /** Each queue counts a limit by itself, so a second one would double it. */
+  /**
+   * Each queue counts a limit by itself, so a second one would double it. The first goes unnamed,
+   * as the caller may have no right on it.
+   */
   static @Nullable Rejected objectionToJoining(
       long requestId, String queue, String limit, Draft draft) {
     List<String> queues =
@@ -109,9 +112,9 @@ final class DefinitionOperations {
         : new Rejected(
             requestId,
             "invalid",
-            ("queue %s already names the limit %s, which holds within one queue only;"
+            ("another queue already names the limit %s, which holds within one queue only;"
                     + " move these types to that queue, or give each queue a limit of its own")
-                .formatted(queues.getFirst(), limit));
+                .formatted(limit));
   }
 
   /** Those with the name, or all if it is empty. */

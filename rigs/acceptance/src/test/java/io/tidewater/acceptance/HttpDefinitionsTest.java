@@ -61,7 +61,8 @@ class HttpDefinitionsTest {
     api.call("PUT", "/v1/policies/" + name + "/t", "{'limit':%s}", name).ok();
 
     assertThat(api.call("PUT", "/v1/policies/" + name + "2/t", "{'limit':%s}", name).error(400))
-        .contains("one queue");
+        .as("the caller may have no right on the first queue")
+        .startsWith("another queue already names the limit");
   }
 
   @Test
