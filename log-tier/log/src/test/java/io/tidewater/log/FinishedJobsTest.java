@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage.FinishedFetched;
+import io.tidewater.log.copy.LogMessage.PageRequest;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
@@ -41,6 +42,7 @@ class FinishedJobsTest {
   private static final long HOUR = 3_600_000;
 
   private final LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+  private long restored;
 
   FinishedJobsTest() {
     keepFor(HOUR);
@@ -121,7 +123,7 @@ class FinishedJobsTest {
       // A backup has one shard after another, so its times start again and again.
       List<JobView> records =
           LongStream.of(serials)
-              .mapToObj(i -> recordOf("old" + i, i % 200 * 10 + i / 200))
+              .mapToObj(i -> recordOf("old" + i, i % 200 * 10 + i / 200, HOUR))
               .toList();
       var request = new ShardRequest.Restore(next, 1, 9, next, serials, records, ShardUser.BACKUP);
       next += ((ShardReply.Page) cluster.ask("", _ -> request)).count();
@@ -136,7 +138,53 @@ class FinishedJobsTest {
     }
   }
 
-  private JobView recordOf(String id, long atMillis) {
+  @Test
+  void aRestoredOneThatWasDroppedStillHidesTheOlderJobThoughThePeersRestart() {
+    cluster.world.runFor(10_000);
+    // This one stays, so those behind it go out of turn.
+    restore("newest", 9_000);
+    restore("report", 1);
+    cluster.enqueueBacklog("an-earlier-job-that-takes-the-log-past-the-result-", 1_200);
+    cluster.world.runFor(5_000);
+    cluster.host(3).crash();
+    restore("report", 2);
+    IntStream.range(10, 610).forEach(i -> restore(recordOf("other" + i, i, 60_000)));
+    cluster.world.runFor(70_000);
+    assertThat(resultOf("report")).isEmpty();
+    for (int node : List.of(1, 2)) {
+      cluster.host(node).crash();
+      cluster.host(node).start();
+      cluster.world.runFor(5_000);
+    }
+
+    cluster.host(3).start();
+    cluster.lead(3);
+
+    assertThat(resultOf("report")).isEmpty();
+    assertThat(resultOf("newest")).isEqualTo("newest");
+  }
+
+  @ParameterizedTest(name = "after a restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMergeShowsNoOlderJobInPlaceOfOneThatWasDropped(boolean restarts) {
+    cluster.world.runFor(10_000);
+    finish("job", 500, 10_000);
+    keepFor(20_000);
+    finish("brief", 150, 10_000);
+    cluster.world.runFor(40_000);
+    assertThat(resultOf("job0")).isEmpty();
+    if (restarts) {
+      cluster.hosts.forEach(Host::crash);
+      cluster.hosts.forEach(Host::start);
+      cluster.lead(1);
+    }
+
+    restore("job0", 1);
+
+    assertThat(resultOf("job0")).isEmpty();
+  }
+
+  private JobView recordOf(String id, long atMillis, long leftMillis) {
     return JobView.finished(
         new JobKey(JobKey.hashOf(id), 0),
         Job.of(ShardUser.job(id, "", 0), 0, 0),
@@ -145,15 +193,18 @@ class FinishedJobsTest {
         atMillis,
         "",
         new JobView.End(
-            cluster.host(1).wallMillis() + HOUR, null, (id + " ".repeat(10_000)).getBytes(UTF_8)));
+            cluster.host(1).wallMillis() + leftMillis, null, (id + " ".repeat(10_000)).getBytes(UTF_8)));
   }
 
   private void restore(String id, long atMillis) {
-    JobView record = recordOf(id, atMillis);
-    long[] serial = {atMillis + 1};
+    restore(recordOf(id, atMillis, HOUR));
+  }
+
+  private void restore(JobView record) {
+    long[] serial = {++restored};
     cluster.closeFor(ShardUser.BACKUP);
     cluster.ask(
-        id,
+        record.job().id(),
         shard ->
             new ShardRequest.Restore(
                 serial[0], shard, 9, serial[0], serial, List.of(record), ShardUser.BACKUP));
@@ -256,6 +307,38 @@ class FinishedJobsTest {
     cluster.lead(3);
 
     assertThat(kept("job", 100)).isEqualTo(kept);
+  }
+
+  @Test
+  void norDoesOneWhoseSourceMeetsTheDamageAfterItHasSentTheEarlierRecord() {
+    cluster.host(3).crash();
+    finish("report", 1, 0);
+    finish("between", 300, 0);
+    cluster.enqueueBacklog("an-earlier-job-that-takes-the-log-past-the-result-", 1_200);
+    finish("report", 1, 60_000);
+    finish("after", 10, 0);
+    cluster.enqueueBacklog("a-job-that-takes-the-log-past-the-results-", 1_200);
+    cluster.world.runFor(5_000);
+    AtomicBoolean isDamaged = new AtomicBoolean();
+    cluster
+        .world
+        .network()
+        .tap((_, _, sent) -> {
+          if (sent instanceof PageRequest request
+              && request.finishedBelow() != null
+              && !isDamaged.getAndSet(true)) {
+            // Only the second report reaches so far.
+            List.of(1, 2).forEach(node -> damageTables(node, 40_000));
+          }
+          return true;
+        });
+
+    cluster.host(3).start();
+    cluster.lead(3);
+
+    assertThat(isDamaged).isTrue();
+    assertThat(kept("report", 1)).isEmpty();
+    assertThat(kept("after", 10)).hasSize(10);
   }
 
   @Test

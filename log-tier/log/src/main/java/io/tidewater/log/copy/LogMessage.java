@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.finished.Screening;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Extension;
@@ -36,7 +37,7 @@ public sealed interface LogMessage extends Message {
    * @param giveAway the child is nearly level, so the parent should stop serving its hashes
    * @param window so many pages may be on their way, counting this one
    * @param finishedBelow the asker needs no record of a finished job below this; null for 0
-   * @param finishedBeforePass what {@code finishedBelow} was when the asker began these pages
+   * @param screening that of the last page
    * @param check if present, the page was asked for before, and only a {@link PagesSent} is wanted
    */
   @Tag(160)
@@ -53,7 +54,7 @@ public sealed interface LogMessage extends Message {
       @Extension(value = 601, advisory = true) @Nullable Integer window,
       @Extension(858) @Nullable Long finishedBelow,
       @Extension(value = 1114, advisory = true) @Nullable Long check,
-      @Extension(4601) @Nullable Long finishedBeforePass)
+      @Extension(4950) @Nullable Screening screening)
       implements LogMessage {
     PageRequest asCheck(long number) {
       return new PageRequest(
@@ -69,7 +70,7 @@ public sealed interface LogMessage extends Message {
           window,
           finishedBelow,
           number,
-          finishedBeforePass);
+          screening);
     }
 
     PageRequest startingAt(long first) {
@@ -86,7 +87,7 @@ public sealed interface LogMessage extends Message {
           window,
           finishedBelow,
           check,
-          finishedBeforePass);
+          screening);
     }
   }
 
@@ -114,7 +115,8 @@ public sealed interface LogMessage extends Message {
       List<JobRef> statuses,
       Changes.@Nullable Range range,
       @Nullable Ending ending,
-      @Extension(474) @Nullable List<Note> notes)
+      @Extension(474) @Nullable List<Note> notes,
+      @Extension(4951) @Nullable Screening screening)
       implements LogMessage {}
 
   /** Queues behind the pages that were sent, so one that has not come by then is lost. */

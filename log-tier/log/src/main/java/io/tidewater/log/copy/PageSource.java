@@ -12,6 +12,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.finished.Screening;
 import io.tidewater.log.store.index.Bitmaps;
 import io.tidewater.log.store.resend.Notes;
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ public final class PageSource {
     private long to;
     private int bytesLeft;
     private Note.@Nullable Ended finished;
+    private @Nullable Screening screening;
 
     Draft(PageRequest request, Checkpoint place, Changes.@Nullable Range range, long end, long to) {
       this.request = request;
@@ -98,6 +100,7 @@ public final class PageSource {
       this.range = range;
       this.end = end;
       this.to = to;
+      screening = request.screening();
     }
 
     List<JobRef> fit(long[] wanted, Map<Long, JobRef> found, int pageBytes) {
@@ -132,11 +135,12 @@ public final class PageSource {
           .finished()
           .read(
               from,
-              Objects.requireNonNullElse(request.finishedBeforePass(), 0L),
+              request.screening(),
               bytesLeft,
               hash -> hash >= request.firstHash(),
-              read -> {
+              (read, screened) -> {
                 finished = read;
+                screening = screened;
                 // After a split, every replica of the parent discards what the child should have.
                 if (request.asker() == request.shard() || !store.finished().mayRegainFrom(from)) {
                   done.run();
@@ -198,7 +202,8 @@ public final class PageSource {
           statuses,
           range,
           ending,
-          notes.isEmpty() ? null : notes);
+          notes.isEmpty() ? null : notes,
+          screening);
     }
   }
 }

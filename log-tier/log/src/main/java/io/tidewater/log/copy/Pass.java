@@ -5,6 +5,7 @@ import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.finished.Screening;
 import io.tidewater.log.store.index.Bitmaps;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Platform;
@@ -29,7 +30,7 @@ final class Pass {
   private final ShardStore store;
   private final Platform platform;
   private final long sinceIndex;
-  private final long finishedBefore;
+  private @Nullable Screening screening;
   private long from;
   private long requestId;
   private int askedNode;
@@ -47,7 +48,6 @@ final class Pass {
     this.store = store;
     this.platform = platform;
     this.sinceIndex = sinceIndex;
-    finishedBefore = store.finished().nextNumber();
   }
 
   /** Asks for the next page, unless this node was asked just now. */
@@ -87,7 +87,7 @@ final class Pass {
               window > 1 ? (int) window : null,
               store.finished().nextNumber() == 0 ? null : store.finished().nextNumber(),
               /* check= */ null,
-              finishedBefore == 0 ? null : finishedBefore);
+              screening);
       platform.network().send(node, asked);
     }
   }
@@ -132,6 +132,7 @@ final class Pass {
       retryAtMillis = Long.MIN_VALUE;
     }
     from = page.to();
+    screening = page.screening();
     place = place == null || page.place().index() < place.index() ? page.place() : place;
     if (page.to() - page.from() > SpillFile.SPAN_MAX) {
       return new Sequences(store)

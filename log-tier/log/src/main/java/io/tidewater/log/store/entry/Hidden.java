@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * IDs.
  *
  * @param below those with lower numbers
- * @param throughMillis and those whose jobs had finished by then, since restored ones are dropped
- *     by their times
+ * @param throughMillis and the restored ones whose jobs had finished by then. Records up to that
+ *     time have been dropped for room, and a restored one's number says nothing of its age
  */
 public record Hidden(long below, long throughMillis) {
   public static final Hidden NONE = new Hidden(0, Long.MIN_VALUE);
@@ -17,8 +17,16 @@ public record Hidden(long below, long throughMillis) {
     return new Hidden(number, Long.MIN_VALUE);
   }
 
-  public boolean covers(Finished record) {
-    return record.number() < below || record.atMillis() <= throughMillis;
+  public static Hidden through(long millis) {
+    return new Hidden(0, millis);
+  }
+
+  /** One that is not to be shown counts as expired, so that it still hides earlier ones. */
+  public Finished screen(Finished record) {
+    return record.number() < below || (record.isRestored() && record.atMillis() <= throughMillis)
+        ? new Finished(
+            record.number(), record.atMillis(), 0, record.queue(), record.id(), record.details())
+        : record;
   }
 
   public Hidden and(@Nullable Hidden other) {

@@ -50,6 +50,7 @@ public final class FinishedJobs {
 
   private record Waiter(long below, Runnable action) {}
 
+  private final int self;
   private final Index index;
   private final Keys keys;
   private final Clock clock;
@@ -91,9 +92,6 @@ public final class FinishedJobs {
 
   private Hidden hidden = Hidden.NONE;
 
-  /** Since the start, the records that were dropped out of turn had finished by then. */
-  private long droppedThroughMillis = Long.MIN_VALUE;
-
   private long nextTable;
   private long unwrittenBytes;
   private long tableBytes;
@@ -121,6 +119,7 @@ public final class FinishedJobs {
       int fileBytesMax) {
     this.budget = budget;
     this.memoryBytes = memoryBytes;
+    self = platform.self();
     index = platform.index();
     keys = new Keys(shard);
     clock = platform.clock();
@@ -267,15 +266,20 @@ public final class FinishedJobs {
   /**
    * Gives the next records from a number on, with about so many bytes, less those of other hashes.
    *
-   * @param hadBelow the asker's records below this are not from its present copy
+   * @param before what came with the asker's last page. Both are null if no damage was known
    */
   public void read(
-      long from, long hadBelow, int bytesMax, LongPredicate hashes, Consumer<Note.Ended> done) {
+      long from,
+      @Nullable Screening before,
+      int bytesMax,
+      LongPredicate hashes,
+      BiConsumer<Note.Ended, @Nullable Screening> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
-    Page page = new Page(from, nextNumber, bytesMax, hidden, hashes);
+    Hidden hiddenNow = hidden;
+    Page page = new Page(Math.max(from, hidden.below()), nextNumber, bytesMax, hashes);
     long unwrittenFrom = recent.isEmpty() ? nextNumber : recent.getFirst().getFirst().number();
-    Hidden gone = hidden.and(new Hidden(0, droppedThroughMillis));
+    Screening screening = screening(from, before);
     gate.run(
         Pool.READ,
         () -> {
@@ -286,13 +290,28 @@ public final class FinishedJobs {
           // The gap may have held a record that hides one of the asker's. This replica has such
           // records only for its own, and only as far as damage has spared them.
           long oldest = stored.isEmpty() ? unwrittenFrom : stored.getFirst().firstNumber();
+          long screenedFrom = screening == null ? from : screening.from();
           boolean isDamaged =
-              stored.stream()
-                  .anyMatch(table -> table.isDamaged() && table.lastNumber() >= hadBelow);
-          Hidden unsure = gone.and(Hidden.below(Math.max(oldest, isDamaged ? hadBelow : 0)));
+              stored.stream().anyMatch(table -> table.isDamaged() && table.lastNumber() >= from);
+          Hidden unsure =
+              hiddenNow.and(Hidden.below(Math.max(oldest, isDamaged ? screenedFrom : 0)));
           return new Note.Ended(read.records(), read.below(), unsure.orNull());
         },
-        orOnceMended(stored, done, () -> read(from, hadBelow, bytesMax, hashes, done)));
+        orOnceMended(
+            stored,
+            read -> done.accept(read, screening),
+            () -> read(from, before, bytesMax, hashes, done)));
+  }
+
+  private @Nullable Screening screening(long from, @Nullable Screening before) {
+    List<Long> damaged =
+        tables.stream().filter(FinishedTable::isDamaged).map(table -> table.row().id()).toList();
+    if (damaged.isEmpty()) {
+      return null;
+    }
+    boolean goesOn =
+        before != null && before.node() == self && before.tables().containsAll(damaged);
+    return goesOn ? before : new Screening(self, damaged, from);
   }
 
   /**
@@ -301,7 +320,8 @@ public final class FinishedJobs {
   public void export(long from, int bytesMax, long nowMillis, Consumer<Note.Ended> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
-    Page page = new Page(from, nextNumber, bytesMax, hidden, _ -> true);
+    Hidden hiddenNow = hidden;
+    Page page = new Page(Math.max(from, hidden.below()), nextNumber, bytesMax, _ -> true);
     gate.run(
         Pool.READ,
         () -> {
@@ -312,6 +332,7 @@ public final class FinishedJobs {
                           .flatMap(List::stream)
                           .filter(record -> record.number() < from),
                       read.records().stream())
+                  .map(hiddenNow::screen)
                   .toList();
           List<Finished> needed =
               Lifetimes.needed(records, Lifetimes.ofExpired(records, stored, nowMillis), nowMillis);
@@ -343,7 +364,7 @@ public final class FinishedJobs {
   public void readForPeer(long from, int bytesMax, BiConsumer<Note.Ended, Boolean> done) {
     List<FinishedTable> stored = tables;
     List<List<Finished>> recent = List.copyOf(unwritten);
-    Page page = new Page(from, nextNumber, bytesMax, Hidden.NONE, _ -> true);
+    Page page = new Page(from, nextNumber, bytesMax, _ -> true);
     gate.run(
         Pool.READ,
         () -> page.fill(stored, recent),
@@ -540,8 +561,17 @@ public final class FinishedJobs {
     if (writing != null && writing.merged().contains(oldest)) {
       return 0;
     }
-    drop(List.of(oldest));
+    dropForRoom(oldest);
     return oldest.bytes();
+  }
+
+  private void dropForRoom(FinishedTable table) {
+      long latestMillis = table.row().latestMillis();
+      // A first table that ends with a restored record may be newer than all the rest of a restore.
+      if (!table.equals(tables.getFirst()) || table.latestRestoredMillis() != latestMillis) {
+        hidden = hidden.and(Hidden.through(latestMillis));
+      }
+    drop(List.of(table));
   }
 
   private void drop(List<FinishedTable> going) {
@@ -551,8 +581,6 @@ public final class FinishedJobs {
     if (going.getFirst().equals(tables.getFirst())) {
       // A mend of the next table may fetch some of them again.
       hidden = hidden.and(Hidden.below(going.getLast().lastNumber() + 1));
-    } else {
-      droppedThroughMillis = Math.max(droppedThroughMillis, going.getLast().row().latestMillis());
     }
     retire(going, null);
     long now = clock.passedMillis();
@@ -618,7 +646,7 @@ public final class FinishedJobs {
     boolean thins = wantsThinning && !tables.isEmpty();
     wantsThinning = false;
     if (thins) {
-      droppedThroughMillis = Math.max(droppedThroughMillis, oldestMillis());
+      hidden = hidden.and(Hidden.through(oldestMillis()));
       write(List.of(firstWithOldest()), List.of(), oldestMillis());
       return;
     }
@@ -710,9 +738,9 @@ public final class FinishedJobs {
       if (!write.batches().isEmpty()) {
         // An older record must not be taken for the latest of its ID.
         countDropped(countOf(write.batches()));
-        drop(tables);
+        tables.forEach(this::dropForRoom);
       } else if (write.dropsThroughMillis() != TableWrite.DROPS_NONE) {
-        drop(List.of(tables.getFirst()));
+        dropForRoom(tables.getFirst());
       }
     }
     long oldest = unwritten.isEmpty() ? Long.MAX_VALUE : unwritten.element().getFirst().number();

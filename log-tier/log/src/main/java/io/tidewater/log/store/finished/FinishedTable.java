@@ -267,6 +267,21 @@ public final class FinishedTable {
     return row;
   }
 
+  Index.Change rowWith(Hidden hidden) {
+    var next =
+        new Row(
+            row.id,
+            row.records,
+            row.slots,
+            row.lastNumbers,
+            row.ends,
+            row.lastHash,
+            row.latestMillis,
+            row.expiry,
+            hidden.orNull());
+    return new Index.Put(keys.of(Keys.FINISHED_TABLE, row.id), ROWS.encode(next));
+  }
+
   long lastNumber() {
     return row.lastNumbers[row.lastNumbers.length - 1];
   }

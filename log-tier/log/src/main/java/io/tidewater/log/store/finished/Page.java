@@ -1,7 +1,6 @@
 package io.tidewater.log.store.finished;
 
 import io.tidewater.log.store.entry.Finished;
-import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
@@ -12,16 +11,14 @@ import java.util.function.LongPredicate;
 /** Gathers records in order of number, for a replica that catches up, a split or a backup. */
 final class Page {
   private final long from;
-  private final Hidden hidden;
   private final LongPredicate hashes;
   private final List<Finished> records = new ArrayList<>();
   private long below;
   private long bytesLeft;
   private long met;
 
-  Page(long from, long below, int bytesMax, Hidden hidden, LongPredicate hashes) {
-    this.from = Math.max(from, hidden.below());
-    this.hidden = hidden;
+  Page(long from, long below, int bytesMax, LongPredicate hashes) {
+    this.from = from;
     this.below = below;
     this.hashes = hashes;
     bytesLeft = bytesMax;
@@ -41,7 +38,7 @@ final class Page {
     return new Note.Ended(records, below);
   }
 
-  /** After a fill: whether it has met every number from that one to its end. */
+  /** After a fill: whether it has left out no number from that one to its end. */
   boolean isWholeFrom(long number) {
     return met == below - number;
   }
@@ -50,7 +47,9 @@ final class Page {
   Note.Ended fillWithLatest(List<FinishedTable> tables, List<List<Finished>> unwritten)
       throws IOException {
     Note.Ended all = fill(tables, unwritten);
-    return new Note.Ended(FinishedTable.sureAmong(all.records(), tables), all.below());
+    List<Finished> sure = FinishedTable.sureAmong(all.records(), tables);
+    met -= all.records().size() - sure.size();
+    return new Note.Ended(sure, all.below());
   }
 
   private boolean take(Finished record) {
@@ -59,9 +58,6 @@ final class Page {
       return false;
     }
     bytesLeft -= record.heapBytes();
-    if (hidden.covers(record)) {
-      return true;
-    }
     met++;
     return !hashes.test(JobKey.hashOf(record.id())) || records.add(record);
   }

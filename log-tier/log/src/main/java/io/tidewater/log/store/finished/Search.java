@@ -44,7 +44,7 @@ public final class Search {
   List<JobView> run(
       List<FinishedTable> tables, List<List<Finished>> unwritten, Hidden hidden, long cacheBytes)
       throws IOException {
-    Predicate<Finished> visitor = record -> hidden.covers(record) || consider(record);
+    Predicate<Finished> visitor = record -> consider(hidden.screen(record));
     best.clear();
     bestKept.clear();
     settled.clear();

@@ -67,6 +67,10 @@ record TableWrite(
         kept.isEmpty()
             ? null
             : FinishedTable.make(index, keys, id, kept, untilMillis, hidden, changes);
+    if (table == null && !changes.isEmpty() && !others.isEmpty()) {
+      // What hides in place of the records that go must be stored with their going.
+      changes.add(others.getLast().rowWith(hidden));
+    }
     try {
       if (!changes.isEmpty()) {
         index.write(changes);
