@@ -46,6 +46,11 @@ Those formats did not mark a letter whose ID a later job took or whose payload i
 | **Keep the time at which the cluster left those formats** | Built. An earlier letter holds no ID, and is redriven only by its key. A backup carries the time, and one of 0.3.0 counts as from before it |
 
 The cost is that a bulk redrive skips every such letter, though few were replaced. The rule cannot reach a cluster that 0.4.0 raised, as that kept no time. Doubting all of 0.4.0's letters for their sake was rejected.
+Its record of used queues has times from format 6 only, but they are no substitute: a cluster that was founded at 6 has the same, and a deleted queue's time goes.
+
+No narrower rule was found. A plain enqueue can be replaced by a later `run_again`, even under a generated ID, so nothing in the letter clears it.
+
+**`skipped` was lost wherever there are tokens.** An upgrade from 0.3.0 on real nodes answered a redrive with a count of 0 and nothing else. The guard rebuilt each page without that field, which also carries a backup's count of damaged results.
 
 ## What the next release needs
 

@@ -10,6 +10,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
@@ -329,6 +331,13 @@ final class TransportTest {
     Refusal.Rejected refusal = (Refusal.Rejected) client.messages.take();
     assertThat(refusal.requestId()).isEqualTo(41);
     assertThat(refusal.message()).contains("0.5.0", "upgrade this program");
+
+    // Its backup would drop what this release stores.
+    var every = new Selection("", "", 0, Long.MAX_VALUE, List.of());
+    connection.send(
+        new ShardRequest.Sweep(
+            43, 1, Operation.EXPORT_FINISHED, every, false, 1, new byte[0], Long.MAX_VALUE));
+    assertThat(((Refusal.Rejected) client.messages.take()).requestId()).isEqualTo(43);
   }
 
   @Test

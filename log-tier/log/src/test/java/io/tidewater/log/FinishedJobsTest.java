@@ -193,7 +193,9 @@ class FinishedJobsTest {
         atMillis,
         "",
         new JobView.End(
-            cluster.host(1).wallMillis() + leftMillis, null, (id + " ".repeat(10_000)).getBytes(UTF_8)));
+            cluster.host(1).wallMillis() + leftMillis,
+            null,
+            (id + " ".repeat(10_000)).getBytes(UTF_8)));
   }
 
   private void restore(String id, long atMillis) {

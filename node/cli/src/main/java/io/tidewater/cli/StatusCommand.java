@@ -70,7 +70,7 @@ final class StatusCommand extends ClientCommand {
     }
     sections.add(troubles(stats));
     if (topology.formatDelay() != null) {
-      sections.add("The upgrade is unfinished:  " + topology.formatDelay() + ".");
+      sections.add("The upgrade is unfinished: " + topology.formatDelay() + ".");
     }
     sections.add(multipliedLimits(topology.map().policies()));
     sections.add(nodes(stats, topology));

@@ -40,7 +40,8 @@ final class Screen {
     List<JobView> visible =
         page.jobs().stream().filter(view -> token.seesJobsOf(view.job().queue())).toList();
     int hidden = page.jobs().size() - visible.size();
-    return new ShardReply.Page(page.requestId(), page.count() - hidden, visible, page.cursor(), page.skipped());
+    return new ShardReply.Page(
+        page.requestId(), page.count() - hidden, visible, page.cursor(), page.skipped());
   }
 
   private static NodeStats node(Token token, NodeStats node) {

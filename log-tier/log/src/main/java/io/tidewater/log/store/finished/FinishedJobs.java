@@ -566,11 +566,11 @@ public final class FinishedJobs {
   }
 
   private void dropForRoom(FinishedTable table) {
-      long latestMillis = table.row().latestMillis();
-      // A first table that ends with a restored record may be newer than all the rest of a restore.
-      if (!table.equals(tables.getFirst()) || table.latestRestoredMillis() != latestMillis) {
-        hidden = hidden.and(Hidden.through(latestMillis));
-      }
+    long latestMillis = table.row().latestMillis();
+    // A first table that ends with a restored record may be newer than all the rest of a restore.
+    if (!table.equals(tables.getFirst()) || table.latestRestoredMillis() != latestMillis) {
+      hidden = hidden.and(Hidden.through(latestMillis));
+    }
     drop(List.of(table));
   }
 
