@@ -300,7 +300,7 @@ class Cluster:
 
     def redrive(self, queue: str) -> None:
         letters: dict[str, object] = {"queue": queue}
-        if queue.split(".")[0] in self.unmarked_batches :
+        if queue.split(".")[0] in self.unmarked_batches:
             assert self.call("dead/redrive", letters)["skipped"] == EACH
             letters["keys"] = [self.call(f"jobs/{queue}-{n}")["key"] for n in range(EACH)]
         assert self.call("dead/redrive", letters)["redriven"] == EACH
