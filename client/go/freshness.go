@@ -25,9 +25,9 @@ func newFreshness(leasedAt time.Time, startWithinMillis *int64) freshness {
 	return freshness{until: leasedAt.Add(freshTime), mayExpireAt: leasedAt.Add(within), expiredAt: time.Now().Add(within)}
 }
 
-func (f *freshness) holds() bool {
-	now := time.Now()
-	return !now.After(f.until) && !now.After(f.mayExpireAt)
+// left is how much longer the job may start with no check.
+func (f *freshness) left() time.Duration {
+	return least(time.Until(f.until), time.Until(f.mayExpireAt))
 }
 
 func (f *freshness) hasExpired() bool { return time.Now().After(f.expiredAt) }

@@ -42,6 +42,8 @@ type Job struct {
 	// Result is for the handler to set. A look-up shows it under keep_finished_ms once the job is complete.
 	// One of over 64 KiB makes the job a dead letter.
 	Result []byte
+	// Err is for a [Bulk] handler to set. For this job it takes the place of what the handler returns.
+	Err error
 }
 
 // Permanent wraps a handler's error, so that its job becomes a dead letter.
@@ -75,24 +77,44 @@ func waitMillis(wait time.Duration) *int64 {
 	return &rounded
 }
 
-// call runs the handler, and hands on its outcome however it ends.
-func (handler Handler) call(ctx context.Context, job *Job, ended func(outcome)) {
+// A starter starts a handler's call, and hands on the job's outcome however the call ends.
+type starter func(ctx context.Context, job *Job, ended func(outcome))
+
+func (handler Handler) start(ctx context.Context, job *Job, ended func(outcome)) {
+	handle := func(ctx context.Context, _ []*Job) error { return handler(ctx, job) }
+	go call(ctx, handle, []*Job{job}, func(ends []outcome) { ended(ends[0]) })
+}
+
+func call(ctx context.Context, handle func(context.Context, []*Job) error, jobs []*Job, ended func([]outcome)) {
 	watched := &watchedContext{Context: ctx}
-	end := outcome{Action: "fail", Error: "the handler's goroutine exited"}
+	ends := make([]outcome, len(jobs))
+	endAll := func(end outcome) {
+		for i := range ends {
+			ends[i] = end
+		}
+	}
+	endAll(outcome{Action: "fail", Error: "the handler's goroutine exited"})
 	defer func() {
 		if cause := recover(); cause != nil {
-			end.Error = shorten(fmt.Sprintf("panic: %v\n\n%s", cause, debug.Stack()))
+			endAll(outcome{Action: "fail", Error: shorten(fmt.Sprintf("panic: %v\n\n%s", cause, debug.Stack()))})
 		}
 		// A handler that was told to stop may have ended with its work half done.
 		if watched.isWatched.Load() && ctx.Err() != nil {
-			end = outcome{Action: "release"}
+			endAll(outcome{Action: "release"})
 		}
-		ended(end)
+		ended(ends)
 	}()
-	end = outcomeOf(job, handler(watched, job))
+	// The handler may reorder its slice.
+	err := handle(watched, append([]*Job(nil), jobs...))
+	for i, job := range jobs {
+		ends[i] = outcomeOf(job, err)
+	}
 }
 
 func outcomeOf(job *Job, err error) outcome {
+	if job.Err != nil {
+		err = job.Err
+	}
 	if err == nil && len(job.Result) > resultBytesMax {
 		err = Permanent(fmt.Errorf("the result must be at most %d bytes, got %d", resultBytesMax, len(job.Result)))
 	}

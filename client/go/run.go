@@ -47,19 +47,29 @@ type run struct {
 	extension time.Duration
 	// The lease lasts for an extension from renewedAt, at the least.
 	renewedAt time.Time
+	fresh     freshness
+	// Only an extension keeps a job from expiring half done.
+	owesStart bool
 }
 
 func (w *worker) run(job *delivery, leasedAt time.Time) {
-	r := &run{w, job, least(duration(job.LeaseMillis), extensionMax), leasedAt}
+	r := &run{
+		worker:    w,
+		delivery:  job,
+		extension: least(duration(job.LeaseMillis), extensionMax),
+		renewedAt: leasedAt,
+		fresh:     newFreshness(leasedAt, job.StartWithinMillis),
+		owesStart: job.Expires,
+	}
 	renewing, stopRenewing := context.WithCancel(context.Background())
 	defer stopRenewing()
 
 	// This also takes back any word of the job's start.
 	end := outcome{Action: "release", PrecedesStart: true}
-	if r.awaitStart() && process.beginTurn(job) {
+	if start := r.awaitStart(); start != nil {
 		ctx, stopHandler := context.WithCancel(w.grace)
 		go r.keepLease(renewing, stopHandler)
-		end = r.handle(ctx)
+		end = r.handle(ctx, start)
 		stopHandler()
 	}
 	end.Lease = job.Lease
@@ -70,32 +80,50 @@ func (w *worker) run(job *delivery, leasedAt time.Time) {
 	}
 }
 
-// awaitStart takes the steps of "Before you start a job" in docs/reference/http.md, and says whether the job may start.
-func (r *run) awaitStart() bool {
-	fresh := newFreshness(r.renewedAt, r.delivery.StartWithinMillis)
-	// Only an extension keeps a job from expiring half done.
-	owesStart := r.delivery.Expires
-	for r.stop.Err() == nil {
-		isFresh := fresh.holds()
-		if isFresh && !owesStart {
+// awaitStart gives what starts the job, or nil if the job must go back.
+func (r *run) awaitStart() starter {
+	group, isBulk := r.groups[r.delivery.Type]
+	if !isBulk {
+		if !r.confirm(false) || !process.beginTurn(r.delivery) {
+			return nil
+		}
+		return r.handlerOf(r.delivery.Type).start
+	}
+	// A job steps out of its group whenever it needs a check or a renewal, so that every job of a call may start.
+	var dueAt time.Time
+	for r.confirm(!dueAt.IsZero()) && process.beginTurn(r.delivery) {
+		dueAt = orDefault(dueAt, time.Now().Add(group.Wait))
+		if start := group.join(r.stop, dueAt, time.Now().Add(r.fresh.left()), r.renewedAt.Add(r.extension/3)); start != nil {
+			return start
+		}
+		process.endTurn(r.delivery)
+	}
+	return nil
+}
+
+// confirm takes the steps of "Before you start a job" in docs/reference/http.md, and says whether the job may start.
+func (r *run) confirm(mustRenew bool) bool {
+	for ; r.stop.Err() == nil; mustRenew = false {
+		isFresh := r.fresh.left() >= 0
+		if isFresh && !r.owesStart && !mustRenew {
 			return true
 		}
-		held, _ := r.extend(r.stop, owesStart && !isFresh && r.delivery.StartWithinMillis != nil)
-		if !held || fresh.hasExpired() {
+		held, _ := r.extend(r.stop, r.owesStart && !isFresh && r.delivery.StartWithinMillis != nil)
+		if !held || r.fresh.hasExpired() {
 			return false
 		}
-		fresh.checked(r.renewedAt)
-		owesStart = owesStart && !isFresh
+		r.fresh.checked(r.renewedAt)
+		r.owesStart = r.owesStart && !isFresh
 	}
 	return false
 }
 
 // handle stops waiting for the handler once its longest run or the worker's grace is over.
-func (r *run) handle(ctx context.Context) outcome {
+func (r *run) handle(ctx context.Context, start starter) outcome {
 	overrun := time.NewTimer(duration(r.delivery.MaxRunMillis))
 	defer overrun.Stop()
 	ended := make(chan outcome, 1)
-	go r.handlerOf(r.delivery.Type).call(ctx, r.delivery.job(), func(end outcome) {
+	start(ctx, r.delivery.job(), func(end outcome) {
 		process.endTurn(r.delivery)
 		ended <- end
 	})

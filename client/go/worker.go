@@ -18,17 +18,19 @@ const (
 	unreportedBytesMax = 4 << 20
 )
 
-// A Worker says which jobs [Client.Work] takes, and how it runs them. It needs Handlers or Fallback.
+// A Worker says which jobs [Client.Work] takes, and how it runs them. It needs at least one handler.
 type Worker struct {
 	// Handlers has a handler for each type. The worker takes no other types, unless it has a Fallback.
 	Handlers map[string]Handler
+	// Bulk has the types whose jobs share calls.
+	Bulk map[string]Bulk
 	// Fallback runs the jobs of every other type.
 	Fallback Handler
 	// Queue is "default" if it is empty.
 	Queue string
 	// Name is for the list of workers. The default is the process's ID and its host.
 	Name string
-	// Slots is how many jobs run at once. The default is 16.
+	// Slots is how many jobs run at once. The default is 16, and twice the Max of each Bulk more.
 	Slots int
 	// Lease is how long a job stays with this worker if it goes silent. The default is the policy's.
 	Lease time.Duration
@@ -61,6 +63,10 @@ func (c *Client) Work(ctx context.Context, options Worker) error {
 	}()
 
 	w := &worker{Worker: options, nodes: c.nodes, reporter: c.reporter, stop: stop, grace: grace, freed: make(chan struct{}, 1)}
+	w.groups = make(map[string]*group, len(options.Bulk))
+	for name, bulk := range options.Bulk {
+		w.groups[name] = &group{Bulk: bulk, grace: grace}
+	}
 	err := w.takeJobs()
 	stopNow()
 	w.runs.Wait()
@@ -69,8 +75,8 @@ func (c *Client) Work(ctx context.Context, options Worker) error {
 
 // complete checks the options and fills in their defaults.
 func (w *Worker) complete() *Error {
-	if len(w.Handlers) == 0 && w.Fallback == nil {
-		return invalid("a worker needs Handlers or a Fallback")
+	if len(w.Handlers)+len(w.Bulk) == 0 && w.Fallback == nil {
+		return invalid("a worker needs Handlers, Bulk or a Fallback")
 	}
 	if w.Slots < 0 || w.Lease < 0 || w.Grace < 0 {
 		return invalid("Slots, Lease and Grace must not be negative")
@@ -83,10 +89,23 @@ func (w *Worker) complete() *Error {
 		handlers[name] = handler
 	}
 	w.Handlers = handlers
+	slots := 16
+	for name, bulk := range w.Bulk {
+		switch {
+		case bulk.Handler == nil || bulk.Max < 1 || bulk.Wait <= 0:
+			return invalid("the Bulk of %q needs a Handler, a Max and a Wait", name)
+		case w.Slots > 0 && bulk.Max > w.Slots:
+			return invalid("the Max of %q must be at most Slots, which is %d", name, w.Slots)
+		case handlers[name] != nil:
+			return invalid("%q is in both Handlers and Bulk", name)
+		}
+		// One call fills while another runs.
+		slots += 2 * bulk.Max
+	}
 	host, _ := os.Hostname()
 	w.Name = orDefault(w.Name, fmt.Sprintf("%.64s", strconv.Itoa(os.Getpid())+"@"+host))
 	w.Queue = orDefault(w.Queue, "default")
-	w.Slots = orDefault(w.Slots, 16)
+	w.Slots = orDefault(w.Slots, slots)
 	w.Grace = orDefault(w.Grace, 30*time.Second)
 	if w.OnWarning == nil {
 		w.OnWarning = func(err error) { log.Print(err) }
@@ -99,6 +118,7 @@ type worker struct {
 	Worker
 	nodes    *nodes
 	reporter *reporter
+	groups   map[string]*group
 	// stop ends when no more jobs may start, and grace when the running ones must go back.
 	stop, grace context.Context
 
@@ -172,6 +192,9 @@ func (w *worker) poll() *Error {
 func (w *worker) types() (names []string) {
 	if w.Fallback == nil {
 		for name := range w.Handlers {
+			names = append(names, name)
+		}
+		for name := range w.groups {
 			names = append(names, name)
 		}
 	}

@@ -125,7 +125,15 @@ func TestWorkGivesAJobBackAndReturnsThoughItsHandlerNeverDoes(t *testing.T) {
 func TestAWrongWorkerIsRefused(t *testing.T) {
 	client := clientOf(t, func(http.ResponseWriter, *http.Request) { t.Error("a request came") })
 	handler := func(context.Context, *Job) error { return nil }
-	for i, worker := range []Worker{{}, {Handlers: map[string]Handler{"t": nil}}, {Fallback: handler, Slots: -1}} {
+	bulk := bulkOf(2, time.Second, func(context.Context, []*Job) error { return nil })
+	for i, worker := range []Worker{
+		{},
+		{Handlers: map[string]Handler{"t": nil}},
+		{Fallback: handler, Slots: -1},
+		{Bulk: map[string]Bulk{"t": {}}},
+		{Bulk: bulk, Slots: 1},
+		{Bulk: bulk, Handlers: map[string]Handler{"t": handler}},
+	} {
 		if err := client.Work(context.Background(), worker); !errors.Is(err, ErrNotDone) {
 			t.Errorf("worker %d gave %v", i, err)
 		}
