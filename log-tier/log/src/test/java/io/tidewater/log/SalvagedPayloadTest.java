@@ -103,6 +103,7 @@ class SalvagedPayloadTest {
         .singleElement()
         .returns(JobView.Cause.SALVAGED, JobView::cause)
         .matches(letter -> letter.lastError().contains("a later one may have replaced"));
+    assertThat(afterBulkRedrive()).doesNotContain("v2 WAITING");
   }
 
   @Test
@@ -115,6 +116,7 @@ class SalvagedPayloadTest {
 
     assertThat(afterLosingIndex(true)).containsExactly("v1 SALVAGED");
     assertThat(user.show("doc").lastError()).contains("had been replaced");
+    assertThat(afterBulkRedrive()).containsExactly("v1 SALVAGED");
   }
 
   @Test

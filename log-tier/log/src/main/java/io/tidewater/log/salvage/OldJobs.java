@@ -42,8 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class OldJobs {
   private static final int LISTING_BYTES = 2 << 20;
-  private static final String REPLACED =
-      "salvaged: this payload had been replaced by one that could not be read";
 
   /** A tick that was due this long before a job was added had been made by then. */
   private static final long TICK_LAG_MILLIS = 1_000;
@@ -358,7 +356,7 @@ final class OldJobs {
       if (canRead(newest)) {
         return Optional.empty();
       }
-      status = OldStates.letter(record.job(), REPLACED);
+      status = OldStates.replacedLetter(record.job());
     }
     return Optional.of(JobViews.inDoubt(JobViews.exported(key, record.job(), status), nowMillis));
   }

@@ -20,6 +20,7 @@ import io.tidewater.platform.Index;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView.Cause;
+import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +49,8 @@ final class OldStates {
   private static final String UNPROVEN =
       "salvaged: this was found beside damage, and may be only part of another job's payload";
 
+  private static final String REPLACED =
+      "salvaged: this payload had been replaced by one that could not be read";
   private static final String LONE_EDIT =
       "salvaged: this is an edit, which a later one may have replaced, or whose job may have ended";
 
@@ -253,7 +256,7 @@ final class OldStates {
     }
     takenPayloads.addLong(record.sequence());
     Status ofJob = statusesByPayload().get(record.sequence());
-    return ofJob != null ? ofJob : letter(record.job(), LONE_EDIT);
+    return ofJob != null ? ofJob : letterForChoice(record.job(), LONE_EDIT);
   }
 
   /** The status of each job that names a later payload, by that payload's number. */
@@ -325,8 +328,21 @@ final class OldStates {
     };
   }
 
-  static Status letter(Job job, String error) {
-    return Status.of(Dead.of(Waiting.of(job), Cause.SALVAGED, error, job.enqueuedAtMillis()));
+  static Status replacedLetter(Job job) {
+    return letterForChoice(job, REPLACED);
+  }
+
+  /** A bulk redrive skips it. It can be run by its key, as no newer payload may be left. */
+  private static Status letterForChoice(Job job, String error) {
+    return Status.of(salvaged(job, error).followedBy(Sequel.ANOTHER_JOB));
+  }
+
+  private static Status letter(Job job, String error) {
+    return Status.of(salvaged(job, error));
+  }
+
+  private static Dead salvaged(Job job, String error) {
+    return Dead.of(Waiting.of(job), Cause.SALVAGED, error, job.enqueuedAtMillis());
   }
 
   private Rows.@Nullable Stored statusRowOf(long sequence) {

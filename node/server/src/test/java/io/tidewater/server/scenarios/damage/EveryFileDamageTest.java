@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.platform.DiskFile;
-import io.tidewater.platform.SetAside;
-import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.rehearsal.HostedNode;
@@ -123,10 +121,6 @@ class EveryFileDamageTest {
       }
       cluster.world.await(
           "it serves despite " + kind, () -> hit.isUp() && cluster.node(1).ready(), 30_000);
-      if (copies == 1) {
-        cluster.world.await(
-            "any salvage ends", () -> hit.drive().list(SetAside.ALL).isEmpty(), 30_000);
-      }
 
       boolean hasOnlyCopies = copies == 1 && kind.getKey().matches("(wal|spill)/.*");
       assertThat(IDS)
@@ -140,7 +134,7 @@ class EveryFileDamageTest {
   private static boolean isWhole(SmallCluster cluster, String id) {
     return cluster.lookUp(id).stream()
         .anyMatch(view ->
-            (view.lastError().isEmpty() || view.cause() == JobView.Cause.SALVAGED)
+            view.lastError().isEmpty()
                 && new String(view.job().payload(), ISO_8859_1).equals(OnlyCopy.payloadOf(id)));
   }
 }
