@@ -43,6 +43,7 @@ public final class Control implements Component {
   private final Reception reception;
   private final MapRecovery mapRecovery;
   private final UpgradeWarning upgradeWarning;
+  private final LostMapWarning lostMapWarning;
   private final AddressClaims addressClaims;
   private final Founding founding;
   private final Witnesses witnesses;
@@ -95,6 +96,7 @@ public final class Control implements Component {
     reception = new Reception(platform, book, cache, heartbeats, boot);
     mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
     upgradeWarning = new UpgradeWarning(platform.clock(), cache);
+    lostMapWarning = new LostMapWarning(platform.clock(), cache, replicas);
     addressClaims = new AddressClaims(platform, book, cache, consensus);
     int format = holdsFormat ? formatMin : ClusterMap.FORMAT_MAX;
     founding = new Founding(platform, book, cache, replicas, self, format, reception::inviteLater);
@@ -137,8 +139,12 @@ public final class Control implements Component {
     watchers.setCutOff(cutOff);
   }
 
-  /** This node's replica of the control group, if it has one. */
+  /** This node's replica of the control group, if it has one or has lost the map. */
   public List<NodeStats.Replica> replicaStats() {
+    if (lostMapWarning.applies()) {
+      return List.of(
+          new NodeStats.Replica(ClusterMap.CONTROL_GROUP, false, 0, 0, 0, 0, LostMapWarning.TROUBLE));
+    }
     ControlMachine control = replicas.control();
     if (control == null) {
       return List.of();
@@ -294,6 +300,7 @@ public final class Control implements Component {
       discardIfRolledBack(control);
     }
     upgradeWarning.tick();
+    lostMapWarning.tick();
     addressClaims.tick();
     founding.tick();
     Controller leading = controller();
