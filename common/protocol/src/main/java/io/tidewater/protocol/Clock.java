@@ -1,7 +1,12 @@
 package io.tidewater.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** Time as a state machine is handed it. */
 public interface Clock {
+  /** How long a machine has been up since the boot with that name. No step of its clock moves it. */
+  record Uptime(String boot, long millis) {}
+
   /** Milliseconds since 1970, for due times and recorded deadlines. It may jump. */
   long wallMillis();
 
@@ -18,6 +23,11 @@ public interface Clock {
   /** How long the machine has been suspended, where monotonic time leaves that out. */
   default long sleptMillis() {
     return 0;
+  }
+
+  /** Unlike monotonic time, this outlasts the process. Null if the system does not tell. */
+  default @Nullable Uptime uptime() {
+    return null;
   }
 
   default long monotonicMillis() {

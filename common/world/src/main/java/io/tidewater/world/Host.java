@@ -38,6 +38,7 @@ public final class Host<P extends Program> {
   private long wallOffsetMillis;
   private long clocksStoppedAtNanos = Long.MAX_VALUE;
   private long clocksMissedNanos;
+  private long bootedAtNanos;
   private long noticedDownAtNanos;
 
   Host(World world, int id, Program.Starter<P> starter) {
@@ -244,6 +245,7 @@ public final class Host<P extends Program> {
     }
     if (powerLoss) {
       drive.losePower();
+      bootedAtNanos = clockNanos();
     }
   }
 
@@ -269,6 +271,11 @@ public final class Host<P extends Program> {
     @Override
     public long monotonicNanos() {
       return originNanos + clockNanos();
+    }
+
+    @Override
+    public Uptime uptime() {
+      return new Uptime(id + "@" + bootedAtNanos, (clockNanos() - bootedAtNanos) / World.MILLI);
     }
 
     void boot() {

@@ -46,11 +46,15 @@ public final class ClusterClock implements Clock {
   private static final long STORE_MILLIS = 60_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** A cluster time that has passed. The rest is as in {@link TimeMessage.Clocks}. */
+  /**
+   * A cluster time that has passed, and the machine's uptime just before. The rest is as in {@link
+   * TimeMessage.Clocks}.
+   */
   record Passed(
       long millis,
       @Extension(4300) @Nullable Long gapMillis,
-      @Extension(4301) @Nullable Long resets) {}
+      @Extension(4301) @Nullable Long resets,
+      @Extension(4850) @Nullable Uptime uptime) {}
 
   private enum Trust {
     /** The time is only what this machine says. */
@@ -90,8 +94,8 @@ public final class ClusterClock implements Clock {
     machine = platform.clock();
     peers =
         new PeerClocks(platform, question -> new TimeMessage.Ask(question, wallMillis(), resets));
-    Passed passed = Objects.requireNonNullElse(FILE.read(platform.disk()), new Passed(0, 0L, 0L));
-    gapMillis = Objects.requireNonNullElse(passed.gapMillis(), 0L);
+    Passed passed = Objects.requireNonNullElse(FILE.read(platform.disk()), new Passed(0, 0L, 0L, null));
+    gapMillis = gapAfter(passed);
     resets = Objects.requireNonNullElse(passed.resets(), 0L);
     sleptMillis = machine.sleptMillis();
     offsetMillis = ownGuess().offsetMillis();
@@ -100,6 +104,21 @@ public final class ClusterClock implements Clock {
     choseAtMillis = nowMillis - ASK_MILLIS;
     slewedAtMillis = nowMillis;
     storeAtMillis = nowMillis;
+  }
+
+  /**
+   * Only a machine that has not rebooted can tell a step of its clock from a longer outage. In this
+   * order of readings, as in {@link #store}'s, a stall cannot pass for a step forward.
+   */
+  private long gapAfter(Passed passed) {
+    long shown = machine.wallMillis();
+    Uptime now = machine.uptime();
+    Uptime then = passed.uptime();
+    if (now == null || then == null || !now.boot().equals(then.boot()) || now.millis() < then.millis()) {
+      return Objects.requireNonNullElse(passed.gapMillis(), 0L);
+    }
+    long aheadMillis = shown - (passed.millis() + now.millis() - then.millis());
+    return Math.abs(aheadMillis) <= TOLERANCE_MILLIS ? 0 : aheadMillis;
   }
 
   @Override
@@ -395,7 +414,8 @@ public final class ClusterClock implements Clock {
   }
 
   private void store(int format) {
-    Passed passed = new Passed(wallMillis(), gapMillis, resets);
+    Uptime uptime = machine.uptime();
+    Passed passed = new Passed(wallMillis(), gapMillis, resets, uptime);
     storeAtMillis = monotonicMillis() + STORE_MILLIS;
     storing = true;
     platform

@@ -5,8 +5,12 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.tidewater.platform.Linux;
 import io.tidewater.protocol.Clock;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The machine's clocks. Monotonic time starts near zero, as it does in the simulator. On Linux it
@@ -20,6 +24,7 @@ public final class SystemClock implements Clock {
   private static final MethodHandle CLOCK_GETTIME =
       Linux.linkBrief("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
   private static final boolean HAS_RAW_CLOCK = Linux.IS_HERE && nanosOf(CLOCK_MONOTONIC_RAW) >= 0;
+  private static final @Nullable String BOOT = HAS_RAW_CLOCK ? readBoot() : null;
 
   private final long originNanos = steadyNanos();
 
@@ -37,6 +42,20 @@ public final class SystemClock implements Clock {
   @Override
   public long sleptMillis() {
     return HAS_RAW_CLOCK ? (nanosOf(CLOCK_BOOTTIME) - nanosOf(CLOCK_MONOTONIC)) / 1_000_000 : 0;
+  }
+
+  @Override
+  public @Nullable Uptime uptime() {
+    return BOOT == null ? null : new Uptime(BOOT, nanosOf(CLOCK_BOOTTIME) / 1_000_000);
+  }
+
+  /** Null in a sandbox that hides the file. */
+  private static @Nullable String readBoot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private static long steadyNanos() {

@@ -162,6 +162,34 @@ class SteppedClocksTest {
     assertTimeIsOffBy(0, HOUR);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aStepWhileEveryNodeIsStoppedEndsNoDelayIfTheMachinesStayUp(int copies) {
+    cluster = new SmallCluster(1, copies, HostedNode::on);
+    enqueueDelayed(HOUR / 2);
+    cluster.world.runFor(3_000);
+    cluster.hosts.forEach(Host::crash);
+    cluster.world.runFor(30_000);
+    stepEveryClock(HOUR);
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.lease(1_000)).isEmpty();
+    assertTimeIsOffBy(0, HOUR);
+  }
+
+  @Test
+  void clocksThatWereAheadAndArePutRightDuringAStopLeaveNoGap() {
+    stepEveryClock(HOUR);
+    cluster.world.runFor(3_000);
+    cluster.hosts.forEach(Host::crash);
+    cluster.world.runFor(30_000);
+    stepEveryClock(-HOUR);
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    assertTimeIsOffBy(0, 0);
+  }
+
   @Test
   void clocksThatWereBehindAndArePutRightDuringAStopGiveTheRightTime() {
     stepEveryClock(-HOUR);
