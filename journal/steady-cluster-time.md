@@ -56,7 +56,7 @@ Failures, releases and delayed enqueues still wait. What that costs a workload t
 ## What it leaves
 
 - If a lease's dispatcher dies between a leader's waking and its first word from a peer, a record that was made meanwhile stays short by the pause.
-- A step forward while every node is down looks like a longer outage.
+- A step forward while every node is down looks like a longer outage, [if the machines reboot](what-cannot-be-fixed.md#a-step-while-every-node-is-stopped).
 - A paused machine whose peers stay silent goes on by its own time: after 3 s at most for a client's request, and after 0.4 s for a dispatcher's report, as its session would otherwise end.
 - Completions do not wait for peers, as they are most of all traffic. So one in the moment after a pause is remembered and kept for less time.
 - A sleep is counted by Linux's boot clock. That is tested with a simulated clock only. On other systems a sleep becomes a gap.

@@ -36,6 +36,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Slow senders' files took the descriptors that were kept for the log](body-files-use-descriptors.md)
 - [A good job waits among the held jobs of a failing type](breaker-holds-good-jobs.md)
 - [A broken worker's failures pass for an overload](broken-worker-passes-for-overload.md)
+- [A bulk redrive ran salvaged payloads that had been replaced](bulk-redrive-runs-replaced-payload.md)
 - [The BullMQ export dropped a past tick that awaited its retry](bullmq-export-drops-jobs.md)
 - [The BullMQ export dropped jobs when two queues became one](bullmq-export-merges-queues-ids.md)
 - [Behind nginx, a burst of small jobs stalled the client for a minute](burst-stalls-client-behind-nginx.md)
@@ -173,7 +174,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [With tokens, a dispatcher did not hear that a worker has other sources](guard-drops-other-sources.md)
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
 - [After an accepted loss, a handover let finished jobs run again](handover-abandons-lost-finishes.md)
-- [Open: a job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
+- [A job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
 - [While the format was held, a healthy node took itself for replaced](held-node-takes-itself-for-replaced.md)
 - [The history could have a gap, and did not say so](history-gap-is-not-marked.md)
@@ -256,6 +257,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lost index ran completed, remembered jobs again](lost-index-reruns-remembered-jobs.md)
 - [After a lost index, the ticks of the outage were skipped](lost-index-skips-ticks.md)
 - [A Java worker began jobs that it knew it had lost](lost-job-starts-when-thread-frees.md)
+- [Open: a cluster that has lost every copy of its map cannot open its shards](lost-map-strands-jobs.md)
 - [A purge from Node.js or Python counted too few jobs if a reply was lost](lost-reply-shortens-count.md)
 - [A FIFO queue's delay was miscounted, and outlasted its change](lowered-fifo-delay-holds-group.md)
 - [A lowered `key_concurrency` was passed](lowered-key-concurrency-is-passed.md)

@@ -1,4 +1,6 @@
-# Open: a job that hangs at an unnamed poller may be spared its attempt
+# A job that hangs at an unnamed poller may be spared its attempt
+
+**A limit**, and [checked as one](../what-cannot-be-fixed.md).
 
 **Found by** `chaos`, whose check of attempts has to accept either answer here.
 

@@ -290,7 +290,9 @@ final class Cluster {
                 .limit(5)
                 .collect(Collectors.joining("; "));
     if (known.isEmpty()) {
-      return topology.map().shards().isEmpty() ? " (the cluster has not been founded yet, or else its nodes' logs say why it has no map)" : "";
+      return topology.map().shards().isEmpty()
+          ? " (the cluster has not been founded yet, or else its nodes' logs say why it has no map)"
+          : "";
     }
     return " (" + known + ")";
   }

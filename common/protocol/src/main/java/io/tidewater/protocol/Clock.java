@@ -4,7 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Time as a state machine is handed it. */
 public interface Clock {
-  /** How long a machine has been up since the boot with that name. No step of its clock moves it. */
+  /**
+   * How long a machine has been up since the boot with that name. No step of its clock moves it.
+   */
   record Uptime(String boot, long millis) {}
 
   /** Milliseconds since 1970, for due times and recorded deadlines. It may jump. */

@@ -94,7 +94,8 @@ public final class ClusterClock implements Clock {
     machine = platform.clock();
     peers =
         new PeerClocks(platform, question -> new TimeMessage.Ask(question, wallMillis(), resets));
-    Passed passed = Objects.requireNonNullElse(FILE.read(platform.disk()), new Passed(0, 0L, 0L, null));
+    Passed passed =
+        Objects.requireNonNullElse(FILE.read(platform.disk()), new Passed(0, 0L, 0L, null));
     gapMillis = gapAfter(passed);
     resets = Objects.requireNonNullElse(passed.resets(), 0L);
     sleptMillis = machine.sleptMillis();
@@ -114,7 +115,10 @@ public final class ClusterClock implements Clock {
     long shown = machine.wallMillis();
     Uptime now = machine.uptime();
     Uptime then = passed.uptime();
-    if (now == null || then == null || !now.boot().equals(then.boot()) || now.millis() < then.millis()) {
+    if (now == null
+        || then == null
+        || !now.boot().equals(then.boot())
+        || now.millis() < then.millis()) {
       return Objects.requireNonNullElse(passed.gapMillis(), 0L);
     }
     long aheadMillis = shown - (passed.millis() + now.millis() - then.millis());

@@ -143,7 +143,8 @@ public final class Control implements Component {
   public List<NodeStats.Replica> replicaStats() {
     if (lostMapWarning.applies()) {
       return List.of(
-          new NodeStats.Replica(ClusterMap.CONTROL_GROUP, false, 0, 0, 0, 0, LostMapWarning.TROUBLE));
+          new NodeStats.Replica(
+              ClusterMap.CONTROL_GROUP, false, 0, 0, 0, 0, LostMapWarning.TROUBLE));
     }
     ControlMachine control = replicas.control();
     if (control == null) {
