@@ -185,6 +185,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why were the Node.js and Python workers slow? | [slow-pollers](slow-pollers.md) |
 | How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
 | How are the resends of HTTP clients recognised? | [http-resends](http-resends.md) |
+| What ID does an Active Job retry get, and should a PHP request number its jobs? | [ruby-and-php-clients](ruby-and-php-clients.md) |
 | Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
 | Which SQS queues exist, and how large may attributes be? | [sqs-queues](sqs-queues.md) |

@@ -41,7 +41,12 @@ enum Client {
       "python3 %s.py",
       HTTP,
       WORKER,
-      REMOVALS);
+      REMOVALS),
+  RUBY("gem install --local --no-document --install-dir gems ./*.gem", "ruby %s.rb", HTTP, WORKER),
+  PHP(
+      "tar -xzf tidewater-php-*.tar.gz && COMPOSER_HOME=.composer composer install -n",
+      "php %s.php",
+      HTTP);
 
   /** What a client has, beyond enqueues. */
   enum Trait {

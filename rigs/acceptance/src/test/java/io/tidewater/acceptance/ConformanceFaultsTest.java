@@ -67,7 +67,7 @@ class ConformanceFaultsTest extends Conformance {
         assertThat(producer.said("saved")).hasSize(JOBS - 1);
         assertThat(producer.said("NotDone")).containsExactly("invalid 1");
         assertThat(unfinishedIn(queue + client)).isEqualTo(JOBS - 1);
-        api.call("PUT", "/v1/policies/" + queue + client + "/t", "{'rate_per_s':100}").ok();
+        limitRate(queue + client);
       }
 
       for (Client client : Client.values()) {
@@ -123,6 +123,17 @@ class ConformanceFaultsTest extends Conformance {
         cluster.awaitReady(node.id());
       }
     }
+  }
+
+  /** For a second, a node that was paused refuses a change of policy, and asks for it again. */
+  private void limitRate(String queue) throws InterruptedException {
+    Api.eventually(() -> {
+      Api.Reply reply = api.call("PUT", "/v1/policies/" + queue + "/t", "{'rate_per_s':100}");
+      assertThat(reply.text()).doesNotContain("this node has stood still");
+      if (reply.status() != 200) {
+        throw new IllegalStateException("the policy was refused: " + reply);
+      }
+    });
   }
 
   /** Waits until each program has got on, or has nothing left to do. */

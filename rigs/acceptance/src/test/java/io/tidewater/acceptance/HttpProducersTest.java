@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The HTTP clients' enqueues, over a proxy that loses, delays and garbles them.
@@ -383,9 +384,10 @@ class HttpProducersTest {
                 .isEqualTo(Api.json("{'traceparent':" + job.get("payload") + "}")));
   }
 
-  @Test
-  void aPythonClientWorksOnBothSidesOfAFork() throws Exception {
-    Program producer = start(Client.PYTHON, node, 60_000, "fork");
+  @ParameterizedTest
+  @EnumSource(names = {"PYTHON", "RUBY", "PHP"})
+  void aClientWorksOnBothSidesOfAFork(Client client) throws Exception {
+    Program producer = start(client, node, 60_000, "fork");
     send(producer, "a x\nb x");
     assertThat(results(producer, 4))
         .containsExactlyInAnyOrder("saved a", "saved a-child", "saved b", "saved b-child");

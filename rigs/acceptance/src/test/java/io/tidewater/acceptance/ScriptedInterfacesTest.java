@@ -75,7 +75,7 @@ class ScriptedInterfacesTest {
     play("SQS", sqs, new SqsCalls(sqs, /* fifo= */ false, direct));
     LossyLink fifo = linkTo(node.getPort());
     play("FIFO", fifo, new SqsCalls(fifo, /* fifo= */ true, direct));
-    for (Client each : List.of(Client.NODE, Client.PYTHON, Client.GO)) {
+    for (Client each : List.of(Client.NODE, Client.PYTHON, Client.GO, Client.RUBY)) {
       LossyLink link = linkTo(node.getPort());
       play(each.name(), link, open(new DriverCalls(each, link, direct)));
     }
@@ -89,7 +89,7 @@ class ScriptedInterfacesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HTTP", "SQS", "FIFO", "Java", "NODE", "PYTHON", "GO"})
+  @ValueSource(strings = {"HTTP", "SQS", "FIFO", "Java", "NODE", "PYTHON", "GO", "RUBY"})
   void theModelAllowsEveryAnswer(String door) throws Exception {
     Run run = Objects.requireNonNull(runs.get(door));
     List<Trial> trials = run.trials.get();

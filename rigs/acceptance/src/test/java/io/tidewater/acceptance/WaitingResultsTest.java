@@ -30,7 +30,7 @@ class WaitingResultsTest {
 
   /** No result is confirmed until the first job has been renewed five times, once a second. */
   @ParameterizedTest
-  @EnumSource(names = {"NODE", "PYTHON"})
+  @EnumSource(names = {"NODE", "PYTHON", "RUBY"})
   void modestResultsUnderShortLeasesNeedUnder500RenewalsASecond(Client client) throws Exception {
     var given = new AtomicInteger();
     var renewed = new CountDownLatch(5);

@@ -1,0 +1,37 @@
+# frozen_string_literal: true
+
+module Tidewater
+  # What a handler is given. `sequence` rises with each job of an order key.
+  class Job
+    RESULT_BYTES_MAX = 64 << 10
+
+    attr_reader :id, :queue, :type, :headers, :attempt, :tenant, :priority, :order_key, :sequence, :result
+    # A UTF-8 string, or a binary one if its bytes are not UTF-8.
+    attr_reader :payload
+
+    def initialize(delivery, cancellation)
+      @id, @queue, @type, @attempt, @tenant, @order_key, @sequence =
+        delivery.values_at('id', 'queue', 'type', 'attempt', 'tenant', 'order_key', 'sequence')
+      @payload = delivery['payload'] || delivery.fetch('payload_base64').unpack1('m0')
+      @headers = delivery['headers'] || {}
+      @priority = (delivery['priority'] || 'normal').to_sym
+      @cancellation = cancellation
+    end
+
+    # Sets what a look-up shows under `keep_finished_ms`.
+    def result=(result)
+      unless result.is_a?(String) && result.bytesize <= RESULT_BYTES_MAX
+        raise JobFailure.permanent("result must be a string of at most #{RESULT_BYTES_MAX} bytes")
+      end
+
+      @result = result.dup
+    end
+
+    # True once the lease is lost, `max_run_ms` has passed, or a stop's grace is over.
+    # A handler that has been told so does not complete its job by returning.
+    def cancelled? = @cancellation.wait(0)
+
+    # Sleeps for so many seconds, or until the job is cancelled, and gives `cancelled?`.
+    def wait(seconds = Float::INFINITY) = @cancellation.wait(seconds.to_f)
+  end
+end

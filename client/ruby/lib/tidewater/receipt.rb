@@ -1,0 +1,27 @@
+# frozen_string_literal: true
+
+module Tidewater
+  # Says that a job is saved. `status` is `:saved` or `:duplicate`, and `id` includes any order key.
+  Receipt = Struct.new(:id, :status)
+
+  # An enqueue that is under way.
+  class Submission
+    # Yields the proc that takes the result.
+    def initialize(id)
+      @id = id
+      @settled = Queue.new
+      yield(proc do |result|
+        @result = result
+        @settled.close
+      end)
+    end
+
+    # Waits until the job is saved, or raises {NotDone} or {Unknown}.
+    def receipt
+      @settled.pop
+      raise @result.class.new(@result.code, @result.message, @id) if @result.is_a?(Error)
+
+      Receipt.new(@result['id'] || @id, @result['status'].to_sym)
+    end
+  end
+end

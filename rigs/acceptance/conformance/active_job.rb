@@ -1,0 +1,58 @@
+# frozen_string_literal: true
+
+# The application of ActiveJobTest. It enqueues the jobs of one case, and then works until SIGTERM.
+
+require_relative 'support'
+require 'active_job/queue_adapters/tidewater_adapter'
+
+SCENARIO, SERVERS, QUEUE = ARGV
+ActiveJob::Base.logger = Logger.new(nil)
+ActiveJob::Base.queue_adapter = ActiveJob::QueueAdapters::TidewaterAdapter.new(Tidewater::Client.new(SERVERS))
+
+# Does what its first argument says.
+class SampleJob < ActiveJob::Base
+  Moved = Class.new(StandardError)
+
+  queue_as QUEUE
+  retry_on IOError, wait: 0, attempts: 3
+  retry_on Moved, wait: 3600, queue: "#{QUEUE}-other", priority: 5
+  discard_on KeyError
+
+  def perform(verb, failures: 0)
+    say 'run', verb, executions
+    case verb
+    when 'flaky' then raise IOError, 'the line is down' if executions <= failures
+    when 'discard' then raise KeyError
+    when 'unhandled' then raise 'nothing handles this'
+    when 'move' then raise Moved
+    when 'resume' then resume(failures)
+    when 'crash' then crash
+    end
+  end
+
+  # As a job that works in slices does, it counts no execution.
+  def resume(times)
+    self.executions = 1
+    self.arguments = ['resume', Hash.ruby2_keywords_hash({ failures: times - 1 })]
+    retry_job if times.positive?
+  end
+
+  def crash
+    retry_job(wait: 3600)
+    exit!(1) if SCENARIO == 'crash'
+  end
+end
+
+case SCENARIO
+when 'recovers' then SampleJob.perform_later('flaky', failures: 2)
+when 'gives-up' then SampleJob.perform_later('flaky', failures: 100)
+when 'resume' then SampleJob.perform_later('resume', failures: 3)
+when 'twice' then SampleJob.new('twice').then { |job| 2.times { job.enqueue } }
+when 'discard', 'unhandled', 'move', 'crash' then SampleJob.perform_later(SCENARIO)
+when 'queues' then [QUEUE, "#{QUEUE}-other"].each { |queue| SampleJob.set(queue:).perform_later(queue) }
+when 'options'
+  [-10, nil, 0, 10].each do |priority|
+    say 'id', SampleJob.set(wait: 3600, priority:).perform_later('later').provider_job_id
+  end
+end
+ActiveJob::Base.queue_adapter.work(QUEUE, "#{QUEUE}-other", lease: SCENARIO == 'crash' ? 3 : 600)

@@ -1,0 +1,96 @@
+package io.tidewater.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.acceptance.FaultyProxy.Post;
+import io.tidewater.acceptance.FaultyProxy.Reply;
+import io.tidewater.cli.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What is peculiar to the PHP client. */
+@ExtendWith(SharedCluster.class)
+class PhpClientTest extends Conformance {
+  private final String queue = UUID.randomUUID().toString();
+  private final String node;
+
+  PhpClientTest(LocalCluster cluster) {
+    super(cluster);
+    node = cluster.nodes().getFirst().http();
+  }
+
+  @Test
+  void aRequestsClientResendsUnderOneIdAndTakesNoSendersRoom() throws Exception {
+    List<Post> tries = new CopyOnWriteArrayList<>();
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        tries.add(post);
+        Reply reply = post.deliver();
+        return switch (tries.size()) {
+          case 1 -> new Reply(200, reply.body().replace("saved", "unknown"));
+          case 2 -> null;
+          default -> reply;
+        };
+      });
+      try (Program producer = enqueueAt(proxy.address())) {
+        assertThat(producer.awaitExit()).as(producer::text).isZero();
+        assertThat(api.get("/v1/waiting?queue=" + queue).ok().findValuesAsString("id"))
+            .map(id -> "duplicate " + id)
+            .hasSize(1)
+            .isEqualTo(producer.said("result"));
+      }
+    }
+    assertThat(tries).noneMatch(post -> post.headers().firstValue("Tidewater-Sender").isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transfer-Encoding: chunked\r\n\r\nb\r\n{\"results\":\r\n1e\r\n[{\"id\":\"a\",\"status\":\"saved\"}]}\r\n0\r\n\r\n",
+        "Connection: close\r\n\r\n{\"results\":[{\"id\":\"a\",\"status\":\"saved\"}]}"
+      })
+  void aProxysReplyNeedsNoLength(String rest) throws Exception {
+    try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        Program producer = enqueueAt("127.0.0.1:" + listener.getLocalPort())) {
+      listener.setSoTimeout(60_000);
+      try (Socket caller = listener.accept()) {
+        caller.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + rest).getBytes(UTF_8));
+        caller.shutdownOutput();
+        assertThat(producer.awaitExit()).as(producer::text).isZero();
+      }
+      assertThat(producer.said("result")).containsExactly("saved a");
+    }
+  }
+
+  @Test
+  void everyOptionIsSavedAndAJobThatCannotBeSentIsNotDone() throws Exception {
+    try (Program program = Client.PHP.start("options", node, queue)) {
+      assertThat(program.awaitExit()).as(program::text).isZero();
+      assertThat(program.said("refused")).containsExactly("invalid", "invalid", "too_large");
+      JsonNode job = api.get("/v1/jobs/a?order_key=k&queue=" + queue).ok();
+      assertThat(List.of("payload", "priority", "tenant", "due_at_ms"))
+          .map(name -> job.get(name).asString())
+          .containsExactly("é", "high", "ann", program.said("due").getFirst());
+      assertThat(job.get("headers")).isEqualTo(Api.json("{'0':'v'}"));
+    }
+  }
+
+  private Program enqueueAt(String server) throws IOException {
+    Program producer = Client.PHP.start("producer", server, queue, 60_000, "request");
+    try (var input = producer.process().getOutputStream()) {
+      input.write("- x\n".getBytes(UTF_8));
+    }
+    return producer;
+  }
+}
