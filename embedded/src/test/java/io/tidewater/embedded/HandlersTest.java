@@ -133,6 +133,22 @@ final class HandlersTest {
   }
 
   @Test
+  void aJobThatGoesBackFromItsWaitForAThreadCanStillExpire() throws Exception {
+    String id = enqueue("t");
+    var waiting = new CompletableFuture<Runnable>();
+    Worker worker =
+        worker().grace(Duration.ZERO).executor(waiting::complete).onAny(ran::add).start();
+    Runnable task = waiting.get();
+    worker.close();
+    task.run();
+    client.admin().changePolicy(queue, "t", new PolicyEdit().expiresIn(Duration.ofMillis(1)));
+
+    JobView job = client.admin().lookUp(queue, id, Duration.ofSeconds(10)).orElseThrow();
+    assertThat(job.lastError()).isEqualTo("expired");
+    assertThat(ran).isEmpty();
+  }
+
+  @Test
   void aWaitForAThreadIsNoPartOfARun() throws Exception {
     Duration limit = Duration.ofSeconds(4);
     client.admin().changePolicy(queue, "late", new PolicyEdit().maxRun(limit));

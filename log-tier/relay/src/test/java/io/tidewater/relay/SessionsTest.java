@@ -128,6 +128,7 @@ class SessionsTest {
     rig.world.network().reset(RelayRig.LOG_NODE, rig.first.id());
     rig.world.runFor(300);
     rig.enqueue("later", MAIL, 0);
+    assertThat(first.millisLeftToStart()).isPositive();
     rig.world.runFor(first.millisLeftToStart());
     assertThat(standby.hasOpenRound()).as("it is written off").isTrue();
     assertThat(rig.node.program().attached).anyMatch(relay -> relay.hasShortLeasesFrom(0));
