@@ -201,6 +201,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 |---|---|
 | What may delete, cut or overwrite stored data? | [deletions](deletions.md) |
 | What has the simulator found? | [simulator](simulator.md) |
+| Which test guards each bug that a seed found? | [seeds-to-tests](seeds-to-tests.md) |
 | Do real upgrades and the old reproductions pass on 0.3.0? | [closing-checks](closing-checks.md) |
 | What did 0.4.0's fixes cost, and do its large runs pass? | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
 | What have checks from outside found? | [outside-check](outside-check.md) |

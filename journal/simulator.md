@@ -207,7 +207,7 @@ The run at 89e891f8 was to have 100,000 seeds. At 0.9 s of a core each that is 2
 
 The run at 70fa5d9 simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
 
-Some 160,000 more ran while the first bugs were fixed, and some 480,000 while the runs were made wider. `once-failed.txt` names the seeds that failed, but for that one and
+Some 160,000 more ran while the first bugs were fixed, and some 480,000 while the runs were made wider. `once-failed.txt` and [the tests that replaced it](seeds-to-tests.md) name the seeds that failed, but for that one and
 about 130 that repeated seed 15's late offer and were not traced one by one.
 
 Earlier, the model had been wrong four more times. It expected prompt offers from a dispatcher with too little memory (32080), and a split on disks that dead letters had filled (604923).

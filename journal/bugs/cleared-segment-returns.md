@@ -9,4 +9,4 @@ On a full disk the ring passes over its spares, and it reused the next oldest fi
 
 **Cost.** A sync for each spare at a start.
 
-**Test.** `WalTest.aFileWhoseClearingFailedToSyncIsNoSegmentAgainAfterAPowerCut`, whose eight seeds all failed before.
+**Test.** `WalTest.aFileWhoseClearingFailedToSyncIsNoSegmentAgainAfterAPowerCut`, whose eight seeds all failed before. It [came to pass without the fix](../seeds-to-tests.md), which `aSpareThatReadsAsClearedAtAStartStaysSoThroughAPowerCut` does not.

@@ -8,4 +8,4 @@ Fixed. **Found by** the simulator's `CONCURRENCY_WITHIN_LIMIT`, at seed 2184, on
 
 **Fix.** A type that counts any lease against a concurrency is not forgotten.
 
-**Test.** That seed, in `SimulationTest`. It depends on timing, and there is no test of its own yet.
+**Test.** `CrowdingTest.aTypeThatIsPushedOutDoesNotFreeTheSharedSlotOfALeaseThatHasLeft`.

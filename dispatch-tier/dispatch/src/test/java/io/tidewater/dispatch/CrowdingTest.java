@@ -3,6 +3,8 @@ package io.tidewater.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Policy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -279,6 +281,32 @@ class CrowdingTest {
       rig.runMillis(1);
     }
     assertThat(paced.stream().filter(job -> job.finished).count()).isBetween(3L, 11L);
+  }
+
+  @Test
+  void aTypeThatIsPushedOutDoesNotFreeTheSharedSlotOfALeaseThatHasLeft() {
+    var rig = new Rig(1, MEMORY, 1, 2);
+    rig.setLimit("db", new Limit(0, 1));
+    rig.setPolicy("*", Policy.EMPTY.withLimit("db"));
+    var worker = new Probe(rig);
+    worker.subscribe(4);
+    FakeShard splitting = rig.shards.getFirst();
+    FakeJob running = splitting.enqueue("first", 100, 0);
+    for (int millis = 0; millis < 3_000 && worker.leases.isEmpty(); millis++) {
+      rig.runMillis(1);
+    }
+    // An older lease would keep its type here as a hung job's.
+    rig.runMillis(100);
+    assertThat(worker.leases).hasSize(1);
+
+    rig.countNanos = 5 * Nanos.SECOND;
+    splitting.unfinished.remove(running.key.sequence());
+    splitting.epoch++;
+    splitting.openRound();
+    IntStream.range(0, 1_000).forEach(i -> rig.shards.getLast().enqueue("type" + i, 100, 0));
+    rig.runMillis(4_000);
+
+    assertThat(worker.leases).hasSize(1);
   }
 
   @Test

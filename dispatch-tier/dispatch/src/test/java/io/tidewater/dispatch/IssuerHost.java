@@ -43,9 +43,11 @@ final class IssuerHost implements Issuer.Host, Network {
     if (message instanceof LimitMessage.CountLeases ask) {
       Horizon horizon = ask.raise() == null ? Horizon.NONE : Horizon.NONE.after(ask.raise());
       var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), horizon, null);
-      afterCommit(() ->
-          issuer.receive(
-              NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));
+      rig.after(
+          rig.countNanos,
+          () ->
+              issuer.receive(
+                  NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));
     } else if (message instanceof LimitMessage.LogStarts request) {
       log(request);
     } else {

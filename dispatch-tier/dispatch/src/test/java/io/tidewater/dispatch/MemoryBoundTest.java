@@ -77,6 +77,19 @@ class MemoryBoundTest {
   }
 
   @Test
+  void aDispatcherThatIsShortOfRecordsStillCallsTheOnlyWorkerOfAWideQueue() {
+    var rig = new Rig(1, 64_000, 3, 87);
+    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    rig.runMillis(1_000);
+
+    for (FakeShard shard : List.copyOf(rig.shards.subList(0, 6))) {
+      FakeJob job = shard.enqueue("type" + rig.now, 100, 0);
+      rig.runMillis(2_000);
+      assertThat(job.finished).isTrue();
+    }
+  }
+
+  @Test
   void longLeasesCanFillMostOfTheMemoryPastAJobThatNoLongerFits() {
     var rig = new Rig(1, SMALLEST, 1, 3);
     var worker = new FakeWorker(rig, List.of(), 100_000, false, (_, _) -> {});

@@ -60,6 +60,9 @@ final class Rig implements Clock {
   /** A busy node hears of events in batches, so far apart. */
   long beatNanos;
 
+  /** How long the shards take to count their leases for the issuer. */
+  long countNanos = 2 * Nanos.MILLI;
+
   /** On each of a shard's two readers. */
   long readNanosPerJob = 10_000;
 

@@ -169,6 +169,24 @@ class HandoverTest {
   }
 
   @Seeds
+  void aLeaderThatCannotReclaimItsRingHandsOverThoughEveryDiskIsFull(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    List.of(2, 3, 1).forEach(node -> cluster.machine(node, 1).room = Room.EXHAUSTED);
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 1, 1_000)).isFalse();
+
+    cluster.machine(1, 1).checkpointing = false;
+    // Outcomes are proposed whatever the congestion, as they are what drains a full disk.
+    for (int i = 0; i < 1_000 && cluster.leader(1) <= 1; i++) {
+      if (cluster.replica(1).canPropose()) {
+        cluster.host(1).execute(_ -> cluster.machine(1, 1).propose(new byte[2_000]));
+      }
+      cluster.world.runFor(5);
+    }
+
+    assertThat(cluster.leader(1)).isGreaterThan(1);
+  }
+
+  @Seeds
   void aGroupMovesToOtherNodesWithoutStalling(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 6);
     cluster.aim(1, List.of(4, 5, 6), 5);

@@ -312,6 +312,25 @@ class LogTierTest {
   }
 
   @Test
+  void aReplicaThatIsRemovedWhileItsCheckpointWaitsForRoomIsErased() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0);
+    cluster.world.runFor(3_000);
+    Host<LogNode> host = cluster.host(3);
+    assertThat(cluster.spilledBytesOn(3)).isPositive();
+    host.drive().setCapacityBytes(0);
+    List.copyOf(live).subList(0, 50).forEach(cluster::cancel);
+    cluster.world.runFor(10_000);
+
+    host.execute(node -> node.log.remove(1));
+    cluster.world.runFor(1_000);
+    host.drive().setCapacityBytes(Long.MAX_VALUE);
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.spilledBytesOn(3)).isZero();
+  }
+
+  @Test
   void atQuotaNewJobsAreRefusedAndRepeatsAreNotUntilSomeFinish() {
     LogCluster cluster = new LogCluster(1, 2_000_000);
     cluster.world.checkAlways(

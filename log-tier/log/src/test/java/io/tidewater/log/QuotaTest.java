@@ -6,6 +6,7 @@ import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.Usage;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
+import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class QuotaTest {
   private static final long QUOTA_BYTES = 8_000_000;
 
+  private final World world = new World(1);
   private Usage used = Usage.ZERO;
 
   @Test
@@ -22,6 +24,19 @@ class QuotaTest {
     used = new Usage(0, 0, 0, 6_000_000, 0, 0, 0, 1_000, 0, 0);
     assertThat(quota.canWrite(50_000)).isTrue();
     used = new Usage(0, 0, 0, 6_000_000, 0, 0, 0, 20_000, 0, 0);
+    assertThat(quota.canWrite(50_000)).isFalse();
+  }
+
+  @Test
+  void spillsSinceTheFileSystemWasMeasuredCountAgainstAWrite() {
+    Quota quota = start(3_000_000);
+    quota.tick();
+    world.runFor(100);
+    long roomBytes = quota.writableBytes();
+    assertThat(roomBytes).isBetween(100_000L, 3_000_000L);
+
+    used = new Usage(0, 0, 0, roomBytes, 0, 0, 0, 0, 0, 0);
+
     assertThat(quota.canWrite(50_000)).isFalse();
   }
 
@@ -57,9 +72,13 @@ class QuotaTest {
   }
 
   private Quota start() {
+    return start(1L << 40);
+  }
+
+  private Quota start(long fileSystemBytes) {
     List<Quota> quotas = new ArrayList<>();
-    new World(1)
-        .addHost(
+    Host<LogNode> host =
+        world.addHost(
             1,
             platform -> {
               LogNode node = new LogNode(platform, QUOTA_BYTES);
@@ -74,8 +93,9 @@ class QuotaTest {
                       new Salvage(
                           platform, node.consensus, () -> new Topology(ClusterMap.NONE), 1)));
               return node;
-            })
-        .start();
+            });
+    host.drive().setCapacityBytes(fileSystemBytes);
+    host.start();
     return quotas.getFirst();
   }
 }

@@ -1,10 +1,13 @@
 package io.tidewater.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.store.ShardStore;
 import io.tidewater.protocol.ClusterMap.Split;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NodeStats;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,5 +36,11 @@ class SecondSplitTest {
         .filteredOn(replica -> replica.shard() == 3)
         .extracting(NodeStats.Replica::unfinished)
         .containsExactly(inRange);
+    // The counts leave out jobs beyond a shard's range, but those would still take room.
+    ShardStore child = requireNonNull(cluster.host(1).program().leader).store();
+    assertThat(child.shard()).isEqualTo(3);
+    List<Long> quarters = new ArrayList<>();
+    child.forEachResident(job -> quarters.add(job.hash() / QUARTER));
+    assertThat(quarters).containsOnly(1L);
   }
 }

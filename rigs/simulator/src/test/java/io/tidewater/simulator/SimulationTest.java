@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
   static LongStream seeds() throws IOException {
-    return LongStream.concat(LongStream.range(0, 200), onceFailed()).distinct();
+    return LongStream.concat(LongStream.range(0, 350), onceFailed()).distinct();
   }
 
   private static LongStream onceFailed() throws IOException {
