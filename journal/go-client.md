@@ -23,6 +23,8 @@ A job that can expire tells of its start before it joins a group, since a call t
 The first version said "not done" of a job whose time ran out before it was sent, and let a try go on for 30 s though all its jobs had timed out.
 `HttpMishapsTest.aCallEndsAtItsTimeoutThoughTheNodeAnswersProbes` caught both: the dead try held up the next job, and `Close`. A try now ends at the client's timeout, and a job that runs out of time is unknown, as in the siblings.
 
+It also renewed the lease of every outcome that waited, with no bound on those renewals. It now has [the siblings' bound](renewals-beside-the-work.md), which came after the runs below.
+
 ## One process's rate
 
 `rigs/acceptance/load/` ran 60,000 jobs of 64 bytes, with 256 slots, on Go 1.19. The client and three nodes shared four cores with other work, on a machine whose load was 80 to 116 for 32 cores. The two clients took turns.

@@ -14,7 +14,7 @@ const (
 	// Small batches let a thin link carry a few at once.
 	reportBytesMax = 128 << 10
 	reportsOpenMax = 3
-	bulkyBytesMin  = 2000
+	bulkyBytesMin  = 1000
 
 	// A request of small outcomes that takes longer no longer counts as open, as it may wait for a stopped shard.
 	stragglerTime = 500 * time.Millisecond
@@ -31,6 +31,11 @@ type outcome struct {
 	LeaseMillis   int64  `json:"lease_ms,omitempty"`
 	PrecedesStart bool   `json:"precedes_start,omitempty"`
 }
+
+func (o outcome) size() int { return len(o.Result) + len(o.Error) }
+
+// isBulky says whether it may wait for long, behind others of its size.
+func (o outcome) isBulky() bool { return o.size() >= bulkyBytesMin }
 
 // A reporter sends a client's outcomes. Each kind has a line of its own, so that no result holds up a renewal.
 type reporter struct {
@@ -57,7 +62,7 @@ func (r *reporter) send(ctx context.Context, o outcome, lease time.Duration) (he
 	line := &r.small
 	if o.Action == "extend" {
 		line = &r.renewals
-	} else if len(item.encoded) >= bulkyBytesMin {
+	} else if o.isBulky() {
 		line = &r.bulky
 		copying.Stop()
 	}

@@ -40,7 +40,7 @@ func (d *delivery) job() *Job {
 	}
 }
 
-// A run is one attempt at one job. It renews the lease until its one outcome is confirmed.
+// A run is one attempt at one job. It renews the lease until it has its one outcome, and while a bulky one waits.
 type run struct {
 	*worker
 	delivery  *delivery
@@ -73,8 +73,12 @@ func (w *worker) run(job *delivery, leasedAt time.Time) {
 		stopHandler()
 	}
 	end.Lease = job.Lease
-	w.reportingBegins(end)
-	defer w.reportingEnds(end)
+	if !end.isBulky() {
+		stopRenewing()
+	}
+	weight := weightOf(end, r.extension)
+	w.reportingBegins(weight)
+	defer w.reportingEnds(weight)
 	if _, err := w.reporter.send(context.Background(), end, r.extension); err != nil {
 		w.OnWarning(err)
 	}

@@ -14,8 +14,10 @@ import (
 
 const (
 	pollWait = 15 * time.Second
-	// A worker takes no jobs while so many bytes of its outcomes await their results.
-	unreportedBytesMax = 4 << 20
+	// A worker takes no jobs while the outcomes that await their results weigh more than this, in bytes.
+	backlogMax = 4 << 20
+	// The leases of bulky outcomes are renewed over the link that they wait for.
+	backlogRenewalsPerSecondMax = 400
 )
 
 // A Worker says which jobs [Client.Work] takes, and how it runs them. It needs at least one handler.
@@ -122,9 +124,9 @@ type worker struct {
 	// stop ends when no more jobs may start, and grace when the running ones must go back.
 	stop, grace context.Context
 
-	runs            sync.WaitGroup
-	busySlots       atomic.Int64
-	unreportedBytes atomic.Int64
+	runs      sync.WaitGroup
+	busySlots atomic.Int64
+	backlog   atomic.Int64
 	// freed tells that one of those two has fallen.
 	freed chan struct{}
 }
@@ -149,7 +151,7 @@ func (w *worker) takeJobs() error {
 
 // awaitRoom returns false once the worker is stopped.
 func (w *worker) awaitRoom() bool {
-	for w.busySlots.Load() >= int64(w.Slots) || w.unreportedBytes.Load() > unreportedBytesMax {
+	for w.busySlots.Load() >= int64(w.Slots) || w.backlog.Load() > backlogMax {
 		select {
 		case <-w.freed:
 		case <-w.stop.Done():
@@ -209,19 +211,30 @@ func (w *worker) handlerOf(jobType string) Handler {
 }
 
 // reportingBegins frees the job's slot, and counts its outcome instead.
-func (w *worker) reportingBegins(end outcome) {
-	w.unreportedBytes.Add(weightOf(end))
+func (w *worker) reportingBegins(weight int64) {
+	w.backlog.Add(weight)
 	w.busySlots.Add(-1)
 	w.wake()
 }
 
-func (w *worker) reportingEnds(end outcome) {
-	w.unreportedBytes.Add(-weightOf(end))
+func (w *worker) reportingEnds(weight int64) {
+	w.backlog.Add(-weight)
 	w.wake()
 }
 
-// weightOf includes a share for the outcome's goroutines, so that a worker holds at most some thousands of them.
-func weightOf(end outcome) int64 { return int64(256 + len(end.Result) + len(end.Error)) }
+// weightOf gives an outcome's share of the backlog.
+func weightOf(end outcome, lease time.Duration) int64 {
+	size := int64(end.size())
+	if !end.isBulky() {
+		// Its lease is not renewed, so few bytes may wait ahead of it. The constant stands for its goroutine.
+		return 256 + 16*size
+	}
+	renewalsPerSecond := 3 / lease.Seconds()
+	if ofRenewals := int64(backlogMax * renewalsPerSecond / backlogRenewalsPerSecondMax); ofRenewals > size {
+		return ofRenewals
+	}
+	return size
+}
 
 func (w *worker) wake() {
 	select {

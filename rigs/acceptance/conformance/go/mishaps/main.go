@@ -61,7 +61,9 @@ func main() {
 	case "failures":
 		work(tidewater.Worker{Fallback: failOddly, Slots: 1, Grace: math.MaxInt64})
 	case "results":
-		work(tidewater.Worker{Fallback: setLargeResult})
+		work(tidewater.Worker{Fallback: resultOf(60_000)})
+	case "modest":
+		work(tidewater.Worker{Fallback: resultOf(1000)})
 	case "impatient":
 		work(tidewater.Worker{Fallback: doNothing})
 	default:
@@ -78,9 +80,11 @@ func tell(err error) {
 
 func doNothing(context.Context, *tidewater.Job) error { return nil }
 
-func setLargeResult(_ context.Context, job *tidewater.Job) error {
-	job.Result = bytes.Repeat([]byte("x"), 60_000)
-	return nil
+func resultOf(size int) tidewater.Handler {
+	return func(_ context.Context, job *tidewater.Job) error {
+		job.Result = bytes.Repeat([]byte("x"), size)
+		return nil
+	}
 }
 
 func failOddly(_ context.Context, job *tidewater.Job) error {
