@@ -186,6 +186,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
 | How are the resends of HTTP clients recognised? | [http-resends](http-resends.md) |
 | What ID does an Active Job retry get, and should a PHP request number its jobs? | [ruby-and-php-clients](ruby-and-php-clients.md) |
+| How does the Go client differ from its siblings, and how fast is it? | [go-client](go-client.md) |
 | Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
 | Which SQS queues exist, and how large may attributes be? | [sqs-queues](sqs-queues.md) |

@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,9 +29,14 @@ class WaitingResultsTest {
     node = cluster.nodes().getFirst().http();
   }
 
+  @BeforeAll
+  static void install() throws Exception {
+    ClientPackages.install();
+  }
+
   /** No result is confirmed until the first job has been renewed five times, once a second. */
   @ParameterizedTest
-  @EnumSource(names = {"NODE", "PYTHON", "RUBY"})
+  @EnumSource(names = {"GO", "NODE", "PYTHON", "RUBY"})
   void modestResultsUnderShortLeasesNeedUnder500RenewalsASecond(Client client) throws Exception {
     var given = new AtomicInteger();
     var renewed = new CountDownLatch(5);
