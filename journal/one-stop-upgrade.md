@@ -35,6 +35,19 @@ A mistaken roll is then only a partition. With one node of three upgraded the ot
 
 The old nodes take 3 s to stop, as each tries to hand over to another that is stopping too. Three JVMs then start side by side in about 5 s, and the format is raised within a second of that. No backlog larger than the script's 3,000 jobs was timed. The script's other five checks passed from both releases at 380bbb9d.
 
+## An outside check
+
+A second script ran three nodes with tokens, jobs in every state, SQS queues and schedules in nine zones. That release's clients and boto3 ran across each stop. Four cores were shared with other runs, so the times say little.
+
+| From | How | Result |
+|---|---|---|
+| 0.4.0 | One stop; a roll that was undone and then finished; a member whose disk was lost | Nothing changed or lost, and no client call failed |
+| 0.3.0 and 0.2.0 | One stop, for 0.3.0 by SIGKILL | The same, but for `skipped`, below |
+
+In a first run with the lost member its replacement took 55 s, and three calls timed out. The sources had just been edited, so the launcher had a build to do. From a current build it took 6 s.
+
+`scripts/rolling-upgrade` ran twice from this release to itself, at a twentieth of its rate. Both times it lost no job and `chaos` passed, but the bench was void and missed both limits on time. The slowest enqueue took 20 s beside a compile, and 8 s without.
+
 ## Dead letters from before format 6
 
 Those formats did not mark a letter whose ID a later job took or whose payload it replaced, and that job may have left no trace.
