@@ -37,6 +37,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What if every clock is stepped, or a machine is paused? | [steady-cluster-time](steady-cluster-time.md) |
 | What becomes of a job on a disk that turns up? | [salvaged-dead-letters](salvaged-dead-letters.md) |
 | Why does an only copy not recover by itself? | [one-copy-like-three](one-copy-like-three.md) |
+| Which faults are beyond any fix? | [what-cannot-be-fixed](what-cannot-be-fixed.md) |
 | Why did one loss take three runs of `accept-risk`? | [one-acceptance](one-acceptance.md) |
 | What may a restore, a merge or a salvage do to the jobs that a shard has? | [import-only-adds](import-only-adds.md), which replaced [payload-identity](payload-identity.md) and [tick-lineage](tick-lineage.md) |
 | When may a plan put two copies in one zone? | [zones](zones.md) |
