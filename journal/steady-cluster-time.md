@@ -30,7 +30,7 @@ All but the chosen ones were weighed on paper.
 - A node keeps to the middle of its peers' times and its own. Of two that are within 250 ms the slower wins, which stops a fast clock every second. So two that are further apart show a pause, and the later wins.
 - It slews by at most 0.05% toward most machines' clocks less the gap. Running free during a gap would let parts of a large cluster drift apart.
 - A node that starts takes its peers' time. Only when none keeps one do the wall clocks count, less the stored gap, and never to before a stored time.
-- A gap is taken off only if the clocks were ahead. Clocks that were behind are likely to be put right by the reboot, and taking that gap off would be a jump forward.
+- After a reboot, a gap is taken off only if the clocks were ahead. Clocks that were behind are likely to be put right by the reboot, and taking that gap off would be a jump forward. At first that held without a reboot too, and a restart of three real nodes then left every wait 57 s late.
 - A guess at a cold start gives way to more clocks only until a wait has been dated by it. The first design kept the old correction, which is itself a step.
 - The command raises a count that travels with the time, so it needs no control group, and reaches a node that was away.
 
@@ -64,3 +64,4 @@ Failures, releases and delayed enqueues still wait. What that costs a workload t
 - On that build, two machines of three were paused together eight times. Mostly they outvoted the third, and once they took its time. No wait ended early, but one that they had dated for each other just before taking it would have.
 
 **Tests.** `SteppedClocksTest`, `ClusterTimeTest`, and the simulator's `ClockFaults`, which catch the planted bug `paused-leader-dates-at-once`.
+Those faults kill no dispatcher, as their checks forbid reruns. A trial that did, under the checks for lost dispatchers, passed 100 seeds of 100.

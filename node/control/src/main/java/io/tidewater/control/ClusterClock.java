@@ -119,7 +119,8 @@ public final class ClusterClock implements Clock {
         || then == null
         || !now.boot().equals(then.boot())
         || now.millis() < then.millis()) {
-      return Objects.requireNonNullElse(passed.gapMillis(), 0L);
+      // Clocks that were behind may have been put right since, so only a gap ahead still counts.
+      return Math.max(0, Objects.requireNonNullElse(passed.gapMillis(), 0L));
     }
     long aheadMillis = shown - (passed.millis() + now.millis() - then.millis());
     return Math.abs(aheadMillis) <= TOLERANCE_MILLIS ? 0 : aheadMillis;
@@ -340,7 +341,7 @@ public final class ClusterClock implements Clock {
   /** No peer that answers keeps the time, so the cluster has been down. */
   private void guess() {
     TimeVote vote =
-        peers.vote(ownGuess(), each -> guessOf(each.machine(), each.gapMillis()), awaitsPeers());
+        peers.vote(ownGuess(), each -> each.machine().minus(each.gapMillis()), awaitsPeers());
     Optional<Reading> majority = vote.majority();
     boolean isComplete = peers.haveAllAnswered();
     if (majority.isEmpty() && !isComplete && (awaitsPeers() || peers.valid().findAny().isEmpty())) {
@@ -392,9 +393,10 @@ public final class ClusterClock implements Clock {
     }
     if (gapMillis == 0) {
       LOG.warn(
-          "Most machines' clocks are {} ms ahead of cluster time. If they are right, run:"
+          "Most machines' clocks are {} ms {} cluster time. If they are right, run:"
               + " tidewater node accept-clocks",
-          millis);
+          Math.abs(millis),
+          millis > 0 ? "ahead of" : "behind");
     } else if (millis == 0) {
       LOG.info("Most machines' clocks agree with cluster time again");
     }
@@ -409,8 +411,8 @@ public final class ClusterClock implements Clock {
     if (!warned && monotonicMillis() - 2 * ASK_MILLIS >= wrongSinceMillis) {
       warned = true;
       LOG.warn(
-          "This machine's clock is off cluster time by {} ms. The node goes by cluster time",
-          errorMillis + gapMillis);
+          "This machine's clock differs from the others' by {} ms. The node goes by cluster time",
+          errorMillis);
     } else if (errorMillis == 0 && warned) {
       warned = false;
       LOG.info("This machine's clock agrees with the others again");
@@ -463,12 +465,7 @@ public final class ClusterClock implements Clock {
   }
 
   private Reading ownGuess() {
-    return guessOf(ownMachine(), gapMillis);
-  }
-
-  /** Clocks that were behind may have been put right since, so only a gap ahead is taken off. */
-  private static Reading guessOf(Reading machine, long gapMillis) {
-    return machine.minus(Math.max(0, gapMillis));
+    return ownMachine().minus(gapMillis);
   }
 
   /** Reads both clocks in one millisecond, as a stall between them would look like a step back. */

@@ -178,6 +178,19 @@ class SteppedClocksTest {
     assertTimeIsOffBy(0, HOUR);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aStopWhileTheClocksAreBehindLosesNoTimeIfTheMachinesStayUp(int copies) {
+    cluster = new SmallCluster(1, copies, HostedNode::on);
+    stepEveryClock(-HOUR);
+    cluster.world.runFor(40_000);
+    cluster.hosts.forEach(Host::crash);
+    cluster.world.runFor(30_000);
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    assertTimeIsOffBy(0, -HOUR);
+  }
+
   @Test
   void clocksThatWereAheadAndArePutRightDuringAStopLeaveNoGap() {
     stepEveryClock(HOUR);
