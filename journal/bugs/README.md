@@ -298,6 +298,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A merge ran a schedule's ticks a second time](merge-reruns-remembered-ticks.md)
 - [A merge ran a finished job again if its payload had been replaced](merge-reruns-replaced-job.md)
 - [A merge brings back a redriven job that has finished](merge-returns-redriven-job.md)
+- [A merge can show an older job's result](merge-shows-older-result.md)
 - [A merge skipped jobs that were purged before the format was raised](merge-skips-jobs-purged-before-format-4.md)
 - [A merge left out purged jobs that had been redriven or moved](merge-skips-moved-then-purged.md)
 - [A merge skipped jobs that had been purged after a partial restore](merge-skips-purged-jobs.md)

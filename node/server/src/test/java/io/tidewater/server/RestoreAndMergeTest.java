@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore closes its cluster until it ends, and a merge only adds dead letters. */
 @Timeout(180)
@@ -275,6 +276,26 @@ class RestoreAndMergeTest {
       assertThat(live.client().admin().lookUp("done").isPresent()).isEqualTo(keeps);
       assertThat(live.client().enqueue(job).status())
           .isEqualTo(keeps ? Receipt.Status.DUPLICATE : Receipt.Status.SAVED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-shows-older-result", withExceptions = AssertionError.class)
+  void aMergeShowsNoRecordOfAnIdWhoseLaterJobLeftNone() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode live = start("live")) {
+      JobRequest job = JobRequest.of("t", "").queue("q").id("done");
+      Policy keeping = Policy.EMPTY.withKeepFinished(3_600_000L);
+      set(old, "q", "*", keeping);
+      for (DatedNode node : List.of(old, live)) {
+        node.client().enqueue(job);
+        report(node.client(), "q", Outcome.Action.COMPLETE, 0);
+      }
+      set(live, "q", "*", keeping);
+
+      restore(live, backUp(old), true);
+
+      assertThat(live.client().admin().lookUp("done")).isEmpty();
     }
   }
 

@@ -1,0 +1,16 @@
+# What start leases, steady time and ordered extensions cost the main job
+
+These fixes touch the path of a job: [start leases](start-lease.md), [the wait for peers' clocks](steady-cluster-time.md) and the revisions of leases. They were timed together, not one by one.
+
+`./tidewater bench workloads/brownout-short.json` ran on an idle 32-core machine, with the two builds in turn. No run lost a job or ran one twice.
+
+| | Limit | 18d105af | 3015d142 |
+|---|---|---|---|
+| Passed | | 2 of 3 | 1 of 3 |
+| Enqueue p99, ms | 25 | **44**, 14, 13 | **26**, 20, 22 |
+| Enqueue p99.9, ms | 100 | **115**, 23, 20 | **274**, 28, **101** |
+| CPU a job, µs | | 156, 151, 140 | 151, 168, 168 |
+| Seconds for which the machine's CPUs waited for the host | | 6, 20, 2 | 3, 50, 25 |
+
+The median cost is 11% higher. The two dearer runs are also those that the host held up most, so three runs do not settle it, and nothing was traced.
+The first suspect is the wait for peers' clocks: every failure and retry starts a round of questions, and holds up its dispatcher's later messages for a round trip.
