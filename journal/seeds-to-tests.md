@@ -27,9 +27,10 @@ A test's name was a poor guide. These looked like the guards of their bugs, and 
 
 ## Seeds run
 
-Seeds 0 to 299 and the 159 pinned ones above those passed with every feature drawn, just before 7b7b16de.
+Seeds 0 to 299 and the 159 pinned ones above those passed with every feature drawn, just before 7b7b16de. So did 244 from 505,000,000 up at 7b7b16de, and the tests' 388 and seven more at b15c8f69.
+That is far too few for faults that one seed in thousands meets, so a large sweep of the new pairs of features is still owed.
 
-A seed allocates about as much as before: 603 MB over 186 fresh ones, against 595 MB over 71 from the old ranges. The tests ran 469 seeds, and now run 387.
+A seed allocates about as much as before: 603 MB over 186 fresh ones, against 595 MB over 71 from the old ranges. The tests ran 469 seeds, and now run 388.
 
 ## Each line and its test
 
