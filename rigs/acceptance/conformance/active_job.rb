@@ -24,6 +24,7 @@ class SampleJob < ActiveJob::Base
     when 'flaky' then raise IOError, 'the line is down' if executions <= failures
     when 'discard' then raise KeyError
     when 'unhandled' then raise 'nothing handles this'
+    when 'nested' then InnerJob.perform_now
     when 'move' then raise Moved
     when 'resume' then resume(failures)
     when 'crash' then crash
@@ -43,12 +44,19 @@ class SampleJob < ActiveJob::Base
   end
 end
 
+# Gives up at once, with an error that SampleJob does not handle.
+class InnerJob < ActiveJob::Base
+  retry_on RangeError, attempts: 1
+
+  def perform = raise(RangeError)
+end
+
 case SCENARIO
 when 'recovers' then SampleJob.perform_later('flaky', failures: 2)
 when 'gives-up' then SampleJob.perform_later('flaky', failures: 100)
 when 'resume' then SampleJob.perform_later('resume', failures: 3)
 when 'twice' then SampleJob.new('twice').then { |job| 2.times { job.enqueue } }
-when 'discard', 'unhandled', 'move', 'crash' then SampleJob.perform_later(SCENARIO)
+when 'discard', 'unhandled', 'nested', 'move', 'crash' then SampleJob.perform_later(SCENARIO)
 when 'queues' then [QUEUE, "#{QUEUE}-other"].each { |queue| SampleJob.set(queue:).perform_later(queue) }
 when 'options'
   [-10, nil, 0, 10].each do |priority|

@@ -10,7 +10,7 @@ module ActiveJob
     class TidewaterAdapter < (const_defined?(:AbstractAdapter) ? AbstractAdapter : Object)
       # This event alone tells an error whose `retry_on` attempts are used up from one that nothing handles.
       ActiveSupport::Notifications.subscribe('retry_stopped.active_job') do |*, payload|
-        Thread.current[:tidewater_retry_stopped] = payload[:error]
+        Thread.current[:tidewater_retry_stopped] = payload
       end
 
       def initialize(client)
@@ -37,11 +37,18 @@ module ActiveJob
       private
 
       def perform(job)
-        Base.execute(JSON.parse(job.payload).merge('provider_job_id' => job.id))
+        data = JSON.parse(job.payload)
+        Base.execute(data.merge('provider_job_id' => job.id))
       rescue Exception => e # rubocop:disable Lint/RescueException -- `retry_on` may name any class.
-        raise unless e.equal?(Thread.current[:tidewater_retry_stopped])
+        raise unless gave_up?(data, e)
 
         raise Tidewater::JobFailure.permanent(["#{e.class}: #{e.message}", *e.backtrace].map(&:b).join("\n"))
+      end
+
+      # The event may be that of another job, which this one ran with `perform_now`.
+      def gave_up?(data, error)
+        event = Thread.current[:tidewater_retry_stopped]
+        event && error.equal?(event[:error]) && event[:job].job_id == data['job_id']
       end
 
       # A retry is enqueued while its job still runs, so under that job's ID it would be dropped as a duplicate.

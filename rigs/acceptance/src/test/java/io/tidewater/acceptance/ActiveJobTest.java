@@ -48,6 +48,12 @@ class ActiveJobTest extends Conformance {
   }
 
   @Test
+  void aJobKeepsItsRetriesWhenAJobThatItRunsInlineGivesUp() throws Exception {
+    api.call("PUT", "/v1/policies/" + queue + "/SampleJob", "{'retry_ms':[1]}").ok();
+    assertThat(runsOf("nested")).hasSize(2);
+  }
+
+  @Test
   void aJobThatResumesItselfWithoutCountingExecutionsRunsEachTime() throws Exception {
     assertThat(runsOf("resume")).hasSize(4);
   }
