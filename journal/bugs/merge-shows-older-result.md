@@ -5,11 +5,7 @@ A look-up now shows the older job, where it found nothing before. 18d105af does 
 
 **Cause.** The later job left no trace, so the shard is just as it would be had that job never existed.
 
-Both ways out were weighed on paper, and neither was built.
-
-| Option | Cost |
-|---|---|
-| Merge no records | Every merge would lose the backup's results, to spare an ID that was reused in this one order |
-| Merge only those that ended after the policy was set | The policy is usually set just before the merge, so that is nearly the same |
+**A failed attempt.** With `Merge.isWanted` leaving out every record, the test below passes. But a merge on real nodes then lost all 380 of a backup's results, which is [a loss](merge-doubles-finished-records.md) in every merge to spare an ID that was reused in this one order.
+Merging only the records that ended after the policy was set was weighed on paper. The policy is usually set just before the merge, so that is nearly the same.
 
 **Test.** `RestoreAndMergeTest.aMergeShowsNoRecordOfAnIdWhoseLaterJobLeftNone`.
