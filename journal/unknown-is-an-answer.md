@@ -58,7 +58,7 @@ Ten new browser tests fail on 0.4.0's page.
 | [Drained queue](bugs/sqs-drained-queue-vanishes.md) | `GetQueueUrl` finds only what is on record, and its error claims no more. An error of its own would have stopped frameworks from creating the queue |
 | [Strays](bugs/stats-count-strays.md) | Still an old total on a hung disk, since only the disk says which side of the split a finished job was on. Statistics, `status` and the page all say so. A 503 was rejected: it would fail callers when they most need figures, and too high a total cannot pass for an empty queue |
 | [Blocked and delayed](bugs/lowered-fifo-delay-holds-group.md) | No change of code. The manual defines `blocked` to include jobs that are not due |
-| [Ages of blocked jobs](bugs/ordered-backlog-shows-no-age.md) | Each pass also finds the first 256 types that only the index knows. The manual says that others may show 0. The cost was not measured |
+| [Ages of blocked jobs](bugs/ordered-backlog-shows-no-age.md) | Each pass also finds the first 256 types that only the index knows. The others' ages are marked as unknown. The cost was not measured |
 | [Cause after a restart](bugs/restart-hides-slow-cause.md) | The history's samples are corrected too, and a node with no copy yet says `unknown`. The new test then failed for a reason that we had not seen: a job from before the restart ended 27 ms into its rerun, and passed for a recovery |
 | [Old history](bugs/returning-node-gives-old-history.md) | It was already marked `partial`. The page now says so |
 

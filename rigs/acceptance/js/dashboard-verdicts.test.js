@@ -236,6 +236,13 @@ test('counts that lag are said to', async () => {
   assert.match(await textOf('#troubles'), /counts may be out of date/);
 });
 
+test('a backlog of unknown age is not called clear', async () => {
+  await script(() => ({ types: [{ ...idle, type: 't', cause: 'order_keys', waiting: 5, blocked: 5, age_unknown: true }] }));
+  assert.equal(await textOf('#oldest strong'), 'Unknown');
+  assert.equal(await textOf('#clears strong'), 'Unknown');
+  assert.match(await textOf('#types tbody tr'), /Unknown/);
+});
+
 test('silent workers are not called busy', async () => {
   await script(() => ({ types: [behind('t', 5, { cause: 'workers_silent' })] }));
   assert.equal(await textOf('#types tbody .pill'), 'Workers silent');

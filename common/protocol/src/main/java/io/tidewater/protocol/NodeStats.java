@@ -131,6 +131,7 @@ public record NodeStats(
    * @param leased the jobs whose leases are on record, and so outlive their dispatchers
    * @param blockedJobs those that wait behind others of their order key; null for none
    * @param newUseAtMillis on some row of its queue, if it has yet to join the {@link UsedQueues}
+   * @param mayBeOlder set if it has blocked jobs whose age its leader does not know
    */
   public record LogType(
       TypeName name,
@@ -146,7 +147,8 @@ public record NodeStats(
       @Extension(value = 160, advisory = true) @Nullable Long leased,
       @Extension(value = 709, advisory = true) @Nullable Long blockedJobs,
       @Extension(value = 752, advisory = true) @Nullable Long agedOutLetters,
-      @Extension(value = 973, advisory = true) @Nullable Long newUseAtMillis) {
+      @Extension(value = 973, advisory = true) @Nullable Long newUseAtMillis,
+      @Extension(value = 5200, advisory = true) @Nullable Boolean mayBeOlder) {
     public LogType(
         TypeName name,
         long unfinished,
@@ -172,6 +174,7 @@ public record NodeStats(
           null,
           null,
           null,
+          null,
           null);
     }
 
@@ -190,7 +193,8 @@ public record NodeStats(
           leased,
           blockedJobs,
           agedOutLetters,
-          newUseAtMillis);
+          newUseAtMillis,
+          mayBeOlder);
     }
 
     public long recordedLeases() {
@@ -214,7 +218,8 @@ public record NodeStats(
               count,
               blockedJobs,
               agedOutLetters,
-              newUseAtMillis);
+              newUseAtMillis,
+              mayBeOlder);
     }
 
     public long blocked() {
@@ -238,7 +243,8 @@ public record NodeStats(
               leased,
               count,
               agedOutLetters,
-              newUseAtMillis);
+              newUseAtMillis,
+              mayBeOlder);
     }
 
     /** Those of the removed that were dead letters past {@code keep_dead_ms}. */
@@ -255,6 +261,14 @@ public record NodeStats(
       return atMillis == newUse()
           ? this
           : Records.with(LogType.class, this, "newUseAtMillis", atMillis);
+    }
+
+    public boolean isAgeUnknown() {
+      return mayBeOlder != null;
+    }
+
+    public LogType withAgeUnknownIf(boolean unknown) {
+      return unknown ? Records.with(LogType.class, this, "mayBeOlder", true) : this;
     }
 
     public LogType withAgedOut(long count) {

@@ -234,6 +234,13 @@ final class StatusCommand extends ClientCommand {
     return member == null ? "" : member.address();
   }
 
+  private static String oldestOf(TypeSummary type, long now) {
+    if (type.log().isAgeUnknown()) {
+      return "unknown";
+    }
+    return type.oldestAgeMillis(now) == 0 ? "" : Units.showMillis(type.oldestAgeMillis(now));
+  }
+
   private String types(List<TypeSummary> types, long now) {
     Table table =
         new Table("QUEUE", "TYPE", "WAITING", "OLDEST", "RUNNING", "DELAYED", "DEAD", "CAUSE");
@@ -248,7 +255,7 @@ final class StatusCommand extends ClientCommand {
                 type.name().queue(),
                 type.name().type(),
                 type.waiting(),
-                type.oldestAgeMillis(now) == 0 ? "" : Units.showMillis(type.oldestAgeMillis(now)),
+                oldestOf(type, now),
                 type.running(),
                 type.log().delayed(),
                 type.log().dead(),

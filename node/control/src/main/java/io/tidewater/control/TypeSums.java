@@ -147,7 +147,8 @@ final class TypeSums {
         .withNewUse(Math.max(a.newUse(), b.newUse()))
         .withAgedOut(a.agedOut() + b.agedOut())
         .withRecordedLeases(a.recordedLeases() + b.recordedLeases())
-        .withBlocked(a.blocked() + b.blocked());
+        .withBlocked(a.blocked() + b.blocked())
+        .withAgeUnknownIf(a.isAgeUnknown() || b.isAgeUnknown());
   }
 
   private static DispatchType add(DispatchType a, DispatchType b) {

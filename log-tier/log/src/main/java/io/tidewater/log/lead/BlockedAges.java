@@ -41,6 +41,9 @@ final class BlockedAges {
   /** How many more of the types that only the index knows this pass may take up. */
   private int unlistedLeft;
 
+  /** Whether the last pass took up as many of those as it may, and so may have left some out. */
+  private boolean reachedBound;
+
   private long next;
   private long end;
   private long beganAtMillis;
@@ -59,6 +62,11 @@ final class BlockedAges {
     store.hot().forEachBlocked(job -> note.accept(job.name(), job.dueAtMillis()));
     forEachCold(note);
     oldest.forEach(visitor::accept);
+  }
+
+  /** Whether the bound may have kept out the age of a type that only the index knows. */
+  boolean leftOut(TypeName name) {
+    return reachedBound && !oldestCold.containsKey(name);
   }
 
   void enrol(Census census) {
@@ -166,6 +174,7 @@ final class BlockedAges {
     oldestCold.putAll(candidates);
     candidates.clear();
     sought.clear();
+    reachedBound = unlistedLeft == 0 && !store.listsAllColdTypes();
     unlistedLeft = 0;
     long now = store.nowMillis();
     restsUntilMillis = now + Math.max(REST_MILLIS_MIN, now - beganAtMillis);

@@ -66,9 +66,13 @@ record TypeStats(
             queue,
             rows.stream().map(LogType::name),
             others -> {
-              others.byName().forEach((name, tally) -> rows.add(stored(name, tally)));
+              others.byName().forEach((name, tally) -> rows.add(unlisted(name, tally)));
               done.accept(new TypeList(rows, others.unlistedFrom()));
             });
+  }
+
+  private LogType unlisted(TypeName name, Tally tally) {
+    return stored(name, tally).withAgeUnknownIf(tally.blocked() > 0 && blocked.leftOut(name));
   }
 
   private static LogType stored(TypeName name, Tally tally) {

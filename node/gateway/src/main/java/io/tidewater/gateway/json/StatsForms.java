@@ -82,6 +82,9 @@ public final class StatsForms {
           out.writeNumberProperty("dead", type.log().dead());
           out.writeNumberProperty("bytes", type.log().bytes());
           out.writeNumberProperty("oldest_age_ms", type.oldestAgeMillis(nowMillis));
+          if (type.log().isAgeUnknown()) {
+            out.writeBooleanProperty("age_unknown", true);
+          }
           out.writeNumberProperty("mean_run_us", type.dispatch().meanRunMicros());
           out.writeStringProperty("cause", type.causeWord());
           out.writeNumberProperty("enqueued", type.log().enqueued());

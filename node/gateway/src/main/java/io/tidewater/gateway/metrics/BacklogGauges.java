@@ -55,6 +55,10 @@ record BacklogGauges(long nowMillis) {
         "tidewater_oldest_job_age_seconds",
         "How long the oldest waiting job has been due",
         merge(types, byQueue, this::ageSeconds, Math::max));
+    families.gauge(
+        "tidewater_types_age_unknown",
+        "Types whose blocked jobs may be older than that",
+        sum(types, byQueue, type -> type.log().isAgeUnknown() ? 1 : 0));
 
     families.gauge(
         "tidewater_types_waiting",

@@ -815,6 +815,7 @@ components:
         dead: *long
         bytes: *long
         oldest_age_ms: *long
+        age_unknown: {type: boolean, description: Present if blocked jobs may be older than oldest_age_ms}
         mean_run_us: *long
         cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung, order_keys, workers_silent, unknown]}
         enqueued: *long

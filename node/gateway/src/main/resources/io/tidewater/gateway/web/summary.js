@@ -20,7 +20,11 @@ export function showSummary(stats) {
   }
   figure('#waiting', count(sum(types, 'waiting')), `${count(sum(types, 'running'))} running, ${count(sum(types, 'delayed'))} delayed`);
   const failing = types.filter(({ cause }) => cause === 'failing' || cause === 'hung');
-  if (behind.length === 0) {
+  const ageUnknown = types.filter((type) => type.age_unknown);
+  if (ageUnknown.length > 0) {
+    const least = behind.length > 0 ? `at least ${duration(behind[0].oldest_age_ms)} · ` : '';
+    figure('#oldest', 'Unknown', `${least}${plural(ageUnknown.length, 'type')} of unknown age`, 'warn');
+  } else if (behind.length === 0) {
     figure(
       '#oldest',
       'None',
@@ -38,6 +42,7 @@ function showClearing({ clearsInMs, growthPerSecond, types, atQuota }, behind) {
   const stuck = types.filter((type) => type.stuck).sort((a, b) => b.oldest_age_ms - a.oldest_age_ms);
   const pace = `${growthPerSecond < 0 ? 'shrinking' : 'growing'} by ${count(Math.abs(growthPerSecond))} jobs a second`;
   if (stuck.length > 0) figure('#clears', 'Not clearing', `${stuck[0].type} · ${plural(stuck.length, 'type')} stuck`, 'warn');
+  else if (types.some((type) => type.age_unknown)) figure('#clears', 'Unknown', 'some jobs behind order keys have no known age', 'warn');
   else if (behind.length === 0) figure('#clears', 'Clear', 'there is no backlog', 'good');
   else if (atQuota) figure('#clears', 'Not clearing', 'new jobs are refused until there is room', 'warn');
   else if (clearsInMs === undefined) figure('#clears', '–', 'measuring');

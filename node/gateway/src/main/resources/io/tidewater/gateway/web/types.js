@@ -94,7 +94,7 @@ function rowOf(type) {
     keyOf(type),
     typeName(type),
     verdictOf(cause),
-    behind ? el('b', {}, duration(type.oldest_age_ms)) : known(0),
+    type.age_unknown ? 'Unknown' : behind ? el('b', {}, duration(type.oldest_age_ms)) : known(0),
     known(type.waiting + type.delayed, () => link(count(type.waiting), () => showWaiting(type))),
     known(type.running, (running) => link(count(running), () => showWorkers(type))),
     known(type.inRate, count),

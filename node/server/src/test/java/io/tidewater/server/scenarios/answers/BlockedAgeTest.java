@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedAgeTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -53,16 +52,25 @@ class BlockedAgeTest {
 
   @Test
   void soIsOneOfATypeThatOnlyTheIndexKnows() {
-    assertAgeOfUnlistedTypeBehind(0);
+    long firstAt = blockUnlistedTypeBehind(0);
+
+    assertThat(oldestDueAt()).isCloseTo(firstAt, within(500L));
+    assertThat(rows()).noneMatch(LogType::isAgeUnknown);
   }
 
   @Test
-  @ExpectedToFail(value = "ordered-backlog-shows-no-age", withExceptions = AssertionError.class)
-  void evenIfHundredsOfSuchTypesAreOlder() {
-    assertAgeOfUnlistedTypeBehind(300);
+  void behindHundredsOfUnlistedTypesEachAgeIsGivenOrSaidToBeUnknown() {
+    blockUnlistedTypeBehind(300);
+
+    assertThat(rows())
+        .filteredOn(type -> type.blocked() > 0)
+        .hasSize(301)
+        .allMatch(type -> type.isAgeUnknown() == (type.oldestDueAtMillis() == 0))
+        .anyMatch(type -> type.name().type().equals("edit") && type.isAgeUnknown());
+    assertThat(rows()).noneMatch(type -> type.blocked() == 0 && type.isAgeUnknown());
   }
 
-  private void assertAgeOfUnlistedTypeBehind(int olderTypes) {
+  private long blockUnlistedTypeBehind(int olderTypes) {
     List<NewJob> jobs =
         IntStream.range(0, 20_000)
             .mapToObj(i -> new NewJob("j" + i, QUEUE, "type" + i, 0, 0, Map.of(), new byte[1]))
@@ -79,8 +87,7 @@ class BlockedAgeTest {
         .forEach(cluster::enqueueAtOnce);
     cluster.spillAll();
     cluster.world.runFor(5_000);
-
-    assertThat(oldestDueAt()).isCloseTo(firstAt, within(500L));
+    return firstAt;
   }
 
   private long enqueue(String name, String type, long delayMillis) {
@@ -97,9 +104,13 @@ class BlockedAgeTest {
     return new OrderedId("key", name).toString();
   }
 
-  private long oldestDueAt() {
+  private List<LogType> rows() {
     var reply = (ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true));
-    return reply.stats().logTypes().stream()
+    return reply.stats().logTypes();
+  }
+
+  private long oldestDueAt() {
+    return rows().stream()
         .filter(type -> type.name().type().equals("edit"))
         .mapToLong(LogType::oldestDueAtMillis)
         .sum();
