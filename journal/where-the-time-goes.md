@@ -1,0 +1,10 @@
+# Where the time goes in the main job
+
+## The questions
+
+One machine has neither the disk nor the cores for these.
+
+1. In the whole hour at full size, on 27 servers of two cores, how far is each phase from the least time that those machines need? What do they do meanwhile, and why are the last ones last?
+2. Where does the system give way at ten times the load? Six servers of four cores take their share first, 56,250 jobs/s, and then 48 take all 450,000.
+
+A [bare program](three-machines-bare.java) runs first on the same machines, to give the limit for one request.
