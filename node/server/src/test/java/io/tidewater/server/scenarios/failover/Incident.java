@@ -56,7 +56,7 @@ final class Incident implements Time {
   record Worst(long enqueue, long healthyWait) {}
 
   final World world;
-  final List<Host<HostedNode>> nodes = new ArrayList<>();
+  final List<Host<SmallNode>> nodes = new ArrayList<>();
   private final List<Host<Client>> clients = new ArrayList<>();
   private final Workload workload;
   private final Hand.Scene scene;
@@ -80,8 +80,8 @@ final class Incident implements Time {
     arrivals = new Arrivals(workload);
     draws = new Catalog(workload);
     IntStream.rangeClosed(1, nodeCount)
-        .forEach(id -> nodes.add(world.addHost(id, Incident::startNode)));
-    LargeCluster.found(world, nodes, HostedNode::node);
+        .forEach(id -> nodes.add(world.addHost(id, this::startNode)));
+    LargeCluster.found(world, nodes, SmallNode::node);
     IntStream.range(0, workload.producers()).forEach(_ -> startClient());
     for (Roster.Step step : Roster.of(workload)) {
       startClient().execute(client -> client.work(step));
@@ -89,6 +89,11 @@ final class Incident implements Time {
     world.runFor(3_000);
     originNanos = world.nowNanos();
     sendNext();
+  }
+
+  /** From now on the nodes' work takes time. See {@link SmallNode}. */
+  void holdNodesToOneCore() {
+    nodes.forEach(host -> host.setEventCostMicros(SmallNode.EVENT_MICROS));
   }
 
   List<? extends Host<?>> workers() {
@@ -128,7 +133,13 @@ final class Incident implements Time {
     return since.values().stream().mapToLong(time -> nanos() - time).max().orElse(0);
   }
 
-  private static HostedNode startNode(Platform machine) throws IOException {
+  /** Those that start once the load has begun are cold. */
+  private SmallNode startNode(Platform machine) throws IOException {
+    Host<?> host = Objects.requireNonNull(world.host(machine.self()));
+    return new SmallNode(host, hostedOn(machine), /* startsCold= */ originNanos > 0);
+  }
+
+  private static HostedNode hostedOn(Platform machine) throws IOException {
     int id = machine.self();
     Pacing usual = Pacing.DEFAULT;
     var dispatcherOnEachNode =
