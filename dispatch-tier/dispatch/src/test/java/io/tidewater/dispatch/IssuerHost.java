@@ -94,8 +94,7 @@ final class IssuerHost implements Issuer.Host, Network {
 
   private void log(LimitMessage.LogStarts request) {
     String queue = request.queue();
-    fences.apply(
-        List.of(Fence.first(queue, request.epoch(), rig.wallMillis()).adding(request.starts())));
+    fences.apply(Fence.first(queue, request.epoch(), rig.wallMillis()).adding(request.starts()), 0);
     var logged =
         new LimitMessage.StartsLogged(
             SHARD.id(),

@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.copy.PageInParts;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
@@ -40,7 +41,7 @@ class SplitOfManySendersTest {
     List<Long> numbers = LongStream.range(FIRST, FIRST + SENDERS).boxed().toList();
     propose(
         marksOf(FIRST, SENDERS)
-            .with(
+            .withNotes(
                 numbers.stream()
                     .map(n -> new Changes.OutcomeBlock(n, false, new long[] {1}))
                     .toList())
@@ -50,7 +51,7 @@ class SplitOfManySendersTest {
     assertThat(numbers)
         .allMatch(n -> store.notes().marks().isSaved(n, SERIALS[999]))
         .allMatch(n -> store.notes().bulkCall(n).jobs() == 7);
-    assertThat(store.recentOutcomes().all()).hasSize(SENDERS);
+    assertThat(store.notes().outcomes().rows()).hasSize(SENDERS);
   }
 
   private Changes marksOf(long first, int count) {
@@ -67,7 +68,7 @@ class SplitOfManySendersTest {
         .host(1)
         .execute(node -> {
           ShardLeader leader = requireNonNull(node.leader);
-          leader.proposeImport(List.of(), changes, () -> {});
+          PageInParts.propose(leader, List.of(), changes, 64 << 10, () -> {});
         });
     cluster.world.runFor(1_000);
   }

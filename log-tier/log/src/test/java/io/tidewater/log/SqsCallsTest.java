@@ -213,7 +213,7 @@ class SqsCallsTest {
         (ShardReply.Bound)
             user.cluster.ask("", shard -> new ShardRequest.GetBound(1, shard, "q", Long.MAX_VALUE));
 
-    assertThat(Objects.requireNonNull(host.program().leader).store().notes().uses().get("q"))
+    assertThat(Objects.requireNonNull(host.program().leader).store().notes().usedAtMillis("q"))
         .isLessThan(bound.millis());
   }
 

@@ -5,14 +5,12 @@ import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.checkpoint.Checkpointer;
-import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.platform.Platform;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +111,7 @@ public final class CatchUp {
       current.askAgainWithin(0);
       return;
     }
-    LogMessage.Ending ending = page.ending();
+    List<Note> ending = page.ending();
     EntryBuilder entry = new EntryBuilder();
     page.records().forEach(entry::addRecord);
     // A pass that only learns what has finished waits for no memory, so it must take none.
@@ -122,14 +120,12 @@ public final class CatchUp {
         new Changes(
                 takesStatuses ? page.statuses() : List.of(),
                 current.advance(page),
-                ending == null ? List.of() : ending.marks(),
-                ending == null ? List.of() : replacing(ending.holders()),
                 ending == null || !hasAllJobs ? null : page.range(),
                 page.to())
-            .withNotes(ending == null ? null : noAllowances())
-            .withNotes(page.notes())
-            .with(ending == null ? List.of() : ending.outcomes())
-            .withFences(ending == null ? List.of() : ending.fences());
+            .withNotes(page.notes());
+    if (ending != null) {
+      changes = changes.withNotes(store.notes().tombstones()).withNotes(ending);
+    }
     store.applyFromPeer(entry.finish(changes), group.applied().index() + 1, page.newestIndex());
     if (ending == null) {
       tick();
@@ -141,16 +137,5 @@ public final class CatchUp {
       restUntilMillis = platform.clock().monotonicMillis() + FULL_REST_MILLIS;
       pass = null;
     }
-  }
-
-  private List<Note> noAllowances() {
-    return store.notes().queuesWithAllowance().stream().<Note>map(Allowance::none).toList();
-  }
-
-  private List<Changes.Holders> replacing(List<Changes.Holders> holders) {
-    return Stream.concat(
-            store.holders().stream().map(old -> new Changes.Holders(old.queue(), List.of())),
-            holders.stream())
-        .toList();
   }
 }

@@ -2,7 +2,6 @@ package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
@@ -98,9 +97,9 @@ public sealed interface LogMessage extends Message {
    * @param present a bitmap of those that exist, counted from {@code from}
    * @param records those that the asker lacks
    * @param range the source's hashes at {@code place}
-   * @param ending only with the page that reaches the source's last job
-   * @param notes the SQS sends of the numbers that the asker lacks, and with the ending all others.
-   *     Records of finished jobs come after the last job, and before the ending
+   * @param ending the rows of the source's tables, only with the page that reaches its last job
+   * @param notes the SQS sends of the numbers that the asker lacks. Records of finished jobs come
+   *     after the last job, and before the ending
    */
   @Tag(161)
   record Page(
@@ -114,8 +113,8 @@ public sealed interface LogMessage extends Message {
       List<byte[]> records,
       List<JobRef> statuses,
       Changes.@Nullable Range range,
-      @Nullable Ending ending,
-      @Extension(474) @Nullable List<Note> notes,
+      @Nullable List<Note> ending,
+      List<Note> notes,
       @Extension(4951) @Nullable Screening screening)
       implements LogMessage {}
 
@@ -127,12 +126,6 @@ public sealed interface LogMessage extends Message {
       return true;
     }
   }
-
-  record Ending(
-      List<Changes.Mark> marks,
-      List<Changes.OutcomeBlock> outcomes,
-      List<Changes.Holders> holders,
-      List<Fence> fences) {}
 
   /** Asks any replica for records that are damaged here. */
   @Tag(162)

@@ -1,5 +1,6 @@
 package io.tidewater.log.copy;
 
+import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.JobRecords;
@@ -15,10 +16,10 @@ import java.util.List;
  * Divides a split's page among entries of the child, whose log may be smaller than the parent's. A
  * job stays with its status and its SQS send, since a later leader goes on from any part.
  */
-final class PageInParts {
+public final class PageInParts {
   private static final Codec<Note> NOTE = Codec.of(Note.class);
 
-  record Part(List<byte[]> records, Changes changes) {}
+  private record Part(List<byte[]> records, Changes changes) {}
 
   private final int partBytes;
   private final List<Part> parts = new ArrayList<>();
@@ -31,16 +32,24 @@ final class PageInParts {
     this.partBytes = partBytes;
   }
 
-  /** A part is full at {@code partBytes}. What is about no one job is in the last. */
-  static List<Part> of(List<byte[]> records, Changes changes, int partBytes) {
-    return new PageInParts(partBytes).divide(records, changes);
+  /** An entry is full at {@code entryBytes}. The range, which opens the child, is in the last. */
+  public static void propose(
+      ShardLeader child,
+      List<byte[]> records,
+      Changes changes,
+      int entryBytes,
+      Runnable committed) {
+    List<Part> parts = new PageInParts(entryBytes).divide(records, changes);
+    Part last = parts.removeLast();
+    parts.forEach(part -> child.proposeImport(part.records(), part.changes(), () -> {}));
+    child.proposeImport(last.records(), last.changes(), committed);
   }
 
   private List<Part> divide(List<byte[]> allRecords, Changes whole) {
     var statusesLeft = new ArrayDeque<>(whole.statuses());
     var sendsLeft =
         new ArrayDeque<>(
-            whole.notesOrNone().stream()
+            whole.allNotes().stream()
                 .filter(Note.SqsSend.class::isInstance)
                 .map(Note.SqsSend.class::cast)
                 .sorted(Comparator.comparingLong(Note.SqsSend::sequence))
@@ -73,30 +82,17 @@ final class PageInParts {
       endPartIfFull();
       add(send);
     }
-    List<Note> last = new ArrayList<>();
-    for (Note note : whole.notesOrNone()) {
+    for (Note note : whole.allNotes()) {
       if (note instanceof Note.Ended ended) {
         add(ended);
       } else if (!(note instanceof Note.SqsSend)) {
-        last.add(note);
+        endPartIfFull();
+        add(note);
       }
     }
     endPartIfFull();
-    parts.add(
-        new Part(
-            records,
-            new Changes(
-                    statuses,
-                    whole.finished(),
-                    whole.marks(),
-                    whole.holders(),
-                    whole.range(),
-                    whole.nextSequence(),
-                    whole.outcomes(),
-                    whole.fences(),
-                    null)
-                .withNotes(notes)
-                .withNotes(last)));
+    var last = new Changes(statuses, whole.finished(), whole.range(), whole.nextSequence());
+    parts.add(new Part(records, last.withNotes(notes)));
     return parts;
   }
 
@@ -105,9 +101,9 @@ final class PageInParts {
     bytes += job.encodedBytes();
   }
 
-  private void add(Note.SqsSend send) {
-    notes.add(send);
-    bytes += NOTE.encode(send).length;
+  private void add(Note note) {
+    notes.add(note);
+    bytes += NOTE.encode(note).length;
   }
 
   private void add(Note.Ended ended) {
@@ -129,8 +125,7 @@ final class PageInParts {
       parts.add(
           new Part(
               List.copyOf(records),
-              new Changes(List.copyOf(statuses), new long[0], List.of(), List.of(), null, 0)
-                  .withNotes(List.copyOf(notes))));
+              new Changes(List.copyOf(statuses), new long[0], null, 0).withNotes(notes)));
       records.clear();
       statuses.clear();
       notes.clear();

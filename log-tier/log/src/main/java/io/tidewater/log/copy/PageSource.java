@@ -7,14 +7,12 @@ import io.tidewater.log.copy.LogMessage.PageRequest;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
-import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.finished.Screening;
 import io.tidewater.log.store.index.Bitmaps;
-import io.tidewater.log.store.resend.Notes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -173,22 +171,16 @@ public final class PageSource {
       byte[] present = Bitmaps.toBytes(sequences.bitmap(request.from(), to));
       List<Note> notes =
           new ArrayList<>(sends.stream().filter(send -> send.sequence() < to).toList());
-      LogMessage.Ending ending = null;
+      List<Note> ending = null;
       if (finished != null) {
         notes.add(finished);
       }
       if (to >= end && (finished == null || finished.below() >= finishedEnd)) {
-        Notes.Stored stored = store.notes().stored();
-        // Jobs may have finished since the read, and the asker must not pass over their records.
-        stored.notes().stream().filter(note -> !(note instanceof Note.Ended)).forEach(notes::add);
         notes.addAll(store.finished().keptQueues());
-        notes.removeIf(note -> note instanceof Allowance && request.asker() != request.shard());
         ending =
-            new LogMessage.Ending(
-                stored.marks(),
-                store.recentOutcomes().all(),
-                store.holders(),
-                store.fences().all());
+            request.asker() == request.shard()
+                ? store.notes().rows()
+                : store.notes().rowsForChildOfSplit();
       }
       return new Page(
           request.asker(),
@@ -202,7 +194,7 @@ public final class PageSource {
           statuses,
           range,
           ending,
-          notes.isEmpty() ? null : notes,
+          notes,
           screening);
     }
   }

@@ -144,10 +144,9 @@ final class Pass {
   }
 
   private boolean bringsFinished(Page page) {
-    return page.notes() != null
-        && page.notes().stream()
-            .anyMatch(note ->
-                note instanceof Note.Ended ended && ended.below() > store.finished().nextNumber());
+    return page.notes().stream()
+        .anyMatch(note ->
+            note instanceof Note.Ended ended && ended.below() > store.finished().nextNumber());
   }
 
   Checkpoint place() {

@@ -4,6 +4,7 @@ import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.util.List;
@@ -96,29 +97,20 @@ public final class SplitImport {
       return;
     }
     parentHasStopped &= stopped;
-    LogMessage.Ending ending = page.ending();
+    List<Note> ending = page.ending();
     boolean opens = ending != null && parentHasStopped;
     Changes changes =
-        new Changes(
-                page.statuses(),
-                pass.advance(page),
-                opens ? Objects.requireNonNull(ending).marks() : List.of(),
-                List.of(),
-                opens ? rangeAfter(page) : null,
-                page.to())
+        new Changes(page.statuses(), pass.advance(page), opens ? rangeAfter(page) : null, page.to())
             .withNotes(page.notes())
-            .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of())
-            .withFences(opens ? Objects.requireNonNull(ending).fences() : List.of());
+            .withNotes(opens ? Objects.requireNonNull(ending) : List.of());
     // The parent may still have jobs that an earlier split took.
     List<byte[]> records =
         page.records().stream()
             .filter(record -> JobRecords.hashAt(record, 0) <= split.lastHash())
             .toList();
     committing = true;
-    List<PageInParts.Part> parts = PageInParts.of(records, changes, entryBytes);
-    PageInParts.Part last = parts.removeLast();
-    parts.forEach(part -> child.proposeImport(part.records(), part.changes(), () -> {}));
-    child.proposeImport(last.records(), last.changes(), () -> committed(ending != null, opens));
+    PageInParts.propose(
+        child, records, changes, entryBytes, () -> committed(ending != null, opens));
   }
 
   private Changes.Range rangeAfter(Page last) {

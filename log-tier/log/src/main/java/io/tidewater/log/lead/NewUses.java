@@ -20,7 +20,7 @@ final class NewUses {
     this.map = map;
     this.clock = clock;
     this.proposals = proposals;
-    noticedAtMillis.putAll(proposals.notes().uses());
+    proposals.notes().uses().forEach(use -> noticedAtMillis.put(use.queue(), use.atMillis()));
   }
 
   /** Goes with a job's addition, so that the next leader knows of the use. */
@@ -30,10 +30,9 @@ final class NewUses {
       return;
     }
     long nowMillis = clock.getAsLong();
-    Map<String, Long> logged = proposals.notes().uses();
     if (UsedQueues.isNews(now, queue, nowMillis)
-        && !UsedQueues.isNews(now, queue, logged.getOrDefault(queue, 0L))
-        && logged.size() < UsedQueues.COUNT_MAX) {
+        && !UsedQueues.isNews(now, queue, proposals.notes().usedAtMillis(queue))
+        && proposals.notes().uses().size() < UsedQueues.COUNT_MAX) {
       proposals.note(new Note.Used(queue, nowMillis));
     }
   }
@@ -50,7 +49,7 @@ final class NewUses {
   void dateByNow(String queue) {
     long nowMillis = clock.getAsLong();
     noticedAtMillis.computeIfPresent(queue, (_, atMillis) -> Math.min(atMillis, nowMillis));
-    if (proposals.notes().uses().getOrDefault(queue, 0L) > nowMillis) {
+    if (proposals.notes().usedAtMillis(queue) > nowMillis) {
       proposals.note(new Note.Used(queue, nowMillis));
     }
   }
@@ -69,14 +68,10 @@ final class NewUses {
 
   /** Drops from the log those that the map has, or that a deletion has ended. */
   void tick() {
-    Map<String, Long> logged = proposals.notes().uses();
-    if (!logged.isEmpty()) {
-      logged.entrySet().stream()
-          .filter(use -> !UsedQueues.isNews(map.get(), use.getKey(), use.getValue()))
-          .limit(UsedQueues.BATCH_MAX)
-          .map(use -> new Note.Used(use.getKey(), 0))
-          .toList()
-          .forEach(proposals::note);
-    }
+    proposals.notes().uses().stream()
+        .filter(use -> !UsedQueues.isNews(map.get(), use.queue(), use.atMillis()))
+        .limit(UsedQueues.BATCH_MAX)
+        .map(use -> new Note.Used(use.queue(), 0))
+        .forEach(proposals::note);
   }
 }

@@ -8,7 +8,6 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Namesakes;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.entry.ChangesInParts;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Finished;
@@ -17,9 +16,9 @@ import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.lines.Line;
-import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
+import io.tidewater.log.store.tables.ShardTables;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Invariant;
@@ -100,8 +99,7 @@ public final class Proposals {
     final List<Changes.Mark> marks = new ArrayList<>();
     final List<Note> notes = new ArrayList<>();
     final List<Finished> ended = new ArrayList<>();
-    final List<Changes.OutcomeBlock> outcomes = new ArrayList<>();
-    final List<Changes.Holders> holders = new ArrayList<>();
+
     final List<Fence> fences = new ArrayList<>();
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
@@ -136,8 +134,7 @@ public final class Proposals {
   private final Map<String, Long> lastKept = new HashMap<>();
 
   private final SequenceSet finishing = new SequenceSet();
-  private final Notes notes;
-  private final RecentOutcomes outcomes;
+  private final ShardTables notes;
   private final Supplier<Policies> policies;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
@@ -175,8 +172,7 @@ public final class Proposals {
     nextFinished = store.finished().nextNumber();
     forgetWhoSucceedsWhom();
     range = store.range();
-    notes = store.notes().copy(clock.monotonicMillis());
-    outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
+    notes = store.notes().copyWithoutFences();
     lastOrderSequence = notes.numberedBelow();
   }
 
@@ -432,12 +428,6 @@ public final class Proposals {
     notes.apply(note, clock.monotonicMillis());
   }
 
-  void recordOutcome(Changes.OutcomeBlock block) {
-    open().outcomes.add(block);
-    open().statusBytes += SMALL_CHANGE_BYTES;
-    outcomes.apply(block, clock.monotonicMillis());
-  }
-
   void setFence(Fence fence) {
     Proposal proposal = open();
     Fence merged = fence;
@@ -459,32 +449,24 @@ public final class Proposals {
     return Math.min(fence.bytesMax(), entryBytes / 4) + SlowStart.BYTES_MAX * fence.starts().size();
   }
 
-  void setHolders(Changes.Holders holders) {
-    open().holders.add(holders);
-  }
-
   void setRange(Changes.Range newRange) {
 
     open().range = newRange;
     range = newRange;
   }
 
-  /** Proposes whole entries, such as a split makes. Only a shard that is not yet open does this. */
+  /** Proposes a whole entry, such as a split makes. Only a shard that is not yet open does this. */
   void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
-    // There may be more than fit in one entry.
-    Objects.requireNonNullElse(changes.fences(), List.<Fence>of()).forEach(this::setFence);
     seal();
-    List<Changes> parts = ChangesInParts.of(changes.withFences(List.of()), entryBytes);
-    parts.subList(0, parts.size() - 1).forEach(this::sealImport);
     records.forEach(builder::addRecord);
-    sealImport(parts.getLast());
-    unsent.getLast().afterCommit.add(committed);
+    Proposal proposal = new Proposal();
+    proposal.entry = builder.finish(changes);
+    proposal.afterCommit.add(committed);
+    unsent.add(proposal);
     nextSequence = Math.max(nextSequence, changes.nextSequence());
     forgetWhoSucceedsWhom();
     long now = clock.monotonicMillis();
-    changes.forEachResendRecord(
-        mark -> notes.apply(mark, now), block -> outcomes.apply(block, now));
-    for (Note note : changes.notesOrNone()) {
+    for (Note note : changes.allNotes()) {
       notes.apply(note, now);
       if (note instanceof Note.Ended ended) {
         nextFinished = Math.max(nextFinished, ended.below());
@@ -492,12 +474,6 @@ public final class Proposals {
     }
     lastOrderSequence = notes.numberedBelow();
     range = changes.range();
-  }
-
-  private void sealImport(Changes part) {
-    Proposal proposal = new Proposal();
-    proposal.entry = builder.finish(part);
-    unsent.add(proposal);
   }
 
   /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
@@ -576,14 +552,14 @@ public final class Proposals {
   }
 
   RecentOutcomes recentOutcomes() {
-    return outcomes;
+    return notes.outcomes();
   }
 
   SenderMarks marks() {
     return notes.marks();
   }
 
-  Notes notes() {
+  ShardTables notes() {
     return notes;
   }
 
@@ -684,7 +660,7 @@ public final class Proposals {
     proposal.finished.forEachOrderedLong(finishing::remove);
     proposal.ended.forEach(record -> lastKept.remove(record.queue(), record.number()));
     notes.forgetOld(clock.monotonicMillis());
-    outcomes.forgetOld(clock.monotonicMillis());
+
     proposal.afterCommit.forEach(Runnable::run);
   }
 
@@ -734,12 +710,11 @@ public final class Proposals {
                       open.statuses,
                       open.finished.toLongArray(),
                       open.marks,
-                      open.holders,
+                      List.of(),
                       open.range,
                       open.skippedBelow)
                   .withNotes(open.notes)
-                  .with(open.outcomes)
-                  .withFences(open.fences));
+                  .withNotes(open.fences));
       unsent.add(open);
       open = null;
     }

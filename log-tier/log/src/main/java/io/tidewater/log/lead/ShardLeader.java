@@ -597,7 +597,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public void recordHolders(Changes.Holders holders) {
-    proposals.setHolders(holders);
+    proposals.note(holders);
   }
 
   /** Runs once all decisions so far are applied, and a majority has followed this leader since. */

@@ -198,7 +198,7 @@ final class Transitions {
     }
     LeaseEnd end = decision.leaseEnd();
     if (end != null) {
-      proposals.recordOutcome(RecentOutcomes.recordOf(end.leaseId(), end.action()));
+      proposals.note(RecentOutcomes.recordOf(end.leaseId(), end.action()));
     }
     count(job, decision.count());
     endWaits.changed(job);

@@ -107,7 +107,7 @@ final class OldStates {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());
     }
-    for (Note note : changes.notesOrNone()) {
+    for (Note note : changes.allNotes()) {
       if (note instanceof Note.RangeEnd(long lastHash)) {
         notedLastHash = lastHash;
       }

@@ -33,9 +33,8 @@ import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.SharedScan;
 import io.tidewater.log.store.lines.ColdLines;
 import io.tidewater.log.store.lines.LineFilters;
-import io.tidewater.log.store.resend.Notes;
-import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SqsCalls;
+import io.tidewater.log.store.tables.ShardTables;
 import io.tidewater.platform.Census;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Platform;
@@ -50,7 +49,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -108,12 +106,10 @@ public final class ShardStore {
   private long writingBytes;
   private long deletingBytes;
 
-  private final Notes notes = new Notes();
+  private final ShardTables tables;
   private final SqsCalls sqsCalls;
   private final FinishedJobs finished;
-  private final RecentOutcomes outcomes;
-  private final Map<String, Changes.Holders> holders = new TreeMap<>();
-  private final FenceTable fences;
+  private long finishedBelow;
   private Changes.@Nullable Range range;
   private Rows.@Nullable Lead lead;
   private long nextSequence = 1;
@@ -127,7 +123,7 @@ public final class ShardStore {
     index = new ShardIndex(storage.platform().index(), shard);
     cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()), storage.fileBytesMax() / 8);
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
-    outcomes = new RecentOutcomes(Math.max(256, storage.fileBytesMax() >> 10));
+
     gate = new ReadGate(storage.platform().background());
     reader = new RecordReader(storage.platform().disk(), storage.wal(), shard, loose, true);
     readAhead = new ReadAhead(storage.fileBytesMax() >> 13);
@@ -152,7 +148,7 @@ public final class ShardStore {
             storage.finished(),
             storage.names()::shareBytes,
             storage.fileBytesMax());
-    fences = new FenceTable(platform.clock());
+    tables = new ShardTables(platform.clock(), Math.max(256, storage.fileBytesMax() >> 10));
     due = new DueCounts(index, cold, platform.clock());
     strays = new Strays(shard, index, cold, platform.random());
     sharedScan =
@@ -355,24 +351,18 @@ public final class ShardStore {
       finish(sequence);
     }
     long now = nowMillis();
-    changes.forEachResendRecord(
-        mark -> notes.apply(mark, now), block -> outcomes.apply(block, now));
-    for (Note note : changes.notesOrNone()) {
-      notes.apply(note, now);
-      if (note instanceof Note.SqsSend send) {
-        sqsCalls.add(send, now);
-      } else if (note instanceof Note.Ended ended) {
-        finished.add(ended);
-      } else if (note instanceof Note.Kept kept) {
-        finished.add(kept);
+    for (Note note : changes.allNotes()) {
+      switch (note) {
+        case Note.SqsSend send -> sqsCalls.add(send, now);
+        case Note.Kept kept -> finished.add(kept);
+        case Note.Ended ended -> {
+          finishedBelow = Math.max(finishedBelow, ended.below());
+          finished.add(ended);
+        }
+        default -> tables.apply(note, now);
       }
     }
-    notes.forgetOld(now);
-    outcomes.forgetOld(now);
-    for (Changes.Holders queue : changes.holders()) {
-      holders.compute(queue.queue(), (_, _) -> queue.holders().isEmpty() ? null : queue);
-    }
-    fences.apply(changes.fences());
+    tables.forgetOld(now);
     if (changes.range() != null) {
       range = changes.range();
       leaveStraysOut();
@@ -609,11 +599,17 @@ public final class ShardStore {
     return sharedScan;
   }
 
-  public RecentOutcomes recentOutcomes() {
-    return outcomes;
+  public ShardTables notes() {
+    return tables;
   }
 
-  public Notes notes() {
+  /** For a checkpoint. */
+  public List<Note> notesToStore() {
+    List<Note> notes = tables.rows();
+    if (finishedBelow > 0) {
+      notes.add(new Note.Ended(List.of(), finishedBelow));
+    }
+    notes.addAll(finished.notesToStore());
     return notes;
   }
 
@@ -626,11 +622,11 @@ public final class ShardStore {
   }
 
   public List<Changes.Holders> holders() {
-    return List.copyOf(holders.values());
+    return tables.holders();
   }
 
   public FenceTable fences() {
-    return fences;
+    return tables.fences();
   }
 
   /** Null until the shard opens for jobs. */

@@ -16,7 +16,6 @@ import io.tidewater.log.store.index.SlotTables;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
 import io.tidewater.log.store.lines.ColdLines;
-import io.tidewater.log.store.resend.Notes;
 import io.tidewater.log.store.resend.SqsCalls;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.DiskFullException;
@@ -252,13 +251,7 @@ public final class Checkpointer {
         installing != null
             ? installing
             : group.checkpointAt(Math.min(beforeHot, group.storedIndex()));
-    Notes.Stored notes = store.notes().stored();
-    Changes resends =
-        new Changes(List.of(), new long[0], notes.marks(), List.of(), null, 0)
-            .withNotes(notes.notes())
-            .withNotes(store.finished().notesToStore())
-            .with(store.recentOutcomes().all())
-            .withFences(store.fences().all());
+    Changes notes = Changes.ofNotes(store.notesToStore());
     Rows.Shard row =
         new Rows.Shard(
                 Rows.FORMAT,
@@ -267,13 +260,13 @@ public final class Checkpointer {
                 store.durable().nextFile(),
                 store.durable().nextLane(),
                 store.range(),
-                store.holders(),
-                resends.marks(),
+                notes.holders(),
+                notes.marks(),
                 null,
-                resends.outcomes(),
-                resends.fences(),
+                notes.outcomes(),
+                notes.fences(),
                 store.lead(),
-                resends.notes())
+                notes.notes())
             .withFileSum(store.cold().fileSum());
     rewrite.forEach(store.cold()::markDirty);
     List<CheckpointPlan.Touched> touched =

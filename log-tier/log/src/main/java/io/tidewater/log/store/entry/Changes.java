@@ -2,10 +2,10 @@ package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.wire.Extension;
+import io.tidewater.protocol.wire.Tag;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,58 +38,64 @@ public record Changes(
     this(statuses, finished, marks, holders, range, nextSequence, null, null, null);
   }
 
-  public Changes with(List<OutcomeBlock> blocks) {
+  /** With no notes yet. */
+  public Changes(List<JobRef> statuses, long[] finished, @Nullable Range range, long nextSequence) {
+    this(statuses, finished, List.of(), List.of(), range, nextSequence);
+  }
+
+  public static Changes ofNotes(List<? extends Note> notes) {
+    return new Changes(List.of(), new long[0], null, 0).withNotes(notes);
+  }
+
+  /** With these too. Four kinds have components of their own, which earlier releases read. */
+  public Changes withNotes(List<? extends Note> more) {
+    if (more.isEmpty()) {
+      return this;
+    }
+    List<Mark> allMarks = new ArrayList<>(marks);
+    List<Holders> allHolders = new ArrayList<>(holders);
+    List<OutcomeBlock> blocks = new ArrayList<>(orNone(outcomes));
+    List<Fence> allFences = new ArrayList<>(orNone(fences));
+    List<Note> others = new ArrayList<>(orNone(notes));
+    for (Note note : more) {
+      switch (note) {
+        case Mark mark -> allMarks.add(mark);
+        case Holders list -> allHolders.add(list);
+        case OutcomeBlock block -> blocks.add(block);
+        case Fence fence -> allFences.add(fence);
+        default -> others.add(note);
+      }
+    }
     return new Changes(
         statuses,
         finished,
-        marks,
-        holders,
+        allMarks,
+        allHolders,
         range,
         nextSequence,
         blocks.isEmpty() ? null : blocks,
-        fences,
-        notes);
+        allFences.isEmpty() ? null : allFences,
+        others.isEmpty() ? null : others);
   }
 
-  public Changes withFences(List<Fence> written) {
-    return new Changes(
-        statuses,
-        finished,
-        marks,
-        holders,
-        range,
-        nextSequence,
-        outcomes,
-        written.isEmpty() ? null : written,
-        notes);
-  }
-
-  /** With these too. */
-  public Changes withNotes(@Nullable List<Note> more) {
-    if (more == null || more.isEmpty()) {
-      return this;
-    }
-    List<Note> all = notes == null ? more : Stream.concat(notes.stream(), more.stream()).toList();
-    return new Changes(
-        statuses, finished, marks, holders, range, nextSequence, outcomes, fences, all);
-  }
-
-  public List<Note> notesOrNone() {
-    return notes == null ? List.of() : notes;
-  }
-
-  /** Visits the marks and the outcomes apart, in whichever form they were stored. */
-  public void forEachResendRecord(Consumer<Mark> senders, Consumer<OutcomeBlock> blocks) {
+  /** In whichever component and form they were stored. Those of one kind are in order. */
+  public List<Note> allNotes() {
+    List<Note> all = new ArrayList<>(marks.size() + 4);
     for (Mark mark : marks) {
-      if (mark.floor == BLOCK_FLOOR) {
-        blocks.accept(new OutcomeBlock(mark.sender, mark.fence != 0, mark.serials));
-      } else {
-        senders.accept(mark);
-      }
+      all.add(
+          mark.floor == BLOCK_FLOOR
+              ? new OutcomeBlock(mark.sender, mark.fence != 0, mark.serials)
+              : mark);
     }
-    if (outcomes != null) {
-      outcomes.forEach(blocks);
-    }
+    all.addAll(orNone(outcomes));
+    all.addAll(orNone(notes));
+    all.addAll(holders);
+    all.addAll(orNone(fences));
+    return all;
+  }
+
+  private static <T> List<T> orNone(@Nullable List<T> list) {
+    return list == null ? List.of() : list;
   }
 
   /** The same changes, after which no job gets a number below the given one. */
@@ -114,13 +120,15 @@ public record Changes(
    * @param trimmed set if the shard has raised the floor for lack of room, so the sender may still
    *     wait below it. From format 6.
    */
+  @Tag(5600)
   public record Mark(
       long sender,
       long floor,
       long fence,
       long[] serials,
       @Extension(111) @Nullable List<Answer> answers,
-      @Extension(1623) @Nullable Boolean trimmed) {
+      @Extension(1623) @Nullable Boolean trimmed)
+      implements Note {
     public Mark(long sender, long floor, long fence, long[] serials) {
       this(sender, floor, fence, serials, null);
     }
@@ -140,10 +148,12 @@ public record Changes(
    * @param hasGaps some were forgotten for lack of memory
    * @param words each has its place in its upper half, and two bits a lease in its lower
    */
-  public record OutcomeBlock(long number, boolean hasGaps, long[] words) {}
+  @Tag(5601)
+  public record OutcomeBlock(long number, boolean hasGaps, long[] words) implements Note {}
 
   /** The dispatchers that may hold jobs: of any queue if the name is empty. */
-  public record Holders(String queue, List<Holder> holders) {}
+  @Tag(5602)
+  public record Holders(String queue, List<Holder> holders) implements Note {}
 
   public record Holder(int node, long epoch) {}
 

@@ -66,7 +66,7 @@ public final class EntryBuilder {
     whole.statuses().stream()
         .filter(JobRef::isLaterPayload)
         .forEach(each -> needed.add(each.sequence()));
-    for (Note note : whole.notesOrNone()) {
+    for (Note note : whole.allNotes()) {
       if (note instanceof Note.Successor(long sequence)) {
         needed.add(sequence);
       }

@@ -4,6 +4,7 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.wire.Extension;
+import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param reviewedIn the last review of its own horizon. Likewise
  * @param slowStarts they add to those of the queue's earlier fences. Likewise
  */
+@Tag(5603)
 public record Fence(
     String queue,
     Epoch epoch,
@@ -28,7 +30,8 @@ public record Fence(
     long allowedUntilMillis,
     @Extension(210) @Nullable List<KeptLeases> keptSlots,
     @Extension(275) @Nullable Epoch reviewedIn,
-    @Extension(322) @Nullable List<SlowStart> slowStarts) {
+    @Extension(322) @Nullable List<SlowStart> slowStarts)
+    implements Note {
   /** Longer than an issuer keeps an unused epoch. */
   private static final long KEPT_MILLIS = 120_000;
 

@@ -6,14 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's {@link Fence}s by queue, and the last {@link SlowStart}s that they have brought. */
-public final class FenceTable {
+public final class FenceTable implements ShardTable<Fence> {
   /** About 8 MB. Past it, a slow rate's first start waits until another's interval has ended. */
   private static final int STARTS_MAX = 100_000;
 
@@ -29,15 +28,14 @@ public final class FenceTable {
     this.clock = clock;
   }
 
-  public void apply(@Nullable List<Fence> written) {
-    for (Fence fence : Objects.requireNonNullElse(written, List.<Fence>of())) {
-      String queue = fence.queue();
-      fences.put(queue, fence.withoutStarts());
-      for (SlowStart start : fence.starts()) {
-        if (isLater(queue, start)) {
-          var ofQueue = starts.computeIfAbsent(queue, _ -> new Long2ObjectHashMap<>());
-          startCount += ofQueue.put(start.limit(), start) == null ? 1 : 0;
-        }
+  @Override
+  public void apply(Fence fence, long nowMillis) {
+    String queue = fence.queue();
+    fences.put(queue, fence.withoutStarts());
+    for (SlowStart start : fence.starts()) {
+      if (isLater(queue, start)) {
+        var ofQueue = starts.computeIfAbsent(queue, _ -> new Long2ObjectHashMap<>());
+        startCount += ofQueue.put(start.limit(), start) == null ? 1 : 0;
       }
     }
   }
@@ -74,8 +72,9 @@ public final class FenceTable {
     return List.copyOf(fences.values());
   }
 
-  /** What makes an empty table like this one. A queue has a fence for each batch of its starts. */
-  public List<Fence> all() {
+  /** A queue has a fence for each batch of its starts. */
+  @Override
+  public List<Fence> rows() {
     List<Fence> all = new ArrayList<>();
     for (Fence fence : current()) {
       Long2ObjectHashMap<SlowStart> ofQueue = starts.get(fence.queue());

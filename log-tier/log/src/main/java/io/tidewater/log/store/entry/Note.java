@@ -7,18 +7,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard keeps beside its jobs, mostly about requests other than a sender's enqueues. Each is
- * a blind write. They are stored from cluster format 5, and before that in the shape of marks.
+ * What a shard keeps beside its jobs. Each is a blind write, and most are rows of a {@link
+ * ShardTable}.
  */
 public sealed interface Note
     permits Allowance,
+        Changes.Mark,
+        Changes.OutcomeBlock,
+        Changes.Holders,
+        Fence,
         Note.BulkCall,
         Note.TimePassed,
         Note.RangeEnd,
         Note.Successor,
         Note.Reach,
-        Note.Cancelled,
-        Note.CancelsDropped,
+        Note.OfCancels,
         Note.SqsSend,
         Note.Ended,
         Note.Kept,
@@ -85,9 +88,12 @@ public sealed interface Note
   @Tag(4000)
   record Successor(long sequence) implements Note {}
 
+  /** The rows of the table of cancelled jobs. */
+  sealed interface OfCancels extends Note {}
+
   /** A dispatcher may still start the cancelled job whose hash has these low bits. */
   @Tag(474)
-  record Cancelled(long round, long hashBits) implements Note {
+  record Cancelled(long round, long hashBits) implements OfCancels {
     /** An ID that shares them with a cancelled one only waits without need. */
     public static final int HASH_BITS = 20;
 
@@ -98,7 +104,7 @@ public sealed interface Note
 
   /** No dispatcher can start a job that was cancelled in a round below this. */
   @Tag(475)
-  record CancelsDropped(long belowRound) implements Note {}
+  record CancelsDropped(long belowRound) implements OfCancels {}
 
   /**
    * The SQS call with this random number saved the job with this sequence number. A duplicate has a

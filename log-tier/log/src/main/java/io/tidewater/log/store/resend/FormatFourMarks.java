@@ -4,13 +4,17 @@ import static io.tidewater.log.store.entry.Note.Cancelled.HASH_BITS;
 
 import io.tidewater.log.store.entry.Changes.Mark;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.entry.ShardTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Cluster format 4 had no {@link Note}s. This reads the marks that stood for them. */
-public final class FormatFourMarks {
+/**
+ * The table of all marks. Most are {@link SenderMarks}, but cluster format 4 had no other {@link
+ * Note}s, and some marks stood for those.
+ */
+public final class FormatFourMarks implements ShardTable<Mark> {
   private static final long FIRST_OF_RING = Long.MIN_VALUE + 1;
   private static final int RING_MARKS = 16;
   private static final long CANCELLED = FIRST_OF_RING + RING_MARKS;
@@ -26,11 +30,11 @@ public final class FormatFourMarks {
 
   private long ringSeenMillis;
 
-  FormatFourMarks(SenderMarks senders) {
+  public FormatFourMarks(SenderMarks senders) {
     this.senders = senders;
   }
 
-  static boolean standsForNotes(Mark mark) {
+  public static boolean standsForNotes(Mark mark) {
     return standsForNotes(mark.sender());
   }
 
@@ -38,7 +42,18 @@ public final class FormatFourMarks {
     return sender >= FIRST_OF_RING && sender <= TIME_PASSED;
   }
 
-  List<Note> read(Mark mark, long nowMillis) {
+  @Override
+  public void apply(Mark mark, long nowMillis) {
+    if (!standsForNotes(mark)) {
+      senders.apply(mark, nowMillis);
+    } else if (mark.sender() < CANCELLED) {
+      addToRing(mark);
+      ringSeenMillis = nowMillis;
+    }
+  }
+
+  /** The rows of other tables that the mark stands for. */
+  public List<Note> notesIn(Mark mark) {
     List<Note> notes = new ArrayList<>();
     if (mark.sender() == TIME_PASSED) {
       notes.add(new Note.TimePassed(mark.floor()));
@@ -49,9 +64,6 @@ public final class FormatFourMarks {
       for (long serial : mark.serials()) {
         notes.add(new Note.Cancelled(serial >> HASH_BITS, Note.Cancelled.bitsOf(serial)));
       }
-    } else {
-      addToRing(mark);
-      ringSeenMillis = nowMillis;
     }
     return notes;
   }
@@ -81,13 +93,16 @@ public final class FormatFourMarks {
     return new Note.BulkCall(call, senders.floorOf(call), fence >> JOBS_BITS, jobs, Long.MAX_VALUE);
   }
 
-  List<Mark> ring() {
-    List<Mark> marks = new ArrayList<>();
+  @Override
+  public List<Mark> rows() {
+    List<Mark> marks = senders.all();
     ring.forEach((id, part) -> marks.add(new Mark(id, 0, part.fence, part.calls.toArray())));
     return marks;
   }
 
-  void forgetOld(long nowMillis) {
+  @Override
+  public void forgetOld(long nowMillis) {
+    senders.forgetOld(nowMillis);
     if (!ring.isEmpty() && nowMillis - ringSeenMillis > SenderMarks.KEEP_MILLIS) {
       ring.clear();
     }

@@ -1,25 +1,33 @@
 package io.tidewater.log.store.resend;
 
 import io.tidewater.log.store.entry.Note.BulkCall;
+import io.tidewater.log.store.entry.ShardTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The latest bulk calls. Those that were retried are known to have a try astray, so they have room
  * of their own, which no flood of other calls can take.
  */
-final class RecentBulkCalls {
-  static final int CALLS_MAX = 2_048;
+public final class RecentBulkCalls implements ShardTable<BulkCall> {
+  public static final int CALLS_MAX = 2_048;
 
   private record Heard(BulkCall call, long atMillis) {}
 
   private final SequencedMap<Long, Heard> retried = new LinkedHashMap<>();
   private final SequencedMap<Long, Heard> others = new LinkedHashMap<>();
 
-  void apply(BulkCall call, long nowMillis) {
+  private final FormatFourMarks formatFour;
+
+  public RecentBulkCalls(FormatFourMarks formatFour) {
+    this.formatFour = formatFour;
+  }
+
+  @Override
+  public void apply(BulkCall more, long nowMillis) {
+    BulkCall call = get(more.call()).and(more);
     others.remove(call.call());
     SequencedMap<Long, Heard> table = call.latestTry() > 0 ? retried : others;
     table.putLast(call.call(), new Heard(call, nowMillis));
@@ -28,12 +36,13 @@ final class RecentBulkCalls {
     }
   }
 
-  @Nullable BulkCall get(long call) {
+  public BulkCall get(long call) {
     Heard heard = retried.containsKey(call) ? retried.get(call) : others.get(call);
-    return heard == null ? null : heard.call;
+    return heard == null ? formatFour.bulkCall(call) : heard.call;
   }
 
-  void forgetOld(long nowMillis) {
+  @Override
+  public void forgetOld(long nowMillis) {
     forgetOld(retried, nowMillis);
     forgetOld(others, nowMillis);
   }
@@ -45,7 +54,8 @@ final class RecentBulkCalls {
     }
   }
 
-  List<BulkCall> all() {
+  @Override
+  public List<BulkCall> rows() {
     return Stream.concat(retried.values().stream(), others.values().stream())
         .map(Heard::call)
         .toList();

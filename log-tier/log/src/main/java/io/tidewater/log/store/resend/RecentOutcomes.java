@@ -1,6 +1,7 @@
 package io.tidewater.log.store.resend;
 
 import io.tidewater.log.store.entry.Changes.OutcomeBlock;
+import io.tidewater.log.store.entry.ShardTable;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Dispatchers number their leases consecutively, so each takes two bits of a word in a block.
  */
-public final class RecentOutcomes {
+public final class RecentOutcomes implements ShardTable<OutcomeBlock> {
 
   /** Twice the time for which a client or a dispatcher resends. */
   private static final long KEEP_MILLIS = 120_000;
@@ -43,12 +44,6 @@ public final class RecentOutcomes {
 
   public RecentOutcomes(int wordsMax) {
     this.wordsMax = wordsMax;
-  }
-
-  public RecentOutcomes copy(long nowMillis) {
-    RecentOutcomes copy = new RecentOutcomes(wordsMax);
-    all().forEach(block -> copy.apply(block, nowMillis));
-    return copy;
   }
 
   public static boolean covers(Action action) {
@@ -89,6 +84,7 @@ public final class RecentOutcomes {
     return block != null && block.hasGaps;
   }
 
+  @Override
   public void apply(OutcomeBlock more, long nowMillis) {
     Block block = blocks.computeIfAbsent(more.number(), _ -> new Block());
     blocks.putLast(more.number(), block);
@@ -105,6 +101,7 @@ public final class RecentOutcomes {
     }
   }
 
+  @Override
   public void forgetOld(long nowMillis) {
     while (!blocks.isEmpty()
         && nowMillis - blocks.firstEntry().getValue().seenMillis > KEEP_MILLIS) {
@@ -112,7 +109,8 @@ public final class RecentOutcomes {
     }
   }
 
-  public List<OutcomeBlock> all() {
+  @Override
+  public List<OutcomeBlock> rows() {
     List<OutcomeBlock> all = new ArrayList<>(blocks.size());
     blocks.forEach((number, block) -> {
       long[] packed = new long[block.words.size()];

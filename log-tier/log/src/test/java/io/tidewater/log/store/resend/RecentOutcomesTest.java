@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.tables.ShardTables;
+import io.tidewater.log.store.tables.StillClock;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome.Action;
@@ -32,9 +34,10 @@ class RecentOutcomesTest {
       outcomes.apply(RecentOutcomes.recordOf(lease(id).leaseId(), action), 0);
     }
 
-    RecentOutcomes copy = outcomes.copy(0);
+    var copy = new RecentOutcomes(5_000);
+    outcomes.rows().forEach(block -> copy.apply(block, 0));
 
-    assertThat(outcomes.all().stream().mapToInt(block -> block.words().length).sum())
+    assertThat(outcomes.rows().stream().mapToInt(block -> block.words().length).sum())
         .isLessThanOrEqualTo(5_000);
     for (long id = 1; id < 200_000; id++) {
       boolean old = id < 2 << 16;
@@ -50,7 +53,7 @@ class RecentOutcomesTest {
     outcomes.forgetOld(100_000);
     assertThat(outcomes.of(lease(7))).isEqualTo(Action.RELEASE);
     outcomes.forgetOld(200_000);
-    assertThat(outcomes.all()).isEmpty();
+    assertThat(outcomes.rows()).isEmpty();
   }
 
   @ParameterizedTest(name = "newest format: {0}")
@@ -62,16 +65,15 @@ class RecentOutcomesTest {
     Changes changes =
         newest
             ? new Changes(List.of(), new long[0], List.of(sender), List.of(), null, 0)
-                .with(List.of(failed))
+                .withNotes(List.of(failed))
             : new Changes(List.of(), new long[0], List.of(sender, asMark), List.of(), null, 0);
 
     Changes stored = EntryBuilder.changesOf(new EntryBuilder().finish(changes));
 
-    var marks = new SenderMarks();
-    var outcomes = new RecentOutcomes(5_000);
-    stored.forEachResendRecord(mark -> marks.apply(mark, 0), block -> outcomes.apply(block, 0));
+    var tables = new ShardTables(new StillClock(), 5_000);
+    stored.allNotes().forEach(note -> tables.apply(note, 0));
     assertThat(stored.outcomes() != null).isEqualTo(newest);
-    assertThat(marks.all()).singleElement().usingRecursiveComparison().isEqualTo(sender);
-    assertThat(outcomes.of(lease(7))).isEqualTo(Action.FAIL);
+    assertThat(tables.marks().all()).singleElement().usingRecursiveComparison().isEqualTo(sender);
+    assertThat(tables.outcomes().of(lease(7))).isEqualTo(Action.FAIL);
   }
 }

@@ -58,6 +58,10 @@ class KindsOfStateTest {
           "Changes.finished",
           "Changes.range",
           "Changes.notes",
+          "Changes.marks",
+          "Changes.outcomes",
+          "Changes.fences",
+          "Changes.holders",
           "ClusterMap.definitions");
 
   private static final long NOW = 1_000;

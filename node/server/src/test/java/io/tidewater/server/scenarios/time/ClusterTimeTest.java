@@ -122,18 +122,18 @@ class ClusterTimeTest {
             platform -> {
               FenceTable table = new FenceTable(new ClusterClock(platform));
               table.apply(
-                  List.of(
-                      new Fence(
-                          "q",
-                          new Epoch(1, 1, 1, null),
-                          0,
-                          Horizon.NONE,
-                          0,
-                          0,
-                          null,
-                          null,
-                          List.of(start))));
-              kept.addAll(table.all());
+                  new Fence(
+                      "q",
+                      new Epoch(1, 1, 1, null),
+                      0,
+                      Horizon.NONE,
+                      0,
+                      0,
+                      null,
+                      null,
+                      List.of(start)),
+                  0);
+              kept.addAll(table.rows());
               return HostedNode.on(platform);
             });
     host.jumpWallClock(HOUR);
