@@ -89,6 +89,60 @@ class ElectionTest {
   }
 
   @Seeds
+  void aLeaderIsElectedAfterFewWritesOfTheSlowestDiskThatItNeeds(long seed) {
+    for (List<Integer> slow : List.of(List.of(2), List.of(3), List.of(2, 3))) {
+      Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+      cluster.startLoad(200, 500);
+      long writeMillis = 2_000 * seed;
+      slow.forEach(node -> cluster.host(node).drive().setLatencyMicros(writeMillis * 1_000));
+      cluster.world.runFor(2_000 + seed * 13);
+      long term = cluster.replica(1).term();
+      cluster.host(1).crash();
+      cluster.await("another leads", () -> cluster.leader(1) != 0, 6 * writeMillis);
+      assertThat(cluster.replica(cluster.leader(1)).term()).isLessThanOrEqualTo(term + 2);
+    }
+  }
+
+  @Seeds
+  void aVoteThatIsNeverWrittenHoldsUpNoMajorityThatCanDoWithoutIt(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 5, WAL_BYTES);
+    cluster.host(2 + (int) (seed % 4)).drive().setLatencyMicros(3_600_000_000L);
+    cluster.host(1).crash();
+    cluster.await("another leads", () -> cluster.leader(1) != 0, 2_000);
+  }
+
+  @Seeds
+  void aLeaderWithASlowDiskKeepsItsGroupWhileEveryMajorityHasOne(long seed) {
+    Cluster cluster = busy(seed);
+    long term = cluster.replica(1).term();
+    for (int node : List.of(2, 1)) {
+      cluster.host(node).drive().setLatencyMicros(3_600_000_000L);
+      cluster.world.runFor(1_000);
+    }
+    cluster.aim(1, cluster.nodes(), 3);
+    cluster.world.runFor(20_000);
+    assertThat(cluster.replica(1).term()).isEqualTo(term);
+  }
+
+  @Seeds
+  void theDeputyWinsTheFirstElectionAfterItsLeaderIsLost(long seed) {
+    for (int deputy : List.of(2, 3)) {
+      Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+      cluster.nodes().forEach(node -> cluster.replica(node).deputize(deputy));
+      cluster.commit(1, 1, 100);
+      cluster.world.runFor(500 + seed * 13);
+      long term = cluster.replica(1).term();
+      if (seed % 2 == 0) {
+        cluster.host(1).crash();
+      } else {
+        cluster.host(1).pause();
+      }
+      cluster.await("the deputy leads", () -> cluster.leader(1) == deputy, 450);
+      assertThat(cluster.replica(deputy).term()).isEqualTo(term + 1);
+    }
+  }
+
+  @Seeds
   void idleGroupsShareAFewMessagesAndStillFailOver(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     for (int group = 2; group <= 10; group++) {

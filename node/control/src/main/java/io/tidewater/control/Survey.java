@@ -135,6 +135,14 @@ record Survey(
     return member.takesWork() && isResponsive(member.id());
   }
 
+  /** Whether the node does its present work in time, so that it may be handed a role. */
+  boolean keepsUp(int node) {
+    return isResponsive(node)
+        && !node(node).stopping()
+        && !slow.contains(node)
+        && !trends.lagging().contains(node);
+  }
+
   /** A group with no majority cannot change its members, and would only hold up other moves. */
   boolean canCommit(Shard group) {
     return 2 * group.replicas().stream().filter(this::isResponsive).count() > group.target().size();

@@ -7,7 +7,12 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Watches the leader, stands for election when it is gone, and votes. */
+/**
+ * Watches the leader, stands for election when it is gone, and votes.
+ *
+ * <p>A vote may take any time to reach the voter's disk, so no timer ends a candidacy. Only a later
+ * term does, which takes a majority's pre-votes, and a replica gives none while it writes a vote.
+ */
 final class Election {
   private static final long SILENCE_MILLIS = 350;
   private static final long QUIET_SILENCE_MILLIS = 750;
@@ -24,10 +29,15 @@ final class Election {
   private static final long HANDICAP_MILLIS_MAX = 1000;
   private static final int DOUBLINGS_MAX = 5;
 
-  private enum Phase {
-    WATCHING,
-    PRE_VOTE,
-    CANDIDATE
+  /** The answers to one request for votes or pre-votes. */
+  private static final class Tally {
+    final long nonce;
+    final Set<Integer> granted = new HashSet<>();
+    final Set<Integer> voided = new HashSet<>();
+
+    Tally(long nonce) {
+      this.nonce = nonce;
+    }
   }
 
   private record Ballot(int candidate, RaftMessage.Vote vote) {}
@@ -35,10 +45,13 @@ final class Election {
   private final Replica replica;
   private final RaftNode host;
   private final GroupStore store;
-  private final Set<Integer> granted = new HashSet<>();
-  private final Set<Integer> voided = new HashSet<>();
-  private Phase phase = Phase.WATCHING;
-  private long nonce;
+
+  /** For the next term, while this replica asks whether it could win that. */
+  private @Nullable Tally preVotes;
+
+  /** For the present term, while this replica is a candidate in it. */
+  private @Nullable Tally votes;
+
   private int leader;
   private int silentLeader;
   private boolean leaderQuiet;
@@ -66,7 +79,7 @@ final class Election {
 
   void heardFrom(int node, boolean quiet) {
     silentLeader = 0;
-    phase = Phase.WATCHING;
+    stopCanvassing();
     leader = node;
     leaderQuiet = quiet;
     heardMillis = host.now();
@@ -75,10 +88,10 @@ final class Election {
 
   /** Gives up any candidacy, and allows another node the time to finish its own. */
   void standDown() {
-    phase = Phase.WATCHING;
+    stopCanvassing();
     leader = 0;
     unsentBallot = null;
-    waitFor(RETRY_MILLIS << Math.min(termsWithoutLeader, DOUBLINGS_MAX));
+    waitForOutcome();
   }
 
   void leaderResigned() {
@@ -90,20 +103,19 @@ final class Election {
 
   void tick() {
     if (leader != 0) {
-      // A trailing follower cannot win, so the wait is often for the later of the two.
-      long jitter = jitterMillis / FIRST_JITTER_PARTS;
-      if (host.now() - heardMillis < silenceLimitMillis() + jitter + handicapMillis()) {
+      if (host.now() - heardMillis < silenceLimitMillis() + turnMillis() + handicapMillis()) {
         return;
       }
       silentLeader = leader;
       leader = 0;
       standAtMillis = host.now();
     }
-    boolean due = host.now() >= standAtMillis || (phase == Phase.WATCHING && isSoleVoter());
+    boolean due =
+        host.now() >= standAtMillis || (preVotes == null && votes == null && isSoleVoter());
     // A new candidacy would only queue another write behind the one that this one waits for.
     if (due && mayStand() && store.isHardStateDurable()) {
       waitFor(RETRY_MILLIS);
-      canvass(Phase.PRE_VOTE);
+      preVotes = canvass(/* preVote= */ true);
     }
   }
 
@@ -115,7 +127,7 @@ final class Election {
 
   /** Votes count, this replica's own too, only once they are on disk. */
   void flush() {
-    if (phase == Phase.PRE_VOTE && hasWon()) {
+    if (hasWon(preVotes) && !hasWon(votes)) {
       stand();
     }
     if (!store.isHardStateDurable()) {
@@ -124,9 +136,10 @@ final class Election {
     if (unsentBallot != null) {
       replica.send(unsentBallot.candidate, unsentBallot.vote);
       unsentBallot = null;
+      waitForOutcome();
     }
-    if (phase == Phase.CANDIDATE && hasWon()) {
-      phase = Phase.WATCHING;
+    if (hasWon(votes)) {
+      stopCanvassing();
       termsWithoutLeader = 0;
       replica.lead();
     }
@@ -144,7 +157,7 @@ final class Election {
     boolean grant =
         eligible
             && (request.preVote()
-                ? !hasLiveLeader()
+                ? !hasLiveLeader() && store.isHardStateDurable()
                 : hardState.vote() == HardState.UNCAST || hardState.vote() == from);
     RaftMessage.Vote vote =
         new RaftMessage.Vote(store.group(), hardState.term(), request.nonce(), grant);
@@ -156,19 +169,14 @@ final class Election {
       return;
     }
     replica.send(from, vote);
-    if (request.preVote()
-        && phase == Phase.PRE_VOTE
-        && request.last().isBefore(store.log().end())) {
+    if (request.preVote() && preVotes != null && request.last().isBefore(store.log().end())) {
       // It cannot win, but has lost the leader too, and so will now grant what it may have refused.
       standAtMillis = Math.min(standAtMillis, host.now() + handicapMillis());
     }
     // Of two that try at once, one gives way, or they would split the real vote.
     if (grant
-        && phase != Phase.CANDIDATE
-        && (phase == Phase.WATCHING
-            || from < host.self()
-            || !store.log().end().equals(request.last()))) {
-      phase = Phase.WATCHING;
+        && (preVotes == null || from < host.self() || !store.log().end().equals(request.last()))) {
+      preVotes = null;
       leader = 0;
       if (standAtMillis < host.now() + RETRY_MILLIS) {
         waitFor(RETRY_MILLIS);
@@ -177,16 +185,20 @@ final class Election {
   }
 
   void receive(int from, RaftMessage.Vote vote) {
-    if (vote.granted() && vote.nonce() == nonce && !voided.contains(from)) {
-      granted.add(from);
+    Tally tally = votes != null && votes.nonce == vote.nonce() ? votes : preVotes;
+    if (vote.granted()
+        && tally != null
+        && tally.nonce == vote.nonce()
+        && !tally.voided.contains(from)) {
+      tally.granted.add(from);
     }
   }
 
   /** The node may have forgotten the vote that it gave, or that is still on its way. */
   void voidVoteOf(int node) {
-    if (phase == Phase.CANDIDATE) {
-      granted.remove(node);
-      voided.add(node);
+    if (votes != null) {
+      votes.granted.remove(node);
+      votes.voided.add(node);
     }
   }
 
@@ -194,29 +206,32 @@ final class Election {
     termsWithoutLeader++;
     replica.observeTerm(store.term() + 1);
     replica.save(store.hardState().voting(store.term(), host.self()));
-    canvass(Phase.CANDIDATE);
+    votes = canvass(/* preVote= */ false);
   }
 
-  private void canvass(Phase next) {
-    phase = next;
-    nonce = host.platform().random().nextLong();
-    granted.clear();
-    voided.clear();
-    granted.add(host.self());
+  private Tally canvass(boolean preVote) {
+    Tally tally = new Tally(host.platform().random().nextLong());
+    tally.granted.add(host.self());
     Membership membership = store.log().membership();
     RaftMessage request =
         new RaftMessage.VoteRequest(
-            store.group(), store.term(), nonce, next == Phase.PRE_VOTE, store.log().end());
+            store.group(), store.term(), tally.nonce, preVote, store.log().end());
     for (int node : membership.named()) {
       if (node != host.self() && membership.isVoter(node)) {
         replica.send(node, request);
       }
     }
     replica.markDirty();
+    return tally;
   }
 
-  private boolean hasWon() {
-    return store.log().membership().hasQuorum(granted::contains);
+  private void stopCanvassing() {
+    preVotes = null;
+    votes = null;
+  }
+
+  private boolean hasWon(@Nullable Tally tally) {
+    return tally != null && store.log().membership().hasQuorum(tally.granted::contains);
   }
 
   private boolean mayStand() {
@@ -247,6 +262,16 @@ final class Election {
     return host.platform().network().isBroken(leader);
   }
 
+  /** The deputy stands first, even if it heard the leader a heartbeat later than the others. */
+  private long turnMillis() {
+    int deputy = replica.deputy();
+    if (deputy == host.self()) {
+      return 0;
+    }
+    boolean defers = deputy != 0 && deputy != leader;
+    return (defers ? Leader.HEARTBEAT_MILLIS : 0) + jitterMillis / FIRST_JITTER_PARTS;
+  }
+
   /** A node that would lead badly lets the others try first. */
   private long handicapMillis() {
     if (host.shunsTheLead()) {
@@ -254,6 +279,10 @@ final class Election {
     }
     return Math.min(HANDICAP_MILLIS_MAX, host.wal().lagMillis())
         + (host.isLeaving() || replica.hasMuchToApply() ? JITTER_MILLIS : 0);
+  }
+
+  private void waitForOutcome() {
+    waitFor(RETRY_MILLIS << Math.min(termsWithoutLeader, DOUBLINGS_MAX));
   }
 
   private void waitFor(long millis) {

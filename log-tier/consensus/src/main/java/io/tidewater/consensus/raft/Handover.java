@@ -101,6 +101,8 @@ final class Handover {
     Membership membership = replica.log().membership();
     List<Integer> aim = replica.aim();
     boolean stable = membership.stage() == Membership.Stage.STABLE;
+    // The group serves nobody until a majority has written its votes.
+    boolean mayChoose = stable && mostDisks(own, disk -> disk.diskLagMillis() < GIVE_UP_MILLIS);
     if (host.isLeaving()) {
       start("it is stopping", Handover::isWilling);
     } else if (replica.hasUnmendedDamage()) {
@@ -119,13 +121,26 @@ final class Handover {
         && !aim.contains(host.self())
         && membership.from().containsAll(aim)) {
       start("it is to be removed", peer -> isWilling(peer) && aim.contains(peer.node()));
-    } else if (stable && leadership.peers().stream().anyMatch(peer -> stallsLess(peer, own))) {
+    } else if (mayChoose && leadership.peers().stream().anyMatch(peer -> stallsLess(peer, own))) {
       start("its disk keeps stalling", peer -> stallsLess(peer, own));
-    } else if (stable && host.now() >= preferred.trustedAtMillis) {
+    } else if (mayChoose && host.now() >= preferred.trustedAtMillis) {
       start("that node is preferred", peer -> peer.node() == preferred.node);
-    } else if (stable && isDeputysTurn()) {
+    } else if (mayChoose && isDeputysTurn()) {
       start("that node is the deputy", peer -> peer.node() == deputy.node && isFit(peer, own));
     }
+  }
+
+  /** Whether a majority of the voters is present, and passes this test. */
+  private boolean mostDisks(Health own, Predicate<Health> test) {
+    return replica
+        .log()
+        .membership()
+        .hasQuorum(node -> {
+          Progress peer = leadership.peer(node);
+          return node == host.self()
+              ? test.test(own)
+              : peer != null && peer.isPresent() && test.test(peer.health());
+        });
   }
 
   /**
@@ -191,7 +206,7 @@ final class Handover {
     for (Progress peer : leadership.peers()) {
       outdone |= relievesDisk(peer, own);
     }
-    if (!outdone) {
+    if (!outdone || !mostDisks(own, own::hasMuchSlowerDiskThan)) {
       slowDiskMillis = 0;
     } else if (host.wal().isBusy()) {
       slowDiskMillis += Component.TICK_MILLIS;
