@@ -103,7 +103,8 @@ final class Model implements Time, Leftovers {
         new Ledger(workload, scene.records()),
         new Payloads(workload.seed(), 0, workload.typeCount()),
         this,
-        new Usage(List.of(), List.of(), breaches, rig.nodes.size(), 1, rig.memoryBytes, 0),
+        new Usage(
+            List.of(), List.of(), breaches, rig.nodes.size(), 1, rig.memoryBytes, 0, List.of()),
         1);
   }
 

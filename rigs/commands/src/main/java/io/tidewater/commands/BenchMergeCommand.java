@@ -7,12 +7,14 @@ import io.tidewater.cli.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,6 +29,14 @@ final class BenchMergeCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "RECORDS", description = "One file from each part.")
   private List<Path> files = new ArrayList<>();
 
+  @Option(
+      names = "--look-up-time",
+      order = 61,
+      paramLabel = "DURATION",
+      description =
+          "Once the run is known to have failed, look up its unfinished jobs for this long, and count the rest as unchecked (default: 15s).")
+  private Duration lookUpTime = Duration.ofSeconds(15);
+
   @Mixin private ReportOptions report = new ReportOptions();
   @Mixin private ClusterOptions remote = new ClusterOptions();
   @Mixin private PoolOption pool = new PoolOption();
@@ -40,7 +50,7 @@ final class BenchMergeCommand implements Callable<Integer> {
     // The queue is left as it is, so that a second merge finds the same.
     try (Bench bench = new Bench(recording.header().trial(), endpoint, out)) {
       return report.publish(
-          files.size() + " machines", bench.judge(recording, report.skewMillis()), out);
+          files.size() + " machines", bench.judge(recording, report.skewMillis(), lookUpTime), out);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.tidewater.bench.plan.Roster;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,11 +25,16 @@ final class Checker {
   /** About so many completed jobs, spread over the run, have their results looked up. */
   private static final int RESULTS_CHECKED = 10_000;
 
+  private static final int LOOKED_UP_AT_ONCE = 10_000;
+
+  /** Any of these fails a run, whatever is found after it. */
+  private static final List<Kind> FAILURES =
+      List.of(Kind.LOST, Kind.OVERDUE, Kind.REFUSED, Kind.UNANSWERED);
+
   private final Ledger ledger;
   private final Workload workload;
   private final int skewTicks;
   private final int deadline;
-  private final Tally tally = new Tally();
   private final Map<Integer, Found> dead = new HashMap<>();
   private final BitSet held = new BitSet();
   private final Map<Integer, Integer> silencedAt = new HashMap<>();
@@ -61,11 +67,36 @@ final class Checker {
   }
 
   private Tally check(Leftovers leftovers) {
+    Tally tally = new Tally();
     tally.addUnnamed(Kind.CORRUPTED, ledger.corruptedRuns);
-    forIntact(leftovers.deadLetters(), dead::put);
-    List<Integer> inDoubt = new ArrayList<>();
+    forIntact(leftovers.deadLetters(), dead::put, tally);
+    List<Findings> findings = Span.covering(ledger.sends).map(this::judgeSettled).toList();
+    findings.forEach(some -> tally.addAll(some.tally()));
+    judgeInDoubt(
+        findings.stream().flatMapToInt(some -> Arrays.stream(some.inDoubt())).toArray(),
+        leftovers,
+        tally);
+    leftovers
+        .withoutResult(findings.stream().flatMap(some -> some.sample().stream()).toList())
+        .forEach(send -> tally.add(Kind.CORRUPTED, send));
+    new OrderCheck(ledger, tally, skewTicks).check();
+    return tally;
+  }
+
+  /**
+   * What the records alone say of some IDs, each given by its first send.
+   *
+   * @param inDoubt those that must be looked up
+   * @param sample completed ones whose results are to be checked
+   */
+  private record Findings(Tally tally, int[] inDoubt, List<Integer> sample) {}
+
+  private Findings judgeSettled(Span span) {
+    Tally tally = new Tally();
+    IntStream.Builder inDoubt = IntStream.builder();
     List<Integer> sample = new ArrayList<>();
-    for (int original = 0; original < ledger.sends; original = ledger.endOfId(original)) {
+    int first = span.from() == 0 ? 0 : ledger.endOfId(span.from() - 1);
+    for (int original = first; original < span.to(); original = ledger.endOfId(original)) {
       List<Life> lives = livesOf(original);
       if (original % (1 + ledger.sends / RESULTS_CHECKED) == 0
           && lives.size() == 1
@@ -73,19 +104,69 @@ final class Checker {
         sample.add(original);
       }
       if (isSettled(lives)) {
-        judge(lives);
+        judge(lives, tally);
       } else {
         inDoubt.add(original);
       }
     }
-    forIntact(leftovers.unfinished(inDoubt), (send, _) -> held.set(send));
-    inDoubt.forEach(original -> judge(livesOf(original)));
-    leftovers.withoutResult(sample).forEach(send -> tally.add(Kind.CORRUPTED, send));
-    new OrderCheck(ledger, tally, skewTicks).check();
-    return tally;
+    return new Findings(tally, inDoubt.build().toArray(), sample);
   }
 
-  private void forIntact(List<Found> jobs, BiConsumer<Integer, Found> action) {
+  /**
+   * Each batch is spread over the whole run, so that those that there is time for are a fair
+   * sample.
+   */
+  private void judgeInDoubt(int[] originals, Leftovers leftovers, Tally tally) {
+    int batches = Math.ceilDiv(originals.length, LOOKED_UP_AT_ONCE);
+    int done = 0;
+    for (; done < batches && (leftovers.hasTimeLeft() || !hasFailed(tally)); done++) {
+      List<Integer> batch =
+          IntStream.iterate(done, i -> i < originals.length, i -> i + batches)
+              .mapToObj(i -> originals[i])
+              .toList();
+      forIntact(leftovers.unfinished(batch), (send, _) -> held.set(send), tally);
+      batch.forEach(original -> judge(livesOf(original), tally));
+    }
+    int firstLeft = done;
+    Span.covering(originals.length)
+        .map(span -> {
+          Tally some = new Tally();
+          IntStream.range(span.from(), span.to())
+              .filter(i -> i % batches >= firstLeft)
+              .forEach(i -> livesOf(originals[i]).forEach(life -> leaveUnchecked(life, some)));
+          return some;
+        })
+        .toList()
+        .forEach(tally::addAll);
+  }
+
+  private static boolean hasFailed(Tally tally) {
+    return FAILURES.stream().anyMatch(kind -> tally.count(kind) > 0);
+  }
+
+  /** With no look-up, only the queue's answer says which of an ID's sends became a job. */
+  private void leaveUnchecked(Life life, Tally tally) {
+    int send = life.send();
+    countRefusal(send, tally);
+    if (becameJob(life) || ledger.answer(send) == Answer.SAVED) {
+      tally.add(Kind.SAVED, send);
+      tally.add(life.confirmedAt() == Ticks.NEVER ? Kind.UNCHECKED : fateOf(life, tally), send);
+      checkRuns(life, tally);
+    } else if (ledger.answer(send) == Answer.DUPLICATE) {
+      tally.add(Kind.DUPLICATES, send);
+      return;
+    }
+    ledger.jobs[send] = true;
+  }
+
+  private void countRefusal(int send, Tally tally) {
+    Answer answer = ledger.answer(send);
+    if (!answer.accepted()) {
+      tally.add(answer == Answer.REFUSED ? Kind.REFUSED : Kind.UNANSWERED, send);
+    }
+  }
+
+  private static void forIntact(List<Found> jobs, BiConsumer<Integer, Found> action, Tally tally) {
     for (Found job : jobs) {
       if (job.stamp() == null) {
         tally.addUnnamed(Kind.CORRUPTED, 1);
@@ -136,7 +217,7 @@ final class Checker {
   private boolean becameJob(Life life) {
     return !life.runs().isEmpty()
         || held.get(life.send())
-        || (ledger.jobs.get(life.send()) && ledger.answer(life.send()).accepted())
+        || (ledger.jobs[life.send()] && ledger.answer(life.send()).accepted())
         || dead.containsKey(life.send());
   }
 
@@ -151,24 +232,21 @@ final class Checker {
                     && ledger.sentAt[life.send()] - skewTicks <= other.confirmedAt());
   }
 
-  private void judge(List<Life> lives) {
+  private void judge(List<Life> lives, Tally tally) {
     for (Life life : lives) {
       int send = life.send();
-      Answer answer = ledger.answer(send);
-      if (!answer.accepted()) {
-        tally.add(answer == Answer.REFUSED ? Kind.REFUSED : Kind.UNANSWERED, send);
-      }
+      countRefusal(send, tally);
       if (!becameJob(life) && isMerged(life, lives)) {
         tally.add(Kind.DUPLICATES, send);
         continue;
       }
-      if (answer.accepted() || becameJob(life)) {
+      if (ledger.answer(send).accepted() || becameJob(life)) {
         tally.add(Kind.SAVED, send);
-        tally.add(fateOf(life), send);
-        checkRuns(life);
+        tally.add(fateOf(life, tally), send);
+        checkRuns(life, tally);
       }
       // A send that was never saved stays a job, which is infinitely late.
-      ledger.jobs.set(send);
+      ledger.jobs[send] = true;
       if (lives.size() > 1 && isDoubled(life, lives)) {
         tally.add(Kind.DOUBLED, send);
       }
@@ -198,7 +276,7 @@ final class Checker {
     return false;
   }
 
-  private Kind fateOf(Life life) {
+  private Kind fateOf(Life life, Tally tally) {
     int send = life.send();
     if (life.confirmedAt() != Ticks.NEVER) {
       ledger.finishedAt[send] = life.confirmedAt();
@@ -243,7 +321,7 @@ final class Checker {
         || (unreported > 0 && lived < Ticks.ofSeconds(shortestLife));
   }
 
-  private void checkRuns(Life life) {
+  private void checkRuns(Life life, Tally tally) {
     int send = life.send();
     List<Run> runs = life.runs();
     if (runs.isEmpty()) {

@@ -15,12 +15,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /** The plan joined with the records, in arrays indexed by send number. Times are ticks. */
 public final class Ledger {
+  private static final int REPLAYED_AT_ONCE = 1 << 18;
 
   final Workload workload;
   final Records records;
@@ -40,15 +43,18 @@ public final class Ledger {
   final long savedPayloadBytes;
 
   // The checker fills in the rest. A send that was merged into another's job is not in jobs.
-  final BitSet jobs = new BitSet();
+  final boolean[] jobs;
   final int[] startedAt;
   final int[] finishedAt;
   final int[] keyFreeAt;
-  final Map<Integer, Integer> extraRuns = new HashMap<>();
+  final Map<Integer, Integer> extraRuns = new ConcurrentHashMap<>();
 
   private final Turn[] turns;
   private final byte[] answers;
-  private final int[] lastRun;
+
+  /** One more than the row of each send's last run, or zero. */
+  private final AtomicIntegerArray lastRun;
+
   private final int[] runBefore;
 
   record Run(int worker, int attempt, int startedAt, int endedAt, boolean failed, int confirmedAt) {
@@ -75,7 +81,8 @@ public final class Ledger {
     answeredAt = filled(sends, Ticks.NEVER);
     startedAt = filled(sends, Ticks.NEVER);
     finishedAt = filled(sends, Ticks.NEVER);
-    lastRun = filled(sends, -1);
+    jobs = new boolean[sends];
+    lastRun = new AtomicIntegerArray(sends);
     runBefore = new int[records.runs.rows()];
     joinSends();
     corruptedRuns = joinRuns();
@@ -84,54 +91,65 @@ public final class Ledger {
 
   private static int[] filled(int length, int value) {
     int[] array = new int[length];
-    Arrays.fill(array, value);
+    Span.covering(length).forEach(span -> Arrays.fill(array, span.from(), span.to(), value));
     return array;
   }
 
   private void joinSends() {
     Table table = records.sends;
-    for (int row = 0; row < table.rows(); row++) {
-      int send = table.get(row, Records.SEND);
-      sentAt[send] = table.get(row, Records.SENT_AT);
-      answeredAt[send] = table.get(row, Records.ANSWERED_AT);
-      answers[send] = (byte) table.get(row, Records.ANSWER);
-    }
+    IntStream.range(0, table.rows())
+        .parallel()
+        .forEach(row -> {
+          int send = table.get(row, Records.SEND);
+          sentAt[send] = table.get(row, Records.SENT_AT);
+          answeredAt[send] = table.get(row, Records.ANSWERED_AT);
+          answers[send] = (byte) table.get(row, Records.ANSWER);
+        });
   }
 
+  /** Returns how many were corrupted. */
   private long joinRuns() {
-    long corrupted = 0;
-    for (int row = 0; row < runBefore.length; row++) {
-      int send = records.runs.get(row, Records.SEND);
-      if (send == Records.CORRUPTED) {
-        corrupted++;
-      } else {
-        runBefore[row] = lastRun[send];
-        lastRun[send] = row;
-      }
-    }
-    return corrupted;
+    return IntStream.range(0, runBefore.length)
+        .parallel()
+        .mapToLong(row -> {
+          int send = records.runs.get(row, Records.SEND);
+          if (send == Records.CORRUPTED) {
+            return 1;
+          }
+          runBefore[row] = lastRun.getAndSet(send, row + 1) - 1;
+          return 0;
+        })
+        .sum();
   }
 
+  /** Returns the bytes that were saved. Only the arrivals must be drawn one after another. */
   private long replayPlan() {
     Catalog catalog = new Catalog(workload);
     long bytes = 0;
-    for (Arrivals arrivals = new Arrivals(workload); arrivals.hasNext(); ) {
-      Send send = arrivals.next();
-      Traits job = catalog.traitsOf(send);
-      int number = send.number();
-      plannedAt[number] = Ticks.ofSeconds(send.atSeconds());
-      dueAt[number] = Ticks.ofSeconds(job.dueSeconds());
-      type[number] = job.type();
-      if (turns.length > 0) {
-        turns[number] = Turn.of(workload, send);
+    List<Send> batch = new ArrayList<>();
+    for (Arrivals arrivals = new Arrivals(workload); arrivals.hasNext(); batch.clear()) {
+      while (arrivals.hasNext() && batch.size() < REPLAYED_AT_ONCE) {
+        Send send = arrivals.next();
+        originals.set(send.number(), send.number() == send.original());
+        batch.add(send);
       }
-      if (job.orderKey() != Traits.NO_KEY) {
-        orderKey[number] = job.orderKey();
-      }
-      originals.set(number, number == send.original());
-      bytes += answer(number) == Answer.SAVED ? job.payloadBytes() : 0;
+      bytes += batch.parallelStream().mapToLong(send -> replay(send, catalog.traitsOf(send))).sum();
     }
     return bytes;
+  }
+
+  private int replay(Send send, Traits job) {
+    int number = send.number();
+    plannedAt[number] = Ticks.ofSeconds(send.atSeconds());
+    dueAt[number] = Ticks.ofSeconds(job.dueSeconds());
+    type[number] = job.type();
+    if (turns.length > 0) {
+      turns[number] = Turn.of(workload, send);
+    }
+    if (job.orderKey() != Traits.NO_KEY) {
+      orderKey[number] = job.orderKey();
+    }
+    return answer(number) == Answer.SAVED ? job.payloadBytes() : 0;
   }
 
   Answer answer(int send) {
@@ -163,7 +181,7 @@ public final class Ledger {
   List<Run> runsOf(int send) {
     Table table = records.runs;
     List<Run> runs = new ArrayList<>(1);
-    for (int row = lastRun[send]; row >= 0; row = runBefore[row]) {
+    for (int row = lastRun.get(send) - 1; row >= 0; row = runBefore[row]) {
       runs.add(
           new Run(
               table.get(row, Records.WORKER),
@@ -182,6 +200,11 @@ public final class Ledger {
   /** From the planned send to its success. */
   int enqueueTicks(int send) {
     return answer(send).accepted() ? answeredAt[send] - plannedAt[send] : Ticks.NEVER;
+  }
+
+  /** How far the generator fell behind its plan. */
+  int lagTicks(int send) {
+    return sentAt[send] == Ticks.NEVER ? Ticks.NEVER : sentAt[send] - plannedAt[send];
   }
 
   int waitTicks(int job) {

@@ -14,6 +14,11 @@ public interface Leftovers {
   /** Looks up IDs, given by the numbers of their first sends, and returns the unfinished jobs. */
   List<Found> unfinished(List<Integer> originals);
 
+  /** Whether {@link #unfinished} may be asked for more, once the run is known to have failed. */
+  default boolean hasTimeLeft() {
+    return true;
+  }
+
   /** Those of these completed jobs whose results are wrong or lost, if the workload has results. */
   default List<Integer> withoutResult(List<Integer> completed) {
     return List.of();

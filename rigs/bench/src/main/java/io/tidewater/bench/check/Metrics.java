@@ -34,11 +34,9 @@ final class Metrics {
         send -> condition.groups().get(ledger.group(send)) && isAmong(condition, send);
     IntPredicate planned = send -> within(ledger.plannedAt[send], from, to) && inGroups.test(send);
     IntPredicate due =
-        send ->
-            ledger.jobs.get(send) && within(ledger.dueAt[send], from, to) && inGroups.test(send);
+        send -> ledger.jobs[send] && within(ledger.dueAt[send], from, to) && inGroups.test(send);
     IntPredicate waiting =
-        send ->
-            ledger.jobs.get(send) && within(waitCountsAt(send), from, to) && inGroups.test(send);
+        send -> ledger.jobs[send] && within(waitCountsAt(send), from, to) && inGroups.test(send);
     return switch (condition.metric()) {
       case ENQUEUE_MS -> percentile(condition, planned, ledger::enqueueTicks);
       case WAIT_MS -> percentile(condition, waiting, ledger::waitTicks);
@@ -83,14 +81,21 @@ final class Metrics {
 
   private Verdict.Measured percentile(
       Condition condition, IntPredicate picked, IntUnaryOperator ticks) {
-    // One sort orders the values within each type, or within the whole if types do not matter.
+    if (condition.eachType()) {
+      return worstType(condition, picked, ticks);
+    }
+    double millis = new Ranking(ledger.sends, picked, ticks).millisAt(condition.percentile());
+    return Double.isNaN(millis) ? noJobs(condition) : measured(condition, millis);
+  }
+
+  private Verdict.Measured worstType(
+      Condition condition, IntPredicate picked, IntUnaryOperator ticks) {
+    // One sort orders the values within each type.
     long[] keys =
         IntStream.range(0, ledger.sends)
             .parallel()
             .filter(picked)
-            .mapToLong(send ->
-                (condition.eachType() ? (long) ledger.type[send] << 32 : 0)
-                    | Math.max(0, ticks.applyAsInt(send)))
+            .mapToLong(send -> (long) ledger.type[send] << 32 | Math.max(0, ticks.applyAsInt(send)))
             .toArray();
     Arrays.parallelSort(keys);
     Verdict.Measured worst = noJobs(condition);
@@ -99,20 +104,21 @@ final class Metrics {
       while (end < keys.length && keys[end] >> 32 == keys[first] >> 32) {
         end++;
       }
-      long key = keys[first + rank(end - first, condition.percentile())];
-      Verdict.Measured one = measured(condition, millis((int) key));
+      long key = keys[first + Ranking.rank(end - first, condition.percentile())];
+      Verdict.Measured one = measured(condition, Ranking.millis((int) key));
       if (first == 0 || (one.ok() == worst.ok() ? one.value() > worst.value() : !one.ok())) {
         worst = one;
         worstKey = key;
       }
     }
-    if (!condition.eachType() || !worst.note().isEmpty()) {
+    if (!worst.note().isEmpty()) {
       return worst;
     }
     int type = (int) (worstKey >> 32);
     int value = (int) worstKey;
     int job =
         IntStream.range(0, ledger.sends)
+            .parallel()
             .filter(send -> ledger.type[send] == type && picked.test(send))
             .filter(send -> Math.max(0, ticks.applyAsInt(send)) == value)
             .findFirst()
@@ -127,44 +133,44 @@ final class Metrics {
             ledger.type[job],
             ledger.workload.groups().get(ledger.group(job)).name(),
             Ticks.toSeconds(ledger.plannedAt[job]),
-            millis(ledger.enqueueTicks(job)),
+            Ranking.millis(ledger.enqueueTicks(job)),
             Ticks.toSeconds(ledger.dueAt[job]),
             Ticks.toSeconds(ledger.waitsFrom(job)));
   }
 
-  private static int rank(int count, double percentile) {
-    return Math.max(0, (int) Math.ceil(count * percentile / 100 - 1e-9) - 1);
-  }
-
-  private static double millis(int ticks) {
-    return ticks == Ticks.NEVER ? Double.POSITIVE_INFINITY : ticks / (double) Ticks.PER_MILLI;
-  }
-
   /** How far the generator fell behind its plan, in milliseconds. */
   double lagMillis(double percentile) {
-    int[] lags = new int[ledger.sends];
-    Arrays.parallelSetAll(
-        lags,
-        s ->
-            ledger.sentAt[s] == Ticks.NEVER ? Ticks.NEVER : ledger.sentAt[s] - ledger.plannedAt[s]);
-    Arrays.parallelSort(lags);
-    return lags.length == 0 ? 0 : millis(lags[rank(lags.length, percentile)]);
+    return ledger.sends == 0
+        ? 0
+        : new Ranking(ledger.sends, _ -> true, ledger::lagTicks).millisAt(percentile);
   }
 
   /** Jobs due and not finished, at each whole second. */
   long[] backlog(BitSet groups) {
+    long[] backlog =
+        Span.covering(ledger.sends)
+            .map(span -> backlogSteps(groups, span))
+            .reduce((some, more) ->
+                IntStream.range(0, some.length).mapToLong(i -> some[i] + more[i]).toArray())
+            .orElseThrow();
+    Arrays.parallelPrefix(backlog, Long::sum);
+    return backlog;
+  }
+
+  private long[] backlogSteps(BitSet groups, Span span) {
     long[] backlog = new long[(int) Math.ceil(ledger.workload.deadlineSeconds()) + 1];
-    for (int job = ledger.jobs.nextSetBit(0); job >= 0; job = ledger.jobs.nextSetBit(job + 1)) {
+    for (int job = span.from(); job < span.to(); job++) {
       int enters = Math.ceilDiv(ledger.dueAt[job], Ticks.PER_SECOND);
       int leaves = Math.ceilDiv(ledger.finishedAt[job], Ticks.PER_SECOND);
-      if (enters < Math.min(leaves, backlog.length) && groups.get(ledger.group(job))) {
+      if (ledger.jobs[job]
+          && enters < Math.min(leaves, backlog.length)
+          && groups.get(ledger.group(job))) {
         backlog[enters]++;
         if (leaves < backlog.length) {
           backlog[leaves]--;
         }
       }
     }
-    Arrays.parallelPrefix(backlog, Long::sum);
     return backlog;
   }
 
@@ -273,7 +279,8 @@ final class Metrics {
 
   private long backlogAt(Condition condition, double seconds) {
     int at = Ticks.ofSeconds(seconds);
-    return ledger.jobs.stream()
+    return IntStream.range(0, ledger.sends)
+        .filter(job -> ledger.jobs[job])
         .filter(job -> ledger.dueAt[job] <= at && at < ledger.finishedAt[job])
         .filter(job -> condition.groups().get(ledger.group(job)))
         .count();

@@ -11,7 +11,7 @@ public final class Tally {
 
   /** The names, in lower case, are keys of the report. */
   public enum Kind {
-    /** Jobs that the queue accepted. Each also counts as exactly one of the next five. */
+    /** Jobs that the queue accepted. Each also counts as exactly one of the next six. */
     SAVED,
     COMPLETED,
     DEAD,
@@ -20,6 +20,8 @@ public final class Tally {
     /** Not finished by the deadline, but not gone either. */
     OVERDUE,
     LOST,
+    /** Not seen to finish, and not looked up either, as the run had failed and time ran out. */
+    UNCHECKED,
     /** Sends that were merged into the job of another. */
     DUPLICATES,
     REFUSED,
@@ -45,6 +47,14 @@ public final class Tally {
 
   void addUnnamed(Kind kind, long count) {
     counterOf(kind)[0] += count;
+  }
+
+  /** Adds another's counts, and its examples after these. */
+  void addAll(Tally other) {
+    for (Kind kind : Kind.values()) {
+      other.examples(kind).forEach(send -> add(kind, send));
+      addUnnamed(kind, other.count(kind) - other.examples(kind).size());
+    }
   }
 
   public long count(Kind kind) {

@@ -41,7 +41,7 @@ public record Timeline(
       if (ledger.finishedAt[send] / stepTicks < points) {
         finished[Math.max(0, ledger.finishedAt[send] / stepTicks)] += 1.0 / step;
       }
-      if (ledger.jobs.get(send) && ledger.dueAt[send] / stepTicks < points) {
+      if (ledger.jobs[send] && ledger.dueAt[send] / stepTicks < points) {
         waits.get(ledger.group(send))[ledger.dueAt[send] / stepTicks].recordValue(
             ledger.waitTicks(send));
       }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param breaches each bound that was passed, in words
  * @param copies how many replicas a job has
+ * @param machines those that ran generators, in order
  */
 public record Usage(
     List<Sample> samples,
@@ -17,7 +18,13 @@ public record Usage(
     int nodes,
     int copies,
     long dispatchLimitBytes,
-    long diskQuotaBytes) {
+    long diskQuotaBytes,
+    List<Machine> machines) {
+
+  public Usage on(List<Machine> all) {
+    return new Usage(
+        samples, retained, breaches, nodes, copies, dispatchLimitBytes, diskQuotaBytes, all);
+  }
 
   /**
    * The clock's step, CPU and written bytes count from the run's start. Null means that it could

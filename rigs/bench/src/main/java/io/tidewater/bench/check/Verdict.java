@@ -21,6 +21,7 @@ public record Verdict(
     long sends,
     long savedPayloadBytes,
     Usage usage,
+    List<Phase> phases,
     Timeline timeline) {
   public static final double LAG_P99_MILLIS_MAX = 5;
 
@@ -61,7 +62,7 @@ public record Verdict(
             new Rule("Every enqueue is accepted, within the memory and disk bounds", limits),
             new Rule(
                 "Every saved job finishes in time, intact",
-                problems.apply(List.of(Kind.LOST, Kind.OVERDUE, Kind.CORRUPTED))),
+                problems.apply(List.of(Kind.LOST, Kind.OVERDUE, Kind.UNCHECKED, Kind.CORRUPTED))),
             new Rule(
                 "No job or retry starts early",
                 problems.apply(List.of(Kind.EARLY_STARTS, Kind.EARLY_RETRIES))),
@@ -82,6 +83,7 @@ public record Verdict(
         ledger.sends,
         ledger.savedPayloadBytes,
         usage,
+        Phase.of(ledger, usage),
         Timeline.of(ledger, metrics, Math.max(workload.durationSeconds(), Math.floor(lastSample))));
   }
 

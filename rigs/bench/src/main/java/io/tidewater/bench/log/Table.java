@@ -66,17 +66,15 @@ public final class Table {
     }
   }
 
+  /** Several threads may append at once. */
   void appendFrom(DataInputStream in) throws IOException {
     byte[] bytes = new byte[CHUNK_ROWS * columns * Integer.BYTES];
-    int[] values = new int[columns];
-    for (int left = in.readInt(); left > 0; left -= CHUNK_ROWS) {
-      int length = Math.min(CHUNK_ROWS, left) * columns * Integer.BYTES;
-      in.readFully(bytes, 0, length);
-      var ints = ByteBuffer.wrap(bytes, 0, length).asIntBuffer();
-      while (ints.hasRemaining()) {
-        ints.get(values);
-        append(values);
-      }
+    int count = in.readInt();
+    for (int row = rows.getAndAdd(count), end = row + count; row < end; ) {
+      int taken = Math.min(end - row, CHUNK_ROWS - (row & (CHUNK_ROWS - 1)));
+      in.readFully(bytes, 0, taken * columns * Integer.BYTES);
+      ByteBuffer.wrap(bytes).asIntBuffer().get(chunkOf(row), offsetOf(row), taken * columns);
+      row += taken;
     }
   }
 }

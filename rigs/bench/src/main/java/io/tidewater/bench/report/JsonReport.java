@@ -1,5 +1,6 @@
 package io.tidewater.bench.report;
 
+import io.tidewater.bench.check.Phase;
 import io.tidewater.bench.check.Tally.Kind;
 import io.tidewater.bench.check.Usage;
 import io.tidewater.bench.check.Verdict;
@@ -48,6 +49,24 @@ public final class JsonReport {
       ObjectNode entry = measured.condition().written().deepCopy();
       entry.put("value", finite(measured.value())).put("ok", measured.ok());
       conditions.add(measured.note().isEmpty() ? entry : entry.put("note", measured.note()));
+    }
+    ArrayNode phases = report.putArray("phases");
+    for (Phase phase : verdict.phases()) {
+      phases
+          .addObject()
+          .put("from_s", phase.fromSeconds())
+          .put("to_s", phase.toSeconds())
+          .put("enqueue_p99_ms", finite(phase.enqueueP99Millis()))
+          .put("server_cpu_us_per_send", finite(phase.serverMicrosPerSend()))
+          .put("synced_write_p99_ms", finite(phase.syncP99Millis()))
+          .put("device_written_bytes_per_s", whole(phase.writtenBytesPerSecond()))
+          .put("device_read_bytes_per_s", whole(phase.readBytesPerSecond()))
+          .put("cpu_stolen", finite(phase.stolenShare()))
+          .put("cpu_busy", finite(phase.busyShare()))
+          .put("generator_cpu_us_per_send", finite(phase.generatorMicrosPerSend()))
+          .put("generator_lag_p99_ms", finite(phase.lagP99Millis()))
+          .put("generator_busiest_thread", finite(phase.busiestThreadShare()))
+          .put("generator_is_limit", phase.generatorIsLimit());
     }
     return report.toPrettyString() + "\n";
   }

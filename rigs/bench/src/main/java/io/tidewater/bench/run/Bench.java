@@ -12,6 +12,8 @@ import io.tidewater.protocol.NodeStats;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -83,11 +85,14 @@ public final class Bench implements AutoCloseable {
     if (settings.machine() == 0) {
       watcher.start(workload);
     }
+    MachineMeter machine =
+        new MachineMeter(clock, generators.handles(), meter.seesServers() ? scratch : null);
+    machine.start();
     Commentary commentary = new Commentary(workload, out);
     List<Thread> beside = interludes.stream().map(one -> play(one, clock, commentary)).toList();
     follow(clock, watcher, commentary, settings.machines() == 1);
     beside.forEach(Thread::interrupt);
-    Usage usage = watcher.stop();
+    Usage usage = watcher.stop(machine.stop());
     return new Recording(
         new Recording.Header(trial, startMillis, settings.machine(), settings.machines(), usage),
         generators.stop());
@@ -135,6 +140,11 @@ public final class Bench implements AutoCloseable {
 
   /** Asks the cluster for what is left, so it must still be running. */
   public Verdict judge(Recording recording, double skewMillis) {
+    return judge(recording, skewMillis, ChronoUnit.FOREVER.getDuration());
+  }
+
+  /** Likewise, but a run that has failed gets only so long to look up its unfinished jobs. */
+  public Verdict judge(Recording recording, double skewMillis, Duration lookUpTime) {
     out.printf("%nChecking off %,d sends%n", recording.records().sends.rows());
     out.flush();
     Payloads payloads = trial.payloads(workload);
@@ -143,7 +153,7 @@ public final class Bench implements AutoCloseable {
         ledger,
         payloads,
         inspector.leftovers(
-            ledger, payloads, workload.resultBytes(), recording.header().startMillis()),
+            ledger, payloads, workload.resultBytes(), recording.header().startMillis(), lookUpTime),
         recording.header().usage(),
         skewMillis);
   }

@@ -150,6 +150,10 @@ final class Generators implements AutoCloseable {
     Files.delete(lines);
   }
 
+  List<ProcessHandle> handles() {
+    return processes.stream().map(Process::toHandle).toList();
+  }
+
   void start(long startMillis) throws IOException {
     tellAll(Long.toString(startMillis));
   }

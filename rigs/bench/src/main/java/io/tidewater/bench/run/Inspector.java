@@ -115,7 +115,11 @@ public final class Inspector implements AutoCloseable {
   }
 
   Leftovers leftovers(
-      Ledger ledger, Payloads payloads, @Nullable Integer resultBytes, long startMillis) {
+      Ledger ledger,
+      Payloads payloads,
+      @Nullable Integer resultBytes,
+      long startMillis,
+      Duration lookUpTime) {
     Function<JobView, Found> read =
         view ->
             new Found(
@@ -123,6 +127,13 @@ public final class Inspector implements AutoCloseable {
                 view.attempts(),
                 Math.min(Ticks.NEVER - 1, Ticks.ofSeconds((view.atMillis() - startMillis) / 1e3)));
     return new Leftovers() {
+      private Duration spent = Duration.ZERO;
+
+      @Override
+      public boolean hasTimeLeft() {
+        return spent.compareTo(lookUpTime) < 0;
+      }
+
       @Override
       public List<Integer> withoutResult(List<Integer> completed) {
         return resultBytes == null
@@ -147,13 +158,17 @@ public final class Inspector implements AutoCloseable {
 
       @Override
       public List<Found> unfinished(List<Integer> originals) {
-        return originals.stream()
-            .map(original -> ledger.idOf(original, payloads))
-            .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(id)))
-            .map(view -> view.thenApply(job -> job.filter(Inspector::isUnfinished).map(read)))
-            .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
-            .flatMap(batch -> batch.stream().flatMap(found -> found.join().stream()))
-            .toList();
+        long began = System.nanoTime();
+        List<Found> jobs =
+            originals.stream()
+                .map(original -> ledger.idOf(original, payloads))
+                .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(id)))
+                .map(view -> view.thenApply(job -> job.filter(Inspector::isUnfinished).map(read)))
+                .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
+                .flatMap(batch -> batch.stream().flatMap(found -> found.join().stream()))
+                .toList();
+        spent = spent.plusNanos(System.nanoTime() - began);
+        return jobs;
       }
     };
   }

@@ -5,6 +5,7 @@ import io.tidewater.bench.log.Records;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,8 +35,10 @@ public record Recording(Header header, Records records) {
   public static Recording merge(List<Path> files) throws IOException {
     Records records = new Records();
     TreeMap<Integer, Header> headers = new TreeMap<>();
-    for (Path file : files) {
-      Header header = read(file, records);
+    List<Header> given = readAll(files, records);
+    for (int index = 0; index < files.size(); index++) {
+      Path file = files.get(index);
+      Header header = given.get(index);
       Header other = headers.isEmpty() ? header : headers.firstEntry().getValue();
       if (!Arrays.equals(header.trial().workloadJson(), other.trial().workloadJson())
           || header.trial().run() != other.trial().run()
@@ -55,7 +58,28 @@ public record Recording(Header header, Records records) {
         throw new IOException("part " + (machine + 1) + "/" + first.machines() + " is missing");
       }
     }
-    return new Recording(first, records);
+    Usage usage =
+        first
+            .usage()
+            .on(headers.values().stream().flatMap(h -> h.usage().machines().stream()).toList());
+    return new Recording(
+        new Header(first.trial(), first.startMillis(), 0, first.machines(), usage), records);
+  }
+
+  private static List<Header> readAll(List<Path> files, Records into) throws IOException {
+    try {
+      return files.parallelStream()
+          .map(file -> {
+            try {
+              return read(file, into);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          })
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   private static Header read(Path file, Records into) throws IOException {

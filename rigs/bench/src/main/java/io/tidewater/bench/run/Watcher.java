@@ -1,5 +1,6 @@
 package io.tidewater.bench.run;
 
+import io.tidewater.bench.check.Machine;
 import io.tidewater.bench.check.Usage;
 import io.tidewater.bench.check.Usage.Retained;
 import io.tidewater.bench.check.Usage.Sample;
@@ -127,7 +128,7 @@ final class Watcher {
     return samples.isEmpty() ? 0 : samples.getLast().dispatchBytes();
   }
 
-  Usage stop() throws InterruptedException {
+  Usage stop(Machine machine) throws InterruptedException {
     for (Thread thread : threads) {
       do {
         thread.interrupt();
@@ -141,6 +142,7 @@ final class Watcher {
         atStart.size(),
         copies,
         sum(atStart, NodeStats::dispatchLimitBytes),
-        sum(atStart, NodeStats::diskQuotaBytes));
+        sum(atStart, NodeStats::diskQuotaBytes),
+        List.of(machine));
   }
 }

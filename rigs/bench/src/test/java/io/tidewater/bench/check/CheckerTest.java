@@ -56,7 +56,7 @@ class CheckerTest {
         new Generator(workload, 1, Part.WHOLE, queue, Downstreams.unshared(workload));
     generator.start(new RunClock(System.currentTimeMillis()));
     queue.drain();
-    Usage usage = new Usage(List.of(), List.of(), List.of(), 3, 3, 0, 0);
+    Usage usage = new Usage(List.of(), List.of(), List.of(), 3, 3, 0, 0, List.of());
     return Verdict.of(new Ledger(workload, generator.stop()), payloads, queue, usage, 0);
   }
 

@@ -18,6 +18,8 @@ import io.tidewater.bench.workload.Workload;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,18 +28,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Made-up histories with known figures: each send takes 2 ms, and each run 1 ms. */
 class MetricsTest {
   private static final int MILLI = Ticks.PER_MILLI;
-  private static final Leftovers NOTHING_LEFT =
-      new Leftovers() {
-        @Override
-        public List<Found> deadLetters() {
-          return List.of();
-        }
+  private static final Usage NO_USAGE =
+      new Usage(List.of(), List.of(), List.of(), 3, 3, 0, 0, List.of());
+  private static final Leftovers NOTHING_LEFT = nothingLeft(true);
 
-        @Override
-        public List<Found> unfinished(List<Integer> originals) {
-          return List.of();
-        }
-      };
+  private static Leftovers nothingLeft(boolean hasTimeLeft) {
+    return new Leftovers() {
+      @Override
+      public boolean hasTimeLeft() {
+        return hasTimeLeft;
+      }
+
+      @Override
+      public List<Found> deadLetters() {
+        return List.of();
+      }
+
+      @Override
+      public List<Found> unfinished(List<Integer> originals) {
+        return List.of();
+      }
+    };
+  }
 
   /** Milliseconds that a job waits, or -1 if it never runs. */
   private interface Waits {
@@ -50,6 +62,14 @@ class MetricsTest {
 
   private static Verdict history(
       Workload workload, int lagMillis, List<Usage.Sample> samples, Waits waits) {
+    List<Usage.Retained> retained =
+        List.of(new Usage.Retained(0, 5_000), new Usage.Retained(4, 101_000));
+    Usage usage = new Usage(samples, retained, List.of(), 3, 3, 0, 0, List.of());
+    return history(workload, lagMillis, usage, NOTHING_LEFT, waits);
+  }
+
+  private static Verdict history(
+      Workload workload, int lagMillis, Usage usage, Leftovers leftovers, Waits waits) {
     Records records = new Records();
     Catalog catalog = new Catalog(workload);
     new Arrivals(workload)
@@ -63,10 +83,7 @@ class MetricsTest {
             records.calls.append(0, 0, start);
           }
         });
-    List<Usage.Retained> retained =
-        List.of(new Usage.Retained(0, 5_000), new Usage.Retained(4, 101_000));
-    Usage usage = new Usage(samples, retained, List.of(), 3, 3, 0, 0);
-    return Verdict.of(new Ledger(workload, records), new Payloads(1, 1, 1), NOTHING_LEFT, usage, 0);
+    return Verdict.of(new Ledger(workload, records), new Payloads(1, 1, 1), leftovers, usage, 0);
   }
 
   private static List<Double> values(String conditions, Waits waits) {
@@ -162,6 +179,65 @@ class MetricsTest {
     assertThat(verdict.tally().count(Kind.LOST)).isOne();
     assertThat(verdict.isVoid()).isFalse();
     assertThat(verdict.passed()).isFalse();
+  }
+
+  @Test
+  void aFailedRunWithNoTimeLeftChecksAFairSampleAndCountsTheRest() {
+    Workload workload = Workloads.with("/rate", "5000");
+    Verdict verdict =
+        history(workload, 0, NO_USAGE, nothingLeft(false), (send, _) -> send.number() % 2 - 1);
+    Tally tally = verdict.tally();
+    assertThat(tally.count(Kind.LOST)).isBetween(5_000L, 10_000L);
+    assertThat(tally.count(Kind.LOST) + tally.count(Kind.UNCHECKED))
+        .isEqualTo((verdict.sends() + 1) / 2);
+    assertThat(tally.count(Kind.SAVED)).isEqualTo(verdict.sends());
+    assertThat(verdict.rules().get(1).problems()).anyMatch(text -> text.startsWith("unchecked"));
+  }
+
+  @Test
+  void everySendOfALargeRunIsJudgedOnce() {
+    Workload workload =
+        Workloads.with(
+            "/rate", "30000", "/groups/0/repeat", "{'share': 1, 'copies': 4, 'after_ms': 1}");
+    Verdict verdict =
+        history(workload, 0, (send, _) -> send.number() == send.original() ? 200 : -1);
+    assertThat(verdict.sends()).isGreaterThan(1 << 20);
+    assertThat(verdict.rulesHeld()).isTrue();
+    assertThat(verdict.tally().count(Kind.COMPLETED) + verdict.tally().count(Kind.DUPLICATES))
+        .isEqualTo(verdict.sends());
+  }
+
+  @Test
+  void eachPhaseShowsItsDiskAndNamesASaturatedGenerator() {
+    Workload workload = Workloads.with("/downstreams/db", "[[0, 2000], [3, 200], [4, 2000]]");
+    IntFunction<Machine> machine =
+        part ->
+            new Machine(
+                IntStream.range(0, 10)
+                    .mapToObj(s ->
+                        new Machine.Second(
+                            s,
+                            s + 1,
+                            0.5,
+                            0.01 * part,
+                            s == 3 && part == 2 ? 0.95 : 0.2,
+                            0,
+                            s * 1_000L,
+                            0L))
+                    .toList(),
+                IntStream.range(0, 500).mapToObj(i -> i / 50 == 3 ? 40_000 : 1_000).toList());
+    Usage usage = NO_USAGE.on(List.of(machine.apply(1), machine.apply(2)));
+    Verdict verdict = history(workload, 0, usage, NOTHING_LEFT, (_, _) -> 5);
+    assertThat(verdict.phases()).extracting(Phase::fromSeconds).containsExactly(0, 1, 3, 4, 6, 8);
+    assertThat(verdict.phases())
+        .extracting(Phase::syncP99Millis)
+        .containsExactly(1.0, 1.0, 40.0, 1.0, 1.0, 1.0);
+    assertThat(verdict.phases().get(1).writtenBytesPerSecond()).isEqualTo(1_500);
+    assertThat(verdict.phases().get(1).stolenShare()).isEqualTo(0.02);
+    StringWriter text = new StringWriter();
+    TextReport.print(verdict, new PrintWriter(text));
+    assertThat(text.toString()).contains("A generator was the limit at 3-4 s, at first in part 2");
+    assertThat(verdict.passed()).isTrue();
   }
 
   @Test
