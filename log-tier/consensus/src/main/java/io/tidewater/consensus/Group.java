@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import io.tidewater.consensus.wal.Strain;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,17 @@ public interface Group {
 
   /** Whether the log waits at such an entry. */
   boolean waitsForSpace();
+
+  /**
+   * Whether a majority of other voters is present and holds every payload, by its leader's word.
+   */
+  boolean mayOwePayloads();
+
+  /** Whether this replica leads, and a majority is present and holds every payload. */
+  boolean majorityHoldsPayloads();
+
+  /** Of the node's disk. */
+  Strain strain();
 
   /** The leader as far as is known, or 0. */
   int leader();

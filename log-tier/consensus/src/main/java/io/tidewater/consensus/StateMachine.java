@@ -1,5 +1,7 @@
 package io.tidewater.consensus;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a group replicates. Calls come on the state-machine thread, never from inside a call to
  * {@link Group}.
@@ -46,6 +48,20 @@ public interface StateMachine {
    */
   default byte[] abridge(byte[] data) {
     return data;
+  }
+
+  /**
+   * An abridged proposal without its payloads, or null if they are too small to matter. A machine
+   * that applies it owes those payloads, and fetches them from its peers: at once unless {@link
+   * Group#mayOwePayloads}.
+   */
+  default byte @Nullable [] cut(byte[] abridged) {
+    return null;
+  }
+
+  /** Whether it owes or has damaged a payload that it still needs, and that a peer may have. */
+  default boolean lacksPayloads() {
+    return false;
   }
 
   /** This replica leads, and has applied every entry of earlier terms. */

@@ -94,6 +94,7 @@ public final class Cluster {
     @Override
     public void tick() {
       consensus.tick();
+      machines.values().forEach(DigestMachine::tick);
     }
 
     @Override
@@ -107,6 +108,9 @@ public final class Cluster {
 
   /** The rest of a proposal has no effect, and so may be abridged. */
   int essentialBytes = Integer.MAX_VALUE;
+
+  /** Whether a strained spare follower may put payloads off. */
+  boolean cutsEntries;
 
   private final List<Host<Node>> hosts = new ArrayList<>();
   private final TreeMap<Integer, Plan> plans = new TreeMap<>();
@@ -161,6 +165,14 @@ public final class Cluster {
 
   public DigestMachine machine(int node, int group) {
     return Objects.requireNonNull(machineOrNull(node, group));
+  }
+
+  /** How many running replicas have the payload of a committed entry on disk. */
+  long holders(int group, long index) {
+    return nodes().stream()
+        .map(node -> machineOrNull(node, group))
+        .filter(machine -> machine != null && machine.holds(index))
+        .count();
   }
 
   /** The node that leads in the highest term, or 0. */
@@ -312,7 +324,8 @@ public final class Cluster {
       if (machine == null
           || machine.lastIndex < history(group).last()
           || !machine.group.voters().equals(plan(group).aim)
-          || !machine.group.trouble().isEmpty()) {
+          || !machine.group.trouble().isEmpty()
+          || (machine.lacksPayloads() && !machine.group.mayOwePayloads())) {
         return false;
       }
     }

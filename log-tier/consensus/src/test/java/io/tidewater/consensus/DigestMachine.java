@@ -14,17 +14,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A machine whose state is a digest of all proposals, and which holds consensus to its contract.
+ * A machine whose state is a digest of all proposals, and which holds consensus to its contract. A
+ * proposal is its own payload, which is needed for ever unless the cluster abridges it.
  */
 public final class DigestMachine implements StateMachine {
-  record State(Checkpoint place, long digest) {}
+  record State(Checkpoint place, long digest, long[] owed) {}
 
   private record Kept(long index, long walPosition, byte[] data) {}
 
   private static final Codec<State> CODEC = Codec.of(State.class);
+
+  private static final long CUT_MARK = 0x6375_7420_6f75_7421L;
+  private static final int CUT_BYTES = Long.BYTES + Integer.BYTES;
 
   final Group group;
   long digest;
@@ -36,6 +42,7 @@ public final class DigestMachine implements StateMachine {
   public boolean checkpointing = true;
   Room room = Room.AVAILABLE;
   boolean catchingUp = true;
+  boolean paying = true;
 
   private final Cluster cluster;
   private final Cluster.Node node;
@@ -43,6 +50,7 @@ public final class DigestMachine implements StateMachine {
   private final int id;
   private final List<Kept> kept = new ArrayList<>();
   private final Map<Long, byte[]> proposed = new HashMap<>();
+  private final TreeSet<Long> owed = new TreeSet<>();
   private State durable;
   private boolean busy;
   private boolean removed;
@@ -55,10 +63,11 @@ public final class DigestMachine implements StateMachine {
     platform = node.platform;
     try {
       byte[] bytes = platform.index().get(key());
-      durable = bytes == null ? new State(Checkpoint.NONE, 0) : CODEC.decode(bytes);
+      durable = bytes == null ? new State(Checkpoint.NONE, 0, new long[0]) : CODEC.decode(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    Arrays.stream(durable.owed).forEach(owed::add);
     digest = durable.digest;
     lastIndex = durable.place.index();
   }
@@ -81,7 +90,11 @@ public final class DigestMachine implements StateMachine {
   public void apply(long index, byte[] data, long walPosition) {
     assertThat(index).isGreaterThan(lastIndex).isEqualTo(group.applied().index());
     lastIndex = index;
-    digest = digest * 1_000_003 + Arrays.hashCode(essenceOf(data)) + index;
+    if (isCut(data)) {
+      owed.add(index);
+      cluster.world.count("payload put off");
+    }
+    digest = digest * 1_000_003 + hashOf(data) + index;
     cluster.history(id).applied(platform.self(), index, group.applied().term(), digest);
     if (walPosition == UNWRITTEN) {
       assertThat(leading).as("only a leader runs ahead of its disk").isTrue();
@@ -112,6 +125,49 @@ public final class DigestMachine implements StateMachine {
   }
 
   @Override
+  public byte @Nullable [] cut(byte[] data) {
+    if (!cluster.cutsEntries || data.length <= CUT_BYTES) {
+      return null;
+    }
+    return ByteBuffer.allocate(CUT_BYTES).putLong(CUT_MARK).putInt(hashOf(data)).array();
+  }
+
+  @Override
+  public boolean lacksPayloads() {
+    return !owed.isEmpty();
+  }
+
+  int owedCount() {
+    return owed.size();
+  }
+
+  /** Whether a restart would find the payload of an entry that this replica has stored. */
+  boolean holds(long index) {
+    return index <= group.storedIndex() && !owed.contains(index);
+  }
+
+  /** Pays only when it must, which is the worst that a machine may do. */
+  void tick() {
+    if (!paying || busy || owed.isEmpty() || group.mayOwePayloads()) {
+      return;
+    }
+    long through = group.storedIndex();
+    List<Long> fetched =
+        owed.headSet(through, true).stream()
+            .filter(index -> cluster.holders(id, index) > 0)
+            .toList();
+    if (!fetched.isEmpty()) {
+      long[] left = owedThrough(through).filter(index -> !fetched.contains(index)).toArray();
+      write(
+          new State(group.checkpointAt(through), cluster.history(id).digestAt(through), left),
+          () -> {
+            fetched.forEach(owed::remove);
+            cluster.world.count("payloads paid");
+          });
+    }
+  }
+
+  @Override
   public void startedLeading(long term) {
     assertThat(leading).isFalse();
     leading = true;
@@ -130,7 +186,11 @@ public final class DigestMachine implements StateMachine {
   public void checkpointWanted(long index) {
     assertThat(index).isLessThanOrEqualTo(group.storedIndex());
     if (!busy && checkpointing) {
-      State state = new State(group.checkpointAt(index), cluster.history(id).digestAt(index));
+      State state =
+          new State(
+              group.checkpointAt(index),
+              cluster.history(id).digestAt(index),
+              owedThrough(index).toArray());
       save(
           state,
           () -> {
@@ -146,13 +206,34 @@ public final class DigestMachine implements StateMachine {
     DigestMachine source = cluster.machineOrNull(leader, id);
     State state = source == null ? null : source.durable;
     if (catchingUp && !busy && state != null && state.place.index() > group.applied().index()) {
-      save(state, () -> install(state));
+      // It gets what it has missed from the source, and so inherits that part of the source's debt.
+      long applied = group.applied().index();
+      long[] debt =
+          LongStream.concat(
+                  owedThrough(applied), LongStream.of(state.owed).filter(index -> index > applied))
+              .toArray();
+      State fetched = new State(state.place, state.digest, debt);
+      save(fetched, () -> install(fetched));
     }
   }
 
   @Override
   public Room room() {
     return room;
+  }
+
+  private LongStream owedThrough(long index) {
+    return owed.headSet(index, true).stream().mapToLong(Long::longValue);
+  }
+
+  private static boolean isCut(byte[] data) {
+    return data.length == CUT_BYTES && ByteBuffer.wrap(data).getLong() == CUT_MARK;
+  }
+
+  private int hashOf(byte[] data) {
+    return isCut(data)
+        ? ByteBuffer.wrap(data).getInt(Long.BYTES)
+        : Arrays.hashCode(essenceOf(data));
   }
 
   private byte[] essenceOf(byte[] data) {
@@ -166,6 +247,7 @@ public final class DigestMachine implements StateMachine {
       catchUps++;
       cluster.world.count("state installed");
       digest = state.digest;
+      Arrays.stream(state.owed).forEach(owed::add);
       lastIndex = state.place.index();
       kept.clear();
     }
@@ -175,8 +257,12 @@ public final class DigestMachine implements StateMachine {
   private void save(State state, Runnable then) {
     if (state.place.index() <= durable.place.index()) {
       then.run();
-      return;
+    } else {
+      write(state, then);
     }
+  }
+
+  private void write(State state, Runnable then) {
     busy = true;
     platform
         .background()

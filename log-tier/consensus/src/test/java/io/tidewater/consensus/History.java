@@ -24,6 +24,10 @@ public final class History {
     return applied.isEmpty() ? 0 : applied.lastKey();
   }
 
+  Set<Long> indexes() {
+    return applied.keySet();
+  }
+
   long digestAt(long index) {
     Map.Entry<Long, Applied> entry = applied.floorEntry(index);
     return entry == null ? 0 : entry.getValue().digest;

@@ -40,6 +40,7 @@ final class RandomFaults {
     replicas = random.nextInt(3) == 0 ? 5 : 3;
     cluster = new Cluster(seed, replicas + random.nextInt(3), (128 << 10) << random.nextInt(4));
     world = cluster.world;
+    cluster.cutsEntries = true;
     entryBytesMax = Math.min(20_000, cluster.consensus(1).entryBytesMax());
     if (seed % 8 == 0) {
       world.network().useCodec(Cluster.CODEC);
@@ -261,6 +262,7 @@ final class RandomFaults {
     world.runFor(20);
     movesSinceCalm.keySet().forEach(cluster::tidy);
     movesSinceCalm.clear();
+    cluster.groups().forEach(this::checkPayloads);
     amnesiacs.removeIf(node -> node != rotting);
     for (int node : cluster.nodes()) {
       long onDisk =
@@ -268,6 +270,15 @@ final class RandomFaults {
               .mapToLong(s -> s)
               .sum();
       assertThat(onDisk).as("the write-ahead log's size").isLessThanOrEqualTo(cluster.walBytes);
+    }
+  }
+
+  /** The replicas that moves left behind are gone, and the next storm may take other disks. */
+  private void checkPayloads(int group) {
+    for (long index : cluster.history(group).indexes()) {
+      assertThat(cluster.holders(group, index))
+          .as("copies of the payload of entry %d of group %d", index, group)
+          .isGreaterThan(replicas / 2);
     }
   }
 

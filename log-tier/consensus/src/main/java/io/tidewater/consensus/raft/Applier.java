@@ -58,6 +58,14 @@ final class Applier {
     return new Entry(applied.term(), applied.kind(), machine().abridge(applied.data()));
   }
 
+  byte @Nullable [] cut(byte[] abridged) {
+    return machine().cut(abridged);
+  }
+
+  boolean lacksPayloads() {
+    return machine().lacksPayloads();
+  }
+
   void wantCheckpoint(long index) {
     checkpointWanted = Math.max(checkpointWanted, index);
   }

@@ -35,6 +35,7 @@ final class Follower {
   private boolean behind = true;
   private boolean contradicted;
   private boolean diverged;
+  private boolean mayOwe;
 
   /** The latest epoch in which the whole log was found to be part of a leader's. */
   private long matchedEpoch;
@@ -58,7 +59,12 @@ final class Follower {
     return round;
   }
 
+  boolean mayOwe() {
+    return mayOwe;
+  }
+
   void termChanged() {
+    mayOwe = false;
     leader = 0;
     round = 0;
     stamp = 0;
@@ -88,6 +94,7 @@ final class Follower {
       diverge();
       return;
     }
+    mayOwe = heartbeat.mayOwe() != null;
     Position previous = heartbeat.previous();
     if (previous == null || matches(previous, heartbeat.round())) {
       ackDue = true;

@@ -233,6 +233,7 @@ final class Handover {
 
   private static boolean isFit(Progress peer, Health own) {
     return isWilling(peer)
+        && !peer.owesPayloads()
         && !isAiling(peer.health(), own)
         && !peer.health().stallsMuchMoreThan(own);
   }

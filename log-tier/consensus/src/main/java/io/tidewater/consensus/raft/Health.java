@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param ready it could start leading without delay, and is willing to
  * @param stallMillis how long its disk stalls, if it keeps doing so
  * @param logBytesMin what a full disk would leave of its node's log
+ * @param wholeThrough it has every payload up to this index; null if it lacks one
+ * @param strained true if its disk is the limit, and it would put payloads off
  */
 public record Health(
     Room room,
@@ -20,8 +22,10 @@ public record Health(
     boolean accepting,
     boolean ready,
     @Extension(value = 600, advisory = true) @Nullable Long stallMillis,
-    @Extension(value = 602, advisory = true) @Nullable Integer logBytesMin) {
-  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false, null, null);
+    @Extension(value = 602, advisory = true) @Nullable Integer logBytesMin,
+    @Extension(5300) @Nullable Long wholeThrough,
+    @Extension(5301) @Nullable Boolean strained) {
+  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false, null, null, 0L, null);
 
   private static final long SLOW_DISK_MILLIS = 100;
   private static final int SLOW_DISK_FACTOR = 4;
@@ -34,6 +38,10 @@ public record Health(
   boolean stallsMuchMoreThan(Health other) {
     long otherMillis = Objects.requireNonNullElse(other.stallMillis, Stalls.MILLIS_MIN);
     return stallMillis != null && stallMillis >= SLOW_DISK_FACTOR * otherMillis;
+  }
+
+  boolean isStrained() {
+    return strained != null;
   }
 
   boolean isOutOfRoom() {

@@ -6,6 +6,7 @@ import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.wal.GroupStore;
 import io.tidewater.platform.Component;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 
 /**
  * Lets the followers that a commit does not need lag behind a busy log. Most jobs have finished by
@@ -26,6 +27,10 @@ final class LazyReplication {
   private static final long LUMP_MILLIS = DELAY_MILLIS / 2;
 
   private static final long LATE_SLACK_NANOS = 3_000_000;
+
+  /** A strained disk is late as often as the others, and whole entries would only add to that. */
+  private static final long STRAINED_SLACK_NANOS = 20_000_000;
+
   private static final long LATE_NANOS_MAX = 100_000_000;
   private static final long PAUSE_MILLIS = 40;
   private static final long TICKS_PER_WEIGHING = 3 * DELAY_MILLIS / Component.TICK_MILLIS;
@@ -40,6 +45,7 @@ final class LazyReplication {
   private final GroupStore store;
   private final ArrayDeque<Applied> recent = new ArrayDeque<>();
   private final RoundTrip ownWrites;
+  private final Comparator<Progress> neededFirst;
   private long timedThrough;
   private long agedIndex;
   private long releasedIndex;
@@ -47,6 +53,7 @@ final class LazyReplication {
   private long reviewAtNanos;
   private long pausedUntilMillis;
   private boolean holding;
+  private boolean hadStrainedSpare;
   private int heldTicks;
   private long wholeBytes;
   private long keptBytes;
@@ -59,9 +66,17 @@ final class LazyReplication {
     store = replica.store();
     ownWrites = new RoundTrip(host.platform().clock());
     agedIndex = store.applied();
+    // A debt stays with one follower, so that the others are a majority with every payload. The
+    // next leader should have the longest log. The rest are spared equally often.
+    neededFirst =
+        Comparator.comparing(Progress::owesPayloads)
+            .thenComparing(peer -> peer.node() != replica.preferredLeader())
+            .thenComparing(peer -> peer.node() != replica.deputy())
+            .thenComparingLong(peer -> Integer.toUnsignedLong(peer.node() - host.self()));
   }
 
   void tick() {
+    endRestIfStrained();
     if (store.applied() > (recent.isEmpty() ? agedIndex : recent.getLast().index)) {
       recent.add(new Applied(store.applied(), host.now()));
     }
@@ -74,6 +89,16 @@ final class LazyReplication {
         weighSaving();
       }
     }
+  }
+
+  /** The saving was weighed while no payload could be put off. */
+  private void endRestIfStrained() {
+    boolean hasStrainedSpare =
+        leadership.peers().stream().anyMatch(peer -> peer.health().isStrained() && isSpare(peer));
+    if (hasStrainedSpare && !hadStrainedSpare) {
+      pausedUntilMillis = 0;
+    }
+    hadStrainedSpare = hasStrainedSpare;
   }
 
   private boolean isAged(Applied applied) {
@@ -133,9 +158,10 @@ final class LazyReplication {
     return reviewAtNanos - host.platform().clock().monotonicNanos();
   }
 
-  /** An applied proposal, less what later entries have undone. */
-  Entry abridge(Entry entry) {
-    Entry abridged = replica.applier().abridge(entry);
+  /** An applied proposal, less what later entries have undone and what the follower puts off. */
+  Entry abridge(Progress peer, long index, Entry entry) {
+    Entry abridged =
+        leadership.payloadCopies().cutIfDue(peer, index, replica.applier().abridge(entry));
     if (holding) {
       wholeBytes += entry.data().length;
       keptBytes += abridged.data().length;
@@ -164,7 +190,7 @@ final class LazyReplication {
         && isSound(replica.health());
   }
 
-  private boolean isThick() {
+  boolean isThick() {
     return store.log().bytesBetween(agedIndex, store.log().last())
         >= host.windowBytes() / WINDOW_PARTS_MIN;
   }
@@ -185,7 +211,8 @@ final class LazyReplication {
     long waitedNanos = ownWrites.waitedNanos();
     for (Progress peer : leadership.peers()) {
       if (isSpare(peer)) {
-        limitNanos = Math.min(limitNanos, 2 * peer.roundTrip().usualNanos() + LATE_SLACK_NANOS);
+        long slackNanos = peer.health().isStrained() ? STRAINED_SLACK_NANOS : LATE_SLACK_NANOS;
+        limitNanos = Math.min(limitNanos, 2 * peer.roundTrip().usualNanos() + slackNanos);
       } else if (isVoter(peer)) {
         if (!peer.isStreaming() || !isSound(peer.health())) {
           return 0;
@@ -197,12 +224,15 @@ final class LazyReplication {
     return usualNanos < limitNanos ? limitNanos - waitedNanos : 0;
   }
 
-  /** Leaders need the voters that come next by number, so every node is spared equally often. */
-  private boolean isSpare(Progress peer) {
+  boolean isSpare(int node) {
+    Progress peer = leadership.peer(node);
+    return peer != null && isSpare(peer);
+  }
+
+  boolean isSpare(Progress peer) {
     int ahead = 0;
     for (Progress other : leadership.peers()) {
-      if (isVoter(other)
-          && Integer.compareUnsigned(other.node() - host.self(), peer.node() - host.self()) < 0) {
+      if (isVoter(other) && neededFirst.compare(other, peer) < 0) {
         ahead++;
       }
     }

@@ -35,6 +35,7 @@ final class Leader {
 
   private final List<Progress> peers = new ArrayList<>();
   private final LazyReplication lazyReplication;
+  private final PayloadCopies payloadCopies;
   private final long term;
 
   /** Stamps count from here, and are positive. */
@@ -70,6 +71,7 @@ final class Leader {
     reconfiguration = new Reconfiguration(replica, this);
     handover = new Handover(replica, this);
     lazyReplication = new LazyReplication(replica, this);
+    payloadCopies = new PayloadCopies(replica, this);
     updatePeers();
     peers.forEach(Progress::assumeUpToDate);
     firstIndex = replica.append(Entry.Kind.NO_OP, Entry.NO_DATA);
@@ -85,6 +87,10 @@ final class Leader {
 
   LazyReplication lazyReplication() {
     return lazyReplication;
+  }
+
+  PayloadCopies payloadCopies() {
+    return payloadCopies;
   }
 
   long nextRound() {

@@ -46,6 +46,11 @@ final class Progress {
   private boolean hasAnswered;
   private Health health = Health.UNKNOWN;
 
+  /** No entry after this one is cut in its log. An earlier leader may have cut any of its own. */
+  private long cutThrough;
+
+  private boolean wasSentCut;
+
   private long recoveryNonce;
   private long readmissionIndex;
   private boolean readmissionDue;
@@ -63,6 +68,7 @@ final class Progress {
     log = store.log();
     roundTrip = new RoundTrip(host.platform().clock());
     heardMillis = host.now();
+    cutThrough = log.last();
     forgetProgress();
   }
 
@@ -82,6 +88,22 @@ final class Progress {
   /** It is sent no entry after this one. */
   void holdAfter(long index) {
     heldAfter = index;
+  }
+
+  void sentCut(long index) {
+    cutThrough = Math.max(cutThrough, index);
+    wasSentCut = true;
+  }
+
+  /** It has said that it lacks no payload, after applying every entry that may be cut. */
+  boolean isKnownWhole() {
+    Long wholeThrough = health.wholeThrough();
+    return wholeThrough != null && wholeThrough >= cutThrough;
+  }
+
+  /** It has said that it lacks payloads, or has yet to apply a cut entry of this leader's. */
+  boolean owesPayloads() {
+    return health.wholeThrough() == null || (wasSentCut && !isKnownWhole());
   }
 
   boolean isStreaming() {
@@ -262,7 +284,8 @@ final class Progress {
             commitToTell(),
             probing && sent == oldest,
             quiet,
-            replica.lacksBeforeEpoch()));
+            replica.lacksBeforeEpoch(),
+            owesPayloads() && leadership.payloadCopies().areOnMajorityWithout(node) ? true : null));
   }
 
   /** Never an entry in flight, which the heartbeat could overtake. */
@@ -318,7 +341,7 @@ final class Progress {
     long bytes = 0;
     for (Entry entry : entries) {
       boolean mayShrink = ++sent <= store.applied() && entry.kind() == Entry.Kind.PROPOSAL;
-      toSend.add(mayShrink ? leadership.lazyReplication().abridge(entry) : entry);
+      toSend.add(mayShrink ? leadership.lazyReplication().abridge(this, sent, entry) : entry);
       bytes += Entry.HEADER_BYTES + toSend.getLast().data().length;
       if (entry.kind() != Entry.Kind.PROPOSAL) {
         // Its commit may readmit a run, or make the follower a voter.

@@ -44,6 +44,7 @@ public sealed interface RaftMessage {
    * @param oldest the leader can send nothing before {@code previous}
    * @param quiet the group is idle, and the next heartbeat may come later than usual
    * @param lacksBeforeEpoch a follower whose log is from before this epoch must keep what it has
+   * @param mayOwe true if a majority of other voters holds every payload
    */
   @Tag(123)
   record Heartbeat(
@@ -55,7 +56,8 @@ public sealed interface RaftMessage {
       long commit,
       boolean oldest,
       boolean quiet,
-      @Extension(value = 290, advisory = true) @Nullable Long lacksBeforeEpoch)
+      @Extension(value = 290, advisory = true) @Nullable Long lacksBeforeEpoch,
+      @Extension(5302) @Nullable Boolean mayOwe)
       implements RaftMessage {}
 
   /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */

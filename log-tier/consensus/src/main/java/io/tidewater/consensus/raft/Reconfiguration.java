@@ -59,7 +59,7 @@ final class Reconfiguration {
       return null;
     }
     List<Integer> next =
-        aim.stream().filter(node -> voters.contains(node) || keepsUp(node)).toList();
+        aim.stream().filter(node -> voters.contains(node) || isWholeCopy(node)).toList();
     boolean dropsNoneTooSoon = next.equals(aim) || next.containsAll(voters);
     return dropsNoneTooSoon && !next.equals(voters) && canDecide(next)
         ? new Membership(Stage.ANNOUNCED, voters, next)
@@ -67,7 +67,12 @@ final class Reconfiguration {
   }
 
   private boolean canDecide(List<Integer> voters) {
-    return Membership.isMajority(voters, this::keepsUp);
+    return Membership.isMajority(voters, this::isWholeCopy);
+  }
+
+  /** A voter that goes may have had one of the two copies of a payload. */
+  private boolean isWholeCopy(int node) {
+    return keepsUp(node) && leadership.payloadCopies().holdsAll(node);
   }
 
   /** One that is out of room may decline what it lacks, and could then never take the change. */

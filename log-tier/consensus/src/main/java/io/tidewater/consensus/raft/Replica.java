@@ -12,6 +12,7 @@ import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
+import io.tidewater.consensus.wal.Strain;
 import io.tidewater.platform.Invariant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -470,7 +471,9 @@ public final class Replica implements Group {
             && !host.shunsTheLead()
             && !hasUnmendedDamage(),
         host.wal().repeatedStallMillis(),
-        host.wal().ring().bytesMin());
+        host.wal().ring().bytesMin(),
+        applier.lacksPayloads() ? null : store.applied(),
+        strain().isStrained() ? true : null);
   }
 
   private void startFrom(Checkpoint checkpoint) {
@@ -532,6 +535,23 @@ public final class Replica implements Group {
   @Override
   public void admitBySpace(SpaceAdmission admission) {
     follower.admissionGate().limitBy(admission);
+  }
+
+  @Override
+  public boolean mayOwePayloads() {
+    return leadership != null
+        ? leadership.payloadCopies().areOnMajorityWithout(host.self())
+        : election.leader() != 0 && follower.mayOwe();
+  }
+
+  @Override
+  public boolean majorityHoldsPayloads() {
+    return leadership != null && leadership.payloadCopies().areOnMajority();
+  }
+
+  @Override
+  public Strain strain() {
+    return host.wal().strain();
   }
 
   @Override

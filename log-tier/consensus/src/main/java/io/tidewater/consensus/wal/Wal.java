@@ -34,6 +34,7 @@ public final class Wal {
   private final SpaceWatch space;
   private final CacheUse cacheUse = new CacheUse();
   private final Stalls stalls = new Stalls();
+  private final Strain strain;
   private final Batcher batcher;
   private final boolean foundDamage;
 
@@ -63,6 +64,7 @@ public final class Wal {
   public Wal(Platform platform, RunningTime time, long bytesMax) throws IOException {
     this.platform = platform;
     this.time = time;
+    strain = new Strain(platform.clock());
     ring = new Ring(platform.disk(), bytesMax);
     space = new SpaceWatch(platform, time, ring, this::changed);
     WalRecovery recovery = new WalRecovery(platform.disk(), ring.bytesMin());
@@ -179,6 +181,10 @@ public final class Wal {
   /** How long the disk stalls, if it keeps doing so. */
   public @Nullable Long repeatedStallMillis() {
     return stalls.repeatedMillis(time.millis());
+  }
+
+  public Strain strain() {
+    return strain;
   }
 
   /** Frees the segments that no store needs any longer. */
@@ -326,11 +332,16 @@ public final class Wal {
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
     writtenEnd = batch.end();
+    long askedAtNanos = platform.clock().monotonicNanos();
     platform
         .background()
         .run(
             Pool.WAL,
-            () -> writer.write(batch, target, previousEnd, uncached, onlyCopy),
+            () -> {
+              var written = writer.write(batch, target, previousEnd, uncached, onlyCopy);
+              strain.wrote(askedAtNanos);
+              return written;
+            },
             written -> {
               if (grows && !uncached) {
                 cacheUse.grew(BatchHeader.padded(batch.recordBytes()), written.copyNanos());

@@ -1,0 +1,68 @@
+package io.tidewater.consensus.wal;
+
+import io.tidewater.protocol.Clock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells when the disk is the limit: its writes are slow for long enough to reach the enqueues' p99.
+ * Writing less then cures the symptom, so the verdict is held for a time, which doubles whenever
+ * the disk turns out to be no better. The log's writer reports, and any thread may ask.
+ */
+public final class Strain {
+  /** A shorter write leaves a commit under the floor at which a node counts as lagging. */
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** One long write is a hiccup, and counts for no more than this. */
+  private static final long COUNTED_NANOS_MAX = 2 * SLOW_NANOS;
+
+  private static final long EXCESS_NANOS_MAX = 3 * COUNTED_NANOS_MAX;
+
+  /** Slow writes may take one part in so many of the time. */
+  private static final int TOLERATED_PARTS = 100;
+
+  private static final long HOLD_NANOS_MIN = TimeUnit.SECONDS.toNanos(30);
+  private static final long HOLD_NANOS_MAX = 16 * HOLD_NANOS_MIN;
+
+  private final Clock clock;
+  private long lastEndNanos;
+  private long excessNanos;
+  private long holdNanos;
+  private volatile long strainedUntilNanos;
+  private volatile long slowWrites;
+
+  Strain(Clock clock) {
+    this.clock = clock;
+    lastEndNanos = clock.monotonicNanos();
+    strainedUntilNanos = lastEndNanos;
+  }
+
+  /** A write has just been synced. It may have waited for the one before, which does not count. */
+  void wrote(long askedAtNanos) {
+    long now = clock.monotonicNanos();
+    long tookNanos = now - Math.max(askedAtNanos, lastEndNanos);
+    excessNanos = Math.max(0, excessNanos - (now - lastEndNanos) / TOLERATED_PARTS);
+    lastEndNanos = now;
+    if (tookNanos < SLOW_NANOS) {
+      return;
+    }
+    slowWrites = slowWrites + 1;
+    excessNanos = Math.min(EXCESS_NANOS_MAX, excessNanos + Math.min(tookNanos, COUNTED_NANOS_MAX));
+    if (excessNanos == EXCESS_NANOS_MAX) {
+      long wellNanos = now - strainedUntilNanos;
+      if (wellNanos >= 0) {
+        holdNanos =
+            wellNanos < holdNanos ? Math.min(2 * holdNanos, HOLD_NANOS_MAX) : HOLD_NANOS_MIN;
+      }
+      strainedUntilNanos = now + holdNanos;
+    }
+  }
+
+  public boolean isStrained() {
+    return clock.monotonicNanos() < strainedUntilNanos;
+  }
+
+  /** It grows with each slow write, so work beside the log can tell whether it was in the way. */
+  public long slowWrites() {
+    return slowWrites;
+  }
+}

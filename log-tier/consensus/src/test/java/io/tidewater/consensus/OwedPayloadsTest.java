@@ -1,0 +1,128 @@
+package io.tidewater.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+
+/** Node 1 leads and needs node 2, so node 3 is the spare. No payload is ever finished with. */
+class OwedPayloadsTest {
+  private static final int SLOW_MICROS = 15_000;
+
+  private static Cluster underLoad(long seed, int nodes, int diskMicros) {
+    Cluster cluster = new Cluster(seed, nodes, 16 << 20);
+    cluster.world.network().useCodec(Cluster.CODEC);
+    cluster.found(1, List.of(1, 2, 3));
+    cluster.cutsEntries = true;
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(diskMicros));
+    cluster.startLoad(1, 20_000);
+    cluster.world.runFor(1_500);
+    return cluster;
+  }
+
+  private static Cluster inDebt(long seed, int nodes) {
+    Cluster cluster = underLoad(seed, nodes, SLOW_MICROS);
+    assertThat(cluster.machine(3, 1).lacksPayloads()).isTrue();
+    return cluster;
+  }
+
+  private static long fewestCopies(Cluster cluster, long through) {
+    return cluster.history(1).indexes().stream()
+        .filter(index -> index <= through)
+        .mapToLong(index -> cluster.holders(1, index))
+        .min()
+        .orElseThrow();
+  }
+
+  @Seeds
+  void disksThatKeepUpGetEveryPayload(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    assertThat(cluster.world.counts()).doesNotContainKey("payload put off");
+  }
+
+  @Seeds
+  void oneLongWriteIsNoReason(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    cluster.host(3).drive().setLatencyMicros(200_000);
+    cluster.world.runFor(20);
+    cluster.host(3).drive().setLatencyMicros(300);
+    cluster.world.runFor(1_000);
+    assertThat(cluster.world.counts()).doesNotContainKey("payload put off");
+  }
+
+  @Seeds
+  void onlyTheSparePutsPayloadsOff(long seed) {
+    Cluster cluster = inDebt(seed, 3);
+    long last = cluster.history(1).last();
+    cluster.world.runFor(300);
+    assertThat(cluster.machine(1, 1).lacksPayloads()).isFalse();
+    assertThat(cluster.machine(2, 1).lacksPayloads()).isFalse();
+    assertThat(cluster.replica(3).mayOwePayloads()).isTrue();
+    assertThat(fewestCopies(cluster, last)).isEqualTo(2);
+  }
+
+  @Seeds
+  void theSparePaysOnceAHolderIsDown(long seed) {
+    for (int holder : List.of(1, 2)) {
+      Cluster cluster = inDebt(seed, 3);
+      cluster.host(holder).powerLoss();
+      assertThat(cluster.longestStallMillis(1, 1_500)).isLessThan(holder == 1 ? 900 : 150);
+      long last = cluster.history(1).last();
+      cluster.world.runFor(300);
+      assertThat(fewestCopies(cluster, last)).isEqualTo(2);
+    }
+  }
+
+  @Seeds
+  void aDebtIsUrgentWhileAHolderHasAnOldDisk(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    var old = cluster.host(2).drive().snapshot();
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(SLOW_MICROS));
+    cluster.world.runFor(1_500);
+    cluster.machine(3, 1).paying = false;
+    cluster.restart(2, drive -> drive.rollBackTo(old));
+    cluster.machine(2, 1).room = Room.OVERRUN;
+    cluster.machine(2, 1).catchingUp = false;
+    cluster.world.runFor(2_000);
+    assertThat(cluster.machine(3, 1).lacksPayloads()).isTrue();
+    assertThat(cluster.replica(3).mayOwePayloads()).isFalse();
+    assertThat(cluster.replica(1).majorityHoldsPayloads()).isFalse();
+  }
+
+  @Seeds
+  void aHolderIsNotVotedOutWhileItIsNeededForAMajorityOfCopies(long seed) {
+    Cluster cluster = inDebt(seed, 4);
+    cluster.machine(3, 1).paying = false;
+    cluster.aim(1, List.of(1, 3), 0);
+    cluster.world.runFor(2_000);
+    assertThat(cluster.replica(1).voters()).containsExactly(1, 2, 3);
+
+    cluster.aim(1, List.of(1, 3, 4), 0);
+    cluster.await("it moves", () -> cluster.replica(1).voters().equals(List.of(1, 3, 4)), 10_000);
+    cluster.tidy(1);
+    long last = cluster.history(1).last();
+    cluster.world.runFor(300);
+    assertThat(fewestCopies(cluster, last)).isEqualTo(2);
+  }
+
+  @Seeds
+  void theDebtStaysWithOneReplicaWhenTheLeadMoves(long seed) {
+    Cluster cluster = inDebt(seed, 3);
+    cluster.machine(3, 1).paying = false;
+    cluster.aim(1, List.of(1, 2, 3), 2);
+    cluster.await("node 2 leads", () -> cluster.leader(1) == 2, 5_000);
+    int putOff = cluster.machine(3, 1).owedCount();
+    cluster.world.runFor(1_000);
+    assertThat(cluster.machine(1, 1).lacksPayloads()).isFalse();
+    assertThat(cluster.machine(3, 1).owedCount()).isGreaterThan(putOff);
+  }
+
+  @Seeds
+  void theDeputyIsNotTheSpare(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    cluster.host(1).execute(_ -> cluster.replica(1).deputize(3));
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(SLOW_MICROS));
+    cluster.world.runFor(1_500);
+    assertThat(cluster.machine(2, 1).lacksPayloads()).isTrue();
+    assertThat(cluster.machine(3, 1).lacksPayloads()).isFalse();
+  }
+}
