@@ -170,22 +170,34 @@ public record ClusterMap(
       boolean dispatch,
       Duty duty,
       boolean down,
-      @Extension(70) @Nullable Boolean slow) {
+      @Extension(70) @Nullable Boolean slow,
+      @Extension(value = 5550, advisory = true) @Nullable Boolean sick) {
     public Member(int id, String address, String http, String zone, boolean log, boolean dispatch) {
-      this(id, address, http, zone, log, dispatch, Duty.ACTIVE, false, null);
+      this(id, address, http, zone, log, dispatch, Duty.ACTIVE, false, null, null);
     }
 
     public Member with(Duty newDuty, boolean isDown) {
-      return new Member(id, address, http, zone, log, dispatch, newDuty, isDown, slow);
+      return new Member(id, address, http, zone, log, dispatch, newDuty, isDown, slow, sick);
     }
 
     /** Its HTTP address is unknown until it reports. */
     public Member movedTo(String other) {
-      return new Member(id, other, "", zone, log, dispatch, duty, down, slow);
+      return new Member(id, other, "", zone, log, dispatch, duty, down, slow, sick);
     }
 
     public Member withSlow(boolean isSlow) {
-      return new Member(id, address, http, zone, log, dispatch, duty, down, isSlow ? true : null);
+      return new Member(
+          id, address, http, zone, log, dispatch, duty, down, isSlow ? true : null, sick);
+    }
+
+    public Member withSick(boolean isSick) {
+      return new Member(
+          id, address, http, zone, log, dispatch, duty, down, slow, isSick ? true : null);
+    }
+
+    /** Whether it cannot keep its replicas current. Such a node is slow too. */
+    public boolean isSick() {
+      return sick != null;
     }
 
     public boolean isSlow() {

@@ -12,6 +12,7 @@ import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -120,6 +121,11 @@ public final class Consensus implements Component {
   /** What the write-ahead log occupies on disk, less the files that it has given away. */
   public long walBytes() {
     return host.wal().ring().diskBytes();
+  }
+
+  /** How long the log's writes take, if one is under way. */
+  public OptionalLong writeLagMillis() {
+    return host.wal().isBusy() ? OptionalLong.of(host.wal().lagMillis()) : OptionalLong.empty();
   }
 
   /** Of all groups' entries that their machines have yet to see. */

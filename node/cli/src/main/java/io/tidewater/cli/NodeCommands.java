@@ -90,10 +90,7 @@ final class NodeCommands {
       if (!node.responsive()) {
         return node.member().down() ? "down" : "silent";
       }
-      if (!node.ready()) {
-        return "starting";
-      }
-      return node.member().isSlow() ? "slow" : "ready";
+      return StatusCommand.healthOf(node.member()).orElse(node.ready() ? "ready" : "starting");
     }
   }
 

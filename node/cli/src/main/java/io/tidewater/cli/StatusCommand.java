@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -214,7 +215,9 @@ final class StatusCommand extends ClientCommand {
       table.add(
           node.id(),
           addressOf(node.id(), topology),
-          node.ready() ? "ready" : "not ready",
+          Optional.ofNullable(topology.member(node.id()))
+              .flatMap(StatusCommand::healthOf)
+              .orElse(node.ready() ? "ready" : "not ready"),
           ofShards.size(),
           ofShards.stream().filter(NodeStats.Replica::leading).count(),
           Units.showBytes(node.diskBytes()) + " of " + Units.showBytes(node.diskQuotaBytes()),
@@ -227,6 +230,11 @@ final class StatusCommand extends ClientCommand {
         .silent()
         .forEach(id -> table.add(id, addressOf(id, topology), "silent", "", "", "", "", ""));
     return table.toString();
+  }
+
+  /** The control group's verdict, if it has one against the node. */
+  static Optional<String> healthOf(ClusterMap.Member member) {
+    return member.isSlow() ? Optional.of(member.isSick() ? "sick" : "slow") : Optional.empty();
   }
 
   private static String addressOf(int node, Topology topology) {

@@ -90,9 +90,10 @@ public final class Control implements Component {
     arrivals = new Arrivals(platform.clock(), cache);
     probes = new LinkProbes(platform, cache);
     var load = new LoadMeter(tiers, cache, arrivals, probes, platform.clock().monotonicMillis());
+    var disk = new DiskCheck(platform, consensus::writeLagMillis);
     heartbeats =
         new Heartbeats(
-            platform, book, cache, replicas, tiers, deputies, load, self, holdsFormat, boot);
+            platform, book, cache, replicas, tiers, deputies, load, disk, self, holdsFormat, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
     mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
     upgradeWarning = new UpgradeWarning(platform.clock(), cache);
@@ -104,7 +105,7 @@ public final class Control implements Component {
     forwarder = new Forwarder(platform, cache, heartbeats);
     watchers = new MapWatchers(platform, cache, replicas);
     linkCheck = new LinkCheck(platform, cache);
-    statsTree = new StatsTree(platform, tiers, cache, linkCheck);
+    statsTree = new StatsTree(platform, tiers, cache, linkCheck, disk);
     inquiries = new Inquiries(platform, cache, statsTree);
     historian = new Historian(platform, cache, inquiries);
     statsTree.correctCausesBy(historian::recallCauses);
@@ -116,8 +117,11 @@ public final class Control implements Component {
 
   /** Whether this node is a member of a founded cluster, and its replicas are caught up. */
   public boolean ready() {
-    return cache.topology().member(platform.self()) != null
-        && replicas.areCaughtUp(heartbeats.leader() != 0);
+    ClusterMap.Member listed = cache.topology().member(platform.self());
+    // With no control group, nobody would take back a verdict.
+    return listed != null
+        && !(listed.isSick() && hearsControl())
+        && replicas.areCaughtUp(hearsControl());
   }
 
   /**

@@ -35,6 +35,8 @@ public sealed interface ControlMessage extends Message {
    * @param inForce at the shards that it led when a version was last awaited
    * @param holdsFormat whether it runs with {@code --hold-format}
    * @param shardBytes of the jobs in each of its replicas
+   * @param caughtUp whether those are, which unlike {@code ready} owes nothing to its health
+   * @param diskLagMillis how long a write takes now
    */
   @Tag(75)
   record Heartbeat(
@@ -56,7 +58,9 @@ public sealed interface ControlMessage extends Message {
       @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits,
       List<InForce> inForce,
       boolean holdsFormat,
-      Map<Integer, Long> shardBytes)
+      Map<Integer, Long> shardBytes,
+      boolean caughtUp,
+      long diskLagMillis)
       implements Beat {}
 
   /**

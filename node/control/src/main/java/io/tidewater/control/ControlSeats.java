@@ -66,7 +66,7 @@ final class ControlSeats {
         .filter(node -> mustGo(draft.member(node)))
         .min(Comparator.comparing(survey::isResponsive))
         // A move that is under way is disturbed only for a node that will never finish it.
-        .filter(lost -> group.leaving().isEmpty() || !survey.isResponsive(lost))
+        .filter(lost -> group.leaving().isEmpty() || Copies.holdsUpMove(lost, group, survey))
         .filter(_ -> survey.canCommit(group))
         .ifPresent(lost -> move(lost, pick(without(group.target(), lost))));
   }
@@ -83,7 +83,7 @@ final class ControlSeats {
   }
 
   private boolean mustGo(Member member) {
-    return member.duty() == Duty.ACTIVE ? survey.isDown(member) : survey.mayDrain(member);
+    return member.duty() == Duty.ACTIVE ? survey.hasFailed(member) : survey.mayDrain(member);
   }
 
   /** The best member of any role to join the others, or 0. */

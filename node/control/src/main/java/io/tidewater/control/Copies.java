@@ -37,9 +37,9 @@ final class Copies {
     placement = new Placement(draft, survey);
     zones = new Zones(draft, survey, placement);
     for (Shard group : draft.groups()) {
-      // A copy to a silent node is not under way, and must not hold up its own replacement.
+      // A copy to a silent or sick node is not under way, and must not hold up its own replacement.
       int arriving = Placement.arrivingAt(group);
-      if (group.id() != ClusterMap.CONTROL_GROUP && survey.isResponsive(arriving)) {
+      if (group.id() != ClusterMap.CONTROL_GROUP && survey.canKeepCopies(arriving)) {
         count(group.preferredLeader(), List.of(arriving));
       }
     }
@@ -64,6 +64,12 @@ final class Copies {
             "has left " + group.leaving());
       }
     }
+  }
+
+  /** Whether the group's move may never end for want of this node. A sick voter still votes. */
+  static boolean holdsUpMove(int node, Shard group, Survey survey) {
+    return !survey.isResponsive(node)
+        || (node == Placement.arrivingAt(group) && !survey.canKeepCopies(node));
   }
 
   /** Unless it has to wait, for its nodes or for another move. */
@@ -96,7 +102,7 @@ final class Copies {
       // A move that is under way is disturbed only for a node that will never finish it.
       case LOSS ->
           busiest < PER_NODE_MAX
-              && (shard.leaving().isEmpty() || !survey.isResponsive(move.from()));
+              && (shard.leaving().isEmpty() || holdsUpMove(move.from(), shard, survey));
       case ZONES, ROOM -> busiest == 0 && survey.isSteady(shard, draft);
       // Out of the plan's order it may gain nothing yet, and would be undone.
       case BALANCE ->

@@ -26,6 +26,7 @@ final class Heartbeats {
   private final Tiers tiers;
   private final HeartbeatProxies deputies;
   private final LoadMeter load;
+  private final DiskCheck disk;
   private final ClusterMap.Member self;
   private final boolean holdsFormat;
   private final long boot;
@@ -51,6 +52,7 @@ final class Heartbeats {
       Tiers tiers,
       HeartbeatProxies deputies,
       LoadMeter load,
+      DiskCheck disk,
       ClusterMap.Member self,
       boolean holdsFormat,
       long boot) {
@@ -61,6 +63,7 @@ final class Heartbeats {
     this.tiers = tiers;
     this.deputies = deputies;
     this.load = load;
+    this.disk = disk;
     this.self = self;
     this.holdsFormat = holdsFormat;
     this.boot = boot;
@@ -206,7 +209,9 @@ final class Heartbeats {
             calledOff.isEmpty() ? null : calledOff,
             inForce,
             holdsFormat,
-            tiers.shardBytes());
+            tiers.shardBytes(),
+            replicas.areCaughtUp(/* controlIsUp= */ true),
+            disk.lagMillis());
     deputies.send(node, last);
   }
 

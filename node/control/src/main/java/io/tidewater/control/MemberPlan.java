@@ -19,14 +19,12 @@ final class MemberPlan {
       } else {
         Member updated = described.with(listed.duty(), node.stopping());
         draft.put(
-            updated.withSlow(listed.isSlow()),
+            updated.withSlow(listed.isSlow()).withSick(listed.isSick()),
             "node " + described.id() + (node.stopping() ? " is stopping" : " is back"));
-        boolean slow = survey.slow().contains(listed.id());
+        Health health = survey.healthOf(listed.id());
         draft.put(
-            updated.withSlow(slow),
-            "node "
-                + listed.id()
-                + (slow ? " is slow, so others lead and dispatch for it" : " gets its work back"));
+            updated.withSlow(health.isAtLeast(Health.SLOW)).withSick(health.isAtLeast(Health.SICK)),
+            "node " + listed.id() + consequenceOf(health));
       }
     }
     // A leader that has lost touch with most nodes is more likely cut off than they are dead.
@@ -42,6 +40,14 @@ final class MemberPlan {
         draft.put(member.with(member.duty(), true), "node " + id + " is down");
       }
     }
+  }
+
+  private static String consequenceOf(Health health) {
+    return switch (health) {
+      case WELL, UNREADY, AWAY -> " gets its work back";
+      case SLOW -> " is slow, so others lead and dispatch for it";
+      case SICK, FAILED -> " is sick, so it gets no work and no new copies";
+    };
   }
 
   /** A removed node never starts again, so whatever it has yet to salvage would be lost. */

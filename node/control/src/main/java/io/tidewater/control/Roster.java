@@ -36,12 +36,13 @@ final class Roster {
 
   private record Change(long version, long atMillis) {}
 
-  private record Report(Led led, long mapVersion) {}
+  private record Report(int node, Led led, long mapVersion) {}
 
   private final Map<Integer, Entry> entries = new TreeMap<>();
   private final Map<Integer, Change> changes = new HashMap<>();
   private final QueueWatch queues;
   private final SlowNodes slowNodes;
+  private final HealthWatch health;
   private final TrendWatch trends;
   private final Pacing pacing;
   private final Change start;
@@ -56,6 +57,7 @@ final class Roster {
     membersChangedAtMillis = nowMillis;
     queues = new QueueWatch(nowMillis);
     slowNodes = new SlowNodes(map, pacing, nowMillis);
+    health = new HealthWatch(map, pacing, nowMillis);
     trends = new TrendWatch(pacing);
     map.members().forEach(member -> entries.put(member.id(), new Entry(nowMillis)));
   }
@@ -203,7 +205,7 @@ final class Roster {
       for (Led led : last.led()) {
         reports.merge(
             led.group(),
-            new Report(led, last.mapVersion()),
+            new Report(node, led, last.mapVersion()),
             (a, b) -> a.led().term() >= b.led().term() ? a : b);
       }
     });
@@ -240,6 +242,10 @@ final class Roster {
     Set<Integer> slow =
         slowNodes.update(
             loads, shortHanded, load -> queues.relieve(load, topology, nowMillis), nowMillis);
+    Set<Integer> fallenSilent = new TreeSet<>(silentMillis.keySet());
+    fallenSilent.removeIf(node -> lastHeartbeat(node) == null && !hasAwaitedAll(map, nowMillis));
+    Map<Integer, Integer> leaders = new TreeMap<>();
+    reports.forEach((group, report) -> leaders.put(group, report.node()));
     return new Survey(
         responsive,
         silentMillis,
@@ -248,11 +254,17 @@ final class Roster {
         finishedSplits,
         calledOffSplits,
         queues.queues(),
-        slow,
+        health.update(heartbeats, fallenSilent, slow, nowMillis),
+        leaders,
         trends.update(topology, heartbeats, nowMillis),
         nowMillis - membersChangedAtMillis,
         nowMillis - start.atMillis(),
         pacing);
+  }
+
+  /** Until then a node may be silent only because it has yet to find this leader. */
+  private boolean hasAwaitedAll(ClusterMap map, long nowMillis) {
+    return nowMillis - start.atMillis() >= MISSES_MAX * Heartbeats.intervalMillis(map);
   }
 
   /** Every voter must know the target too, or one could be elected and lead the group back. */

@@ -75,12 +75,13 @@ final class StatsTree {
   private final Map<Long, Branch> branches = new LinkedHashMap<>();
   private final Set<Long> serving = new HashSet<>();
 
-  StatsTree(Platform platform, Tiers tiers, MapCache cache, LinkCheck linkCheck) {
+  StatsTree(
+      Platform platform, Tiers tiers, MapCache cache, LinkCheck linkCheck, DiskCheck diskCheck) {
     this.linkCheck = linkCheck;
     this.cache = cache;
     this.platform = platform;
     this.tiers = tiers;
-    diskCheck = new DiskCheck(platform);
+    this.diskCheck = diskCheck;
   }
 
   /**

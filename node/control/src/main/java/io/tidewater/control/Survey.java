@@ -19,7 +19,8 @@ import java.util.Set;
  * @param finishedSplits children that hold all of their range
  * @param calledOffSplits children that will never get their range
  * @param queues the busy ones
- * @param slow the nodes that others should lead and dispatch for
+ * @param health a node that is left out is well
+ * @param leaders by group, the responsive node that leads in the highest term
  * @param calmMillis since a member last joined or changed
  * @param watchedMillis since this leader took over
  */
@@ -31,7 +32,8 @@ record Survey(
     Set<Integer> finishedSplits,
     Set<Integer> calledOffSplits,
     Map<String, Queue> queues,
-    Set<Integer> slow,
+    Map<Integer, Health> health,
+    Map<Integer, Integer> leaders,
     Trends trends,
     long calmMillis,
     long watchedMillis,
@@ -82,7 +84,8 @@ record Survey(
         finishedSplits,
         calledOffSplits,
         queues,
-        slow,
+        health,
+        leaders,
         trends,
         0,
         watchedMillis,
@@ -111,14 +114,20 @@ record Survey(
     return member.down() && isLost(member.id());
   }
 
+  /** Whether it has long been silent or sick. */
+  boolean hasFailed(Member member) {
+    return isDown(member) || healthOf(member.id()) == Health.FAILED;
+  }
+
   /**
    * Whether its shards are to be copied anew. Nodes that vanish together are awaited longer, and
    * the last of them have their usual time once the others are back.
    */
   boolean isGivenUp(Member member) {
-    return isDown(member)
-        && (trends.sinceOutageMillis() >= pacing.downMillis()
-            || silenceOf(member.id()) >= pacing.massOutageMillis());
+    return healthOf(member.id()) == Health.FAILED
+        || (isDown(member)
+            && (trends.sinceOutageMillis() >= pacing.downMillis()
+                || silenceOf(member.id()) >= pacing.massOutageMillis()));
   }
 
   /** Nodes tend to be removed in batches, and a replica should not move to the next to go. */
@@ -132,14 +141,33 @@ record Survey(
 
   /** Whether the node can be given more work. */
   boolean isAvailable(Member member) {
-    return member.takesWork() && isResponsive(member.id());
+    return member.takesWork() && canKeepCopies(member.id());
+  }
+
+  /** Whether a copy to the node would make progress. */
+  boolean canKeepCopies(int node) {
+    return isResponsive(node) && !healthOf(node).isAtLeast(Health.SICK);
+  }
+
+  /** Whether it has fallen silent under this leader, or is back and still on probation. */
+  boolean isAway(int node) {
+    return healthOf(node) == Health.AWAY;
+  }
+
+  Health healthOf(int node) {
+    return health.getOrDefault(node, Health.WELL);
+  }
+
+  /** 0 if no node says that it leads. */
+  int leaderOf(int group) {
+    return leaders.getOrDefault(group, 0);
   }
 
   /** Whether the node does its present work in time, so that it may be handed a role. */
   boolean keepsUp(int node) {
     return isResponsive(node)
         && !node(node).stopping()
-        && !slow.contains(node)
+        && healthOf(node) == Health.WELL
         && !trends.lagging().contains(node);
   }
 

@@ -35,7 +35,7 @@ final class Zones {
         after,
         member ->
             group.id() == CONTROL_GROUP
-                ? !survey.isDown(member)
+                ? !survey.hasFailed(member)
                 : mayHoldCopies(member) && !isTooFullFor(group, member.id()));
   }
 

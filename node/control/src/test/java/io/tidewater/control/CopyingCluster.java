@@ -36,6 +36,10 @@ final class CopyingCluster {
     final Map<Integer, Double> held = new TreeMap<>();
     boolean up = true;
     long lagMicros = 1_000;
+
+    /** A copy to it makes no progress unless this is 0. */
+    long diskLagMillis;
+
     private final List<Led> led = new ArrayList<>();
     private double intake;
     private boolean wiped;
@@ -194,7 +198,7 @@ final class CopyingCluster {
     boolean caughtUp = true;
     for (int node : group.replicas()) {
       boolean learns = !voting.contains(node) && group.target().contains(node);
-      if (isUp(node) && learns) {
+      if (isUp(node) && learns && machine(node).diskLagMillis == 0) {
         double had = Math.min(size, machine(node).held.getOrDefault(group.id(), 0.0));
         double has = Math.min(size, had + COPIED_BYTES_PER_MILLI * millis);
         machine(node).held.put(group.id(), has);
@@ -251,7 +255,9 @@ final class CopyingCluster {
         null,
         List.of(),
         false,
-        shardBytes);
+        shardBytes,
+        true,
+        machine.diskLagMillis);
   }
 
   private void commit(Draft draft) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /** The planner in a world where copies cost nothing, and are done by its next step. */
 final class PlannedCluster {
@@ -154,7 +155,8 @@ final class PlannedCluster {
             finished,
             Set.of(),
             queues,
-            slow,
+            slow.stream().collect(Collectors.toMap(node -> node, _ -> Health.SLOW)),
+            Map.of(),
             new Survey.Trends(
                 intake,
                 intake > 0 ? running.keySet() : Set.of(),

@@ -1,0 +1,139 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Heartbeat;
+import io.tidewater.protocol.ClusterMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Gives each node its {@link Health}, which relief, repair, readiness and the status all go by.
+ *
+ * <p>A node ails while its disk stalls and most others' do not, or while it is behind on its
+ * replicas though it has been relieved of all other work, as behind a bad link. One that has lost
+ * its replicas has no work to be judged by. So it stays failed for a while, and for twice as long
+ * each time, or its shards would be copied to and fro.
+ */
+final class HealthWatch {
+  private static final int TIMES_THE_MEDIAN = 4;
+  private static final int DOUBLINGS_MAX = 5;
+
+  /** A node is sick once it has ailed for this part of the time after which it has failed. */
+  private static final int PARTS_UNTIL_SICK = 8;
+
+  private static final int PARTS_UNTIL_PROVEN = 6;
+
+  private static final class History {
+    long boot;
+
+    /** It runs down half as fast, so that bouts add up. */
+    long ailingMillis;
+
+    long ailedAtMillis = Long.MIN_VALUE / 2;
+    long awayUntilMillis = Long.MIN_VALUE;
+    int failures;
+    Health health = Health.WELL;
+  }
+
+  private final Map<Integer, History> histories = new HashMap<>();
+  private final long downMillis;
+  private long updatedAtMillis;
+
+  /** Nodes that the map shows as sick must show afresh that they are not. */
+  HealthWatch(ClusterMap map, Pacing pacing, long nowMillis) {
+    downMillis = pacing.downMillis();
+    updatedAtMillis = nowMillis;
+    for (ClusterMap.Member member : map.members()) {
+      if (member.isSick()) {
+        History history = historyOf(member.id());
+        history.health = Health.SICK;
+        history.ailedAtMillis = nowMillis;
+      }
+    }
+  }
+
+  /**
+   * Returns the health of each node that reports or is silent.
+   *
+   * @param silent those that have missed several heartbeats
+   * @param slow those that {@link SlowNodes} relieves
+   */
+  Map<Integer, Health> update(
+      Map<Integer, Heartbeat> reports, Set<Integer> silent, Set<Integer> slow, long nowMillis) {
+    long elapsed = nowMillis - updatedAtMillis;
+    updatedAtMillis = nowMillis;
+    long stalledMillis = Math.max(DiskCheck.STALLED_MILLIS, TIMES_THE_MEDIAN * usualLag(reports));
+    Map<Integer, Health> verdicts = new TreeMap<>();
+    for (int node : silent) {
+      historyOf(node).awayUntilMillis = nowMillis + probationMillis();
+      verdicts.put(node, Health.AWAY);
+    }
+    reports.forEach((node, report) -> {
+      History history = historyOf(node);
+      boolean restarted = history.boot != 0 && history.boot != report.boot();
+      history.boot = report.boot();
+      if (restarted) {
+        // Its machine may have been mended.
+        history.health = Health.WELL;
+        history.ailingMillis = 0;
+      }
+      if (restarted || (!report.ready() && nowMillis - elapsed < history.awayUntilMillis)) {
+        history.awayUntilMillis = nowMillis + probationMillis();
+      }
+      boolean ails =
+          report.diskLagMillis() >= stalledMillis || (slow.contains(node) && !report.caughtUp());
+      history.ailedAtMillis = ails ? nowMillis : history.ailedAtMillis;
+      history.ailingMillis =
+          Math.clamp(history.ailingMillis + (ails ? elapsed : -elapsed / 2), 0, downMillis);
+      Health health = judge(history, report, slow.contains(node), nowMillis);
+      history.failures += health == Health.FAILED && history.health != Health.FAILED ? 1 : 0;
+      history.health = health;
+      verdicts.put(node, health);
+    });
+    return verdicts;
+  }
+
+  private Health judge(History history, Heartbeat report, boolean isSlow, long nowMillis) {
+    long wellMillis = nowMillis - history.ailedAtMillis;
+    long patienceMillis = downMillis / PARTS_UNTIL_SICK;
+    boolean rests = history.health == Health.FAILED && report.shardsKept() == 0;
+    long recoveryMillis =
+        rests ? downMillis << Math.min(history.failures - 1, DOUBLINGS_MAX) : patienceMillis;
+    if (wellMillis == 0 && history.ailingMillis == downMillis) {
+      return Health.FAILED;
+    }
+    if (history.health.isAtLeast(Health.SICK) && wellMillis < recoveryMillis) {
+      return history.health;
+    }
+    if (wellMillis == 0 && history.ailingMillis >= patienceMillis) {
+      return Health.SICK;
+    }
+    if (isSlow) {
+      return Health.SLOW;
+    }
+    if (nowMillis < history.awayUntilMillis) {
+      return Health.AWAY;
+    }
+    return report.ready() ? Health.WELL : Health.UNREADY;
+  }
+
+  private long probationMillis() {
+    return downMillis / PARTS_UNTIL_PROVEN;
+  }
+
+  /** Among the nodes with replicas, as an idle disk would make any other look stalled. */
+  private static long usualLag(Map<Integer, Heartbeat> reports) {
+    long[] lags =
+        reports.values().stream()
+            .filter(report -> report.shardsKept() > 0)
+            .mapToLong(Heartbeat::diskLagMillis)
+            .sorted()
+            .toArray();
+    return lags.length == 0 ? 0 : lags[lags.length / 2];
+  }
+
+  private History historyOf(int node) {
+    return histories.computeIfAbsent(node, _ -> new History());
+  }
+}
