@@ -22,7 +22,7 @@ import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.checkpoint.Checkpointer;
 import io.tidewater.log.store.checkpoint.LogFirst;
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -115,13 +115,14 @@ final class Replica implements StateMachine {
 
   @Override
   public void apply(long index, byte[] data, long walPosition) {
-    provenance.checkBeforeApplying(data);
+    LogEntry entry = LogEntry.of(data);
+    provenance.checkBeforeApplying(entry);
     catchUp.abandon();
     appliedAtMillis = platform.clock().monotonicMillis();
     if (walPosition == UNWRITTEN) {
       provenance.runAheadTo(index);
     }
-    store.apply(index, data, walPosition);
+    store.apply(index, entry, walPosition);
     if (leader != null) {
       attachIfOpen(leader);
       leader.applied(index);
@@ -136,7 +137,7 @@ final class Replica implements StateMachine {
 
   @Override
   public void written(byte[] data, long walPosition) {
-    store.written(data, walPosition);
+    store.written(LogEntry.of(data), walPosition);
   }
 
   /**
@@ -167,7 +168,7 @@ final class Replica implements StateMachine {
 
   @Override
   public byte[] abridge(byte[] data) {
-    return EntryBuilder.abridge(data, store::contains);
+    return LogEntry.of(data).abridge(store::contains);
   }
 
   @Override

@@ -7,8 +7,7 @@ import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.OldHistory;
-import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.index.Rows.Lead;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.DamagedIndexException;
@@ -82,10 +81,10 @@ public final class Provenance {
   }
 
   /** Stops the node before its store takes a new job for one that it had before the restart. */
-  public void checkBeforeApplying(byte[] entry) {
+  public void checkBeforeApplying(LogEntry entry) {
     changedAtIndex = group.applied().index();
-    if (JobRecords.anyIn(entry)
-        && JobRecords.sequenceAt(entry, EntryBuilder.RECORDS_AT) < recoveredBelow
+    if (entry.jobs() > 0
+        && entry.sequence(0) < recoveredBelow
         && Epochs.of(group.applied().term()) > recoveredEpoch) {
       throw new UncheckedIOException(
           new DamagedIndexException(

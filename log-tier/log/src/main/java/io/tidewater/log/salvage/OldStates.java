@@ -10,6 +10,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
@@ -102,7 +103,7 @@ final class OldStates {
       addedInLog.addLong(JobRecords.sequenceAt(entry, at));
       authenticity.know(JobRecords.sealAt(entry, at));
     }
-    Changes changes = EntryBuilder.changesOf(entry);
+    Changes changes = LogEntry.of(entry).changes();
     if (changes.range() != null) {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());

@@ -10,10 +10,10 @@ import io.tidewater.log.store.cold.DueCounts;
 import io.tidewater.log.store.cold.ReadAhead;
 import io.tidewater.log.store.cold.Strays;
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
@@ -275,9 +275,9 @@ public final class ShardStore {
     readAhead.forget();
   }
 
-  public void apply(long logIndex, byte[] entry, long walPosition) {
-    addRecords(entry, logIndex, walPosition);
-    applyChanges(EntryBuilder.changesOf(entry), logIndex);
+  public void apply(long logIndex, LogEntry entry, long walPosition) {
+    addJobs(entry, logIndex, walPosition);
+    applyChanges(entry.changes(), logIndex);
   }
 
   /**
@@ -287,56 +287,49 @@ public final class ShardStore {
    *     memory
    * @param peerIndex no status in the entry is from later than this
    */
-  public void applyFromPeer(byte[] entry, long nextLogIndex, long peerIndex) {
-    addRecords(entry, nextLogIndex, NOT_IN_WAL);
-    applyChanges(EntryBuilder.changesOf(entry), peerIndex);
+  public void applyFromPeer(byte[] bytes, long nextLogIndex, long peerIndex) {
+    LogEntry entry = LogEntry.of(bytes);
+    addJobs(entry, nextLogIndex, NOT_IN_WAL);
+    applyChanges(entry.changes(), peerIndex);
   }
 
-  private void addRecords(byte[] entry, long logIndex, long walPosition) {
-    if (walPosition == StateMachine.UNWRITTEN) {
-      long last = JobRecords.lastSequenceIn(entry);
-      if (last >= nextSequence) {
-        loose.unwritten().add(last, entry);
+  private void addJobs(LogEntry entry, long logIndex, long walPosition) {
+    if (walPosition == StateMachine.UNWRITTEN && entry.lastSequence() >= nextSequence) {
+      loose.unwritten().add(entry.lastSequence(), entry.bytes());
+    }
+    for (int job = 0; job < entry.jobs(); job++) {
+      if (entry.sequence(job) >= nextSequence) {
+        nextSequence = entry.sequence(job) + 1;
+        addJob(entry, job, logIndex, walPosition);
       }
     }
-    int end = EntryBuilder.recordsEnd(entry);
-    for (int offset = EntryBuilder.RECORDS_AT, length; offset < end; offset += length) {
-      length = JobRecords.lengthAt(entry, offset);
-      long sequence = JobRecords.sequenceAt(entry, offset);
-      if (sequence >= nextSequence) {
-        nextSequence = sequence + 1;
-        if (walPosition == NOT_IN_WAL) {
-          loose.put(sequence, Arrays.copyOfRange(entry, offset, offset + length));
-        }
-        JobRecords.Head head = JobRecords.headAt(entry, offset);
-        long hash = JobRecords.hashAt(entry, offset, head);
-        hot.add(
-            sequence,
-            head,
-            hash,
-            length,
-            logIndex,
-            walPosition + offset,
-            JobRecords.priorityAt(entry, offset),
-            JobRecords.tenantAt(entry, offset));
-        if (head.id().length == 0) {
-          lastPlaceholder = sequence;
-          damaged.add(sequence);
-        }
-        if (listener != null) {
-          listener.added(Objects.requireNonNull(hot.ref(sequence)));
-        }
-      }
+  }
+
+  private void addJob(LogEntry entry, int job, long logIndex, long walPosition) {
+    long sequence = entry.sequence(job);
+    int offset = entry.offset(job);
+    int length = entry.length(job);
+    if (walPosition == NOT_IN_WAL) {
+      loose.put(sequence, Arrays.copyOfRange(entry.bytes(), offset, offset + length));
+    }
+    JobRecords.Description description = entry.description(job);
+    hot.add(sequence, description, entry.hash(job), length, logIndex, walPosition + offset);
+    if (description.head().id().length == 0) {
+      lastPlaceholder = sequence;
+      damaged.add(sequence);
+    }
+    if (listener != null) {
+      listener.added(Objects.requireNonNull(hot.ref(sequence)));
     }
   }
 
   /** The entry's jobs, which were only in memory, can be read from the log. */
-  public void written(byte[] entry, long walPosition) {
-    int end = EntryBuilder.recordsEnd(entry);
-    for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
-      hot.move(JobRecords.sequenceAt(entry, at), StateMachine.UNWRITTEN + at, walPosition + at);
+  public void written(LogEntry entry, long walPosition) {
+    for (int job = 0; job < entry.jobs(); job++) {
+      int at = entry.offset(job);
+      hot.move(entry.sequence(job), StateMachine.UNWRITTEN + at, walPosition + at);
     }
-    forgetUnwrittenThrough(JobRecords.lastSequenceIn(entry));
+    forgetUnwrittenThrough(entry.lastSequence());
   }
 
   private void forgetUnwrittenThrough(long sequence) {

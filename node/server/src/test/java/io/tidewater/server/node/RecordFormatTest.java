@@ -51,6 +51,7 @@ class RecordFormatTest {
           "log.lead.Sweeps$Cursor",
           "log.store.entry.Changes",
           "log.store.entry.Finished$Details",
+          "log.store.entry.LogEntry$Columns",
           "log.store.finished.FinishedTable$Row",
           "log.store.ids.IdTable",
           "log.store.index.Cut",

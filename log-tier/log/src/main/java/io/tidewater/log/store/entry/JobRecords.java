@@ -40,6 +40,9 @@ public final class JobRecords {
   public record Head(
       byte[] id, byte[] queue, byte[] type, long enqueuedAtMillis, long dueAtMillis) {}
 
+  /** All that a replica keeps in memory of a job, besides its number, hash and length. */
+  public record Description(Head head, Priority priority, long tenant) {}
+
   private JobRecords() {}
 
   public static void append(ByteBuf out, long sequence, @Nullable Long seal, Job job) {
@@ -163,10 +166,7 @@ public final class JobRecords {
   }
 
   public static long hashAt(byte[] bytes, int offset) {
-    return hashAt(bytes, offset, headAt(bytes, offset));
-  }
-
-  public static long hashAt(byte[] bytes, int offset, Head head) {
+    Head head = headAt(bytes, offset);
     return head.id().length > 0
         ? JobKey.hashOf(head.id())
         : ByteBuffer.wrap(bytes).getLong(offset + lengthAt(bytes, offset) - Long.BYTES);
@@ -184,20 +184,16 @@ public final class JobRecords {
     return HEAD.decodePrefix(bytes, bodyAt(bytes, offset), offset + lengthAt(bytes, offset));
   }
 
+  static Description descriptionAt(byte[] bytes, int offset) {
+    return new Description(
+        headAt(bytes, offset), priorityAt(bytes, offset), tenantAt(bytes, offset));
+  }
+
   public static Job jobAt(byte[] bytes, int offset) {
     return JOB.decode(bytes, bodyAt(bytes, offset), offset + lengthAt(bytes, offset));
   }
 
-  /** The highest, or 0 if the log entry has no job. */
-  public static long lastSequenceIn(byte[] entry) {
-    long last = 0;
-    int end = EntryBuilder.recordsEnd(entry);
-    for (int at = EntryBuilder.RECORDS_AT; at < end; at += lengthAt(entry, at)) {
-      last = Math.max(last, sequenceAt(entry, at));
-    }
-    return last;
-  }
-
+  /** Whether the log entry has a record. A cut one has none. */
   public static boolean anyIn(byte[] entry) {
     return EntryBuilder.recordsEnd(entry) > EntryBuilder.RECORDS_AT;
   }

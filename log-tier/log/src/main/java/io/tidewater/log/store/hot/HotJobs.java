@@ -15,7 +15,6 @@ import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Census;
 import io.tidewater.protocol.OrderedId;
-import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.TypeName;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -96,22 +95,21 @@ public final class HotJobs {
 
   public void add(
       long sequence,
-      JobRecords.Head head,
+      JobRecords.Description job,
       long hash,
       int length,
       long index,
-      long walPosition,
-      Priority priority,
-      long tenant) {
+      long walPosition) {
+    JobRecords.Head head = job.head();
     if (pages.isEmpty() || pages.getLast().isFull()) {
       pages.add(new HotPage(sequence, rowsPerPage));
       firsts.addLong(sequence);
     }
     HotPage page = pages.getLast();
     extraBytes -= page.extraBytes();
-    int row = page.append(sequence, head.id(), tenant);
+    int row = page.append(sequence, head.id(), job.tenant());
     extraBytes += page.extraBytes();
-    int lane = lanes.numberOf(head.queue(), head.type(), priority);
+    int lane = lanes.numberOf(head.queue(), head.type(), job.priority());
 
     page.set(row, HASH, hash);
     page.set(row, WAL_POSITION, walPosition);

@@ -3,8 +3,11 @@ package io.tidewater.log.store.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.wire.Codec;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,13 +26,51 @@ class EntryBuilderTest {
 
   @Test
   void anAbridgedEntryKeepsItsChangesAndUsesUpTheNumbersOfTheJobsLeftOut() {
-    assertThat(EntryBuilder.abridge(entryOf(0, 5, 6, 7), n -> n == 6)).isEqualTo(entryOf(8, 6));
-    assertThat(EntryBuilder.abridge(entryOf(8, 6), _ -> false)).isEqualTo(entryOf(8));
+    assertThat(LogEntry.of(entryOf(0, 5, 6, 7)).abridge(n -> n == 6)).isEqualTo(entryOf(8, 6));
+    assertThat(LogEntry.of(entryOf(8, 6)).abridge(_ -> false)).isEqualTo(entryOf(8));
   }
 
   @Test
   void anEntryWhoseJobsAllRemainIsNotCopied() {
     byte[] entry = entryOf(0, 5, 6, 7);
-    assertThat(EntryBuilder.abridge(entry, _ -> true)).isSameAs(entry);
+    assertThat(LogEntry.of(entry).abridge(_ -> true)).isSameAs(entry);
+  }
+
+  @Test
+  void aCutEntryDescribesItsJobsWithoutTheirRecords() {
+    LogEntry whole = LogEntry.of(entryOf(8, 5, 7));
+    LogEntry cut = LogEntry.of(LogEntry.of(entryOf(0, 5, 6, 7)).cut(n -> n != 6));
+    assertThat(cut.isCut()).isTrue();
+    assertThat(JobRecords.anyIn(cut.bytes())).isFalse();
+    assertSame(cut, whole);
+    assertSame(LogEntry.of(cut.abridge(n -> n == 7)), LogEntry.of(entryOf(8, 7)));
+  }
+
+  @Test
+  void anEntryOfAnEarlierReleaseHasTheSameJobsAndChanges() {
+    LogEntry entry = LogEntry.of(entryOf(0, 5, 6, 7));
+    int end = EntryBuilder.recordsEnd(entry.bytes());
+    byte[] changes = Codec.of(Changes.class).encode(entry.changes());
+    byte[] old =
+        ByteBuffer.allocate(end + changes.length)
+            .put(entry.bytes(), 0, end)
+            .put(changes)
+            .putInt(0, end)
+            .array();
+    assertSame(LogEntry.of(old), entry);
+    assertThat(LogEntry.of(old).abridge(n -> n == 6)).isEqualTo(entryOf(8, 6));
+  }
+
+  private static void assertSame(LogEntry actual, LogEntry expected) {
+    assertThat(factsOf(actual)).usingRecursiveComparison().isEqualTo(factsOf(expected));
+    assertThat(actual.changes()).usingRecursiveComparison().isEqualTo(expected.changes());
+  }
+
+  private static List<List<Object>> factsOf(LogEntry entry) {
+    return IntStream.range(0, entry.jobs())
+        .mapToObj(i ->
+            List.<Object>of(
+                entry.sequence(i), entry.hash(i), entry.length(i), entry.description(i)))
+        .toList();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.tables.ShardTables;
 import io.tidewater.log.store.tables.StillClock;
 import io.tidewater.protocol.JobKey;
@@ -68,7 +69,7 @@ class RecentOutcomesTest {
                 .withNotes(List.of(failed))
             : new Changes(List.of(), new long[0], List.of(sender, asMark), List.of(), null, 0);
 
-    Changes stored = EntryBuilder.changesOf(new EntryBuilder().finish(changes));
+    Changes stored = LogEntry.of(new EntryBuilder().finish(changes)).changes();
 
     var tables = new ShardTables(new StillClock(), 5_000);
     stored.allNotes().forEach(note -> tables.apply(note, 0));

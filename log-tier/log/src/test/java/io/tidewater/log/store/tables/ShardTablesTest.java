@@ -7,6 +7,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Mark;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.resend.RecentBulkCalls;
 import io.tidewater.protocol.Epoch;
@@ -56,7 +57,7 @@ class ShardTablesTest {
     // Through an entry's bytes, which have a component of their own for some kinds.
     for (Note note : log) {
       byte[] entry = new EntryBuilder().finish(Changes.ofNotes(List.of(note)));
-      EntryBuilder.changesOf(entry).allNotes().forEach(read -> tables.apply(read, 0));
+      LogEntry.of(entry).changes().allNotes().forEach(read -> tables.apply(read, 0));
     }
     return tables;
   }
