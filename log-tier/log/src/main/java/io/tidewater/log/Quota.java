@@ -265,7 +265,7 @@ final class Quota implements Space, SpaceAdmission {
       // A file's jobs are here twice until the last of them is saved.
       withinQuota += sizes.reserveBytes() - sizes.indexRoomBytes() - 2L * sizes.fileBytes();
     }
-    freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
+    freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes() - used.owedBytes();
     full = freeBytes <= 0;
     hasFitted |= !full;
     // Where the margin has gone too, another program is filling the disk, and would get the files.

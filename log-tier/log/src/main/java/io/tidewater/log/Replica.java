@@ -9,6 +9,7 @@ import io.tidewater.log.copy.FinishedRepair;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
 import io.tidewater.log.copy.PageStreams;
+import io.tidewater.log.copy.Payments;
 import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
@@ -41,6 +42,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shard on one node: the state machine that its Raft group drives. */
@@ -70,6 +73,7 @@ final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final PageStreams pageStreams;
   private final Repair repair;
+  private final Payments payments;
   private final FinishedRepair finishedRepair;
   private final PendingRequests pending;
   private final Predecessors predecessors = new Predecessors();
@@ -102,6 +106,8 @@ final class Replica implements StateMachine {
         new PageStreams(
             new PageSource(store, group), context.sizes().pageBytes(), platform.network());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
+    payments =
+        new Payments(store, group, checkpointer, repair.damage(), context.sizes().pageBytes());
     finishedRepair =
         new FinishedRepair(shard, store.finished(), group, platform, context.sizes().pageBytes());
     store.finished().writeThrough(logFirst);
@@ -172,6 +178,11 @@ final class Replica implements StateMachine {
   }
 
   @Override
+  public boolean lacksPayloads() {
+    return store.lacksRecords();
+  }
+
+  @Override
   public void startedLeading(long term) {
     catchUp.abandon();
     leader =
@@ -239,6 +250,8 @@ final class Replica implements StateMachine {
       }
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
       case LogMessage.Fetched fetched -> repair.receive(from, fetched);
+      case LogMessage.FetchOwed fetch -> payments.serve(from, fetch);
+      case LogMessage.OwedFetched fetched -> payments.receive(from, fetched);
       case LogMessage.FetchFinished fetch -> finishedRepair.serve(from, fetch, keptThroughHash());
       case LogMessage.FinishedFetched fetched -> finishedRepair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
@@ -261,13 +274,17 @@ final class Replica implements StateMachine {
     }
   }
 
-  /** After a commit, a majority has every job that the leader has. */
+  /**
+   * After a commit, a majority has every job that the leader has. If no loss was accepted the asker
+   * deletes its files, so that answer also waits until a majority has every payload.
+   */
   private void answer(int asker, LogMessage.LossQuery query) {
+    boolean isLoss = group.acceptedLossSince(query.term());
     if (leader != null
         && lostFinishes == null
+        && (isLoss || (group.majorityHoldsPayloads() && !store.debt().hasUnpayable()))
         && (query.leaving() == null || !group.voters().contains(asker))) {
-      var answer =
-          new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
+      var answer = new LogMessage.LossAnswer(shard, query.id(), isLoss);
       leader.afterCommit(() -> platform.network().send(asker, answer));
     }
   }
@@ -304,6 +321,7 @@ final class Replica implements StateMachine {
     logFirst.flush();
     checkpointer.tick();
     repair.tick();
+    payments.tick();
     finishedRepair.tick();
     Changes.Range range = store.range();
     store.finished().tick(keptThroughHash());
@@ -382,6 +400,7 @@ final class Replica implements StateMachine {
     stoppedLeading();
     pending.redirectAll();
     logFirst.stop();
+    payments.stop();
     checkpointer.stop(whenIdle);
   }
 
@@ -409,9 +428,10 @@ final class Replica implements StateMachine {
     if (trouble.isEmpty()) {
       trouble = repair.trouble();
     }
-    if (!salvage.isEmpty()) {
-      trouble = trouble.isEmpty() ? salvage : salvage + "; " + trouble;
-    }
+    trouble =
+        Stream.of(salvage, trouble, payments.trouble())
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("; "));
     long salvaged = store.salvagedCount();
     return new NodeStats.Replica(
         shard,

@@ -166,6 +166,7 @@ class SalvagedLettersTest {
                     null,
                     null,
                     null,
+                    null,
                     null))));
     index.write(rows);
     cluster.host(3).start();

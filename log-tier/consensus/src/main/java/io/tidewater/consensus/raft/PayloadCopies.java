@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.consensus.Room;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.Membership;
 import java.util.function.IntPredicate;
@@ -29,6 +30,7 @@ final class PayloadCopies {
     LazyReplication lazy = leadership.lazyReplication();
     boolean isDue =
         peer.health().isStrained()
+            && peer.health().room() == Room.AVAILABLE
             && lazy.isThick()
             && lazy.isSpare(peer)
             && replica.log().membership().stage() == Membership.Stage.STABLE

@@ -285,7 +285,13 @@ final class Progress {
             probing && sent == oldest,
             quiet,
             replica.lacksBeforeEpoch(),
-            owesPayloads() && leadership.payloadCopies().areOnMajorityWithout(node) ? true : null));
+            mayOwe() ? true : null));
+  }
+
+  /** One that has no debt and is about to have none need not know. */
+  private boolean mayOwe() {
+    return (owesPayloads() || health.isStrained())
+        && leadership.payloadCopies().areOnMajorityWithout(node);
   }
 
   /** Never an entry in flight, which the heartbeat could overtake. */

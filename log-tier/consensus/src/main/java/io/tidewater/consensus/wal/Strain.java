@@ -2,6 +2,7 @@ package io.tidewater.consensus.wal;
 
 import io.tidewater.protocol.Clock;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Tells when the disk is the limit: its writes are slow for long enough to reach the enqueues' p99.
@@ -28,7 +29,7 @@ public final class Strain {
   private long excessNanos;
   private long holdNanos;
   private volatile long strainedUntilNanos;
-  private volatile long slowWrites;
+  private final AtomicLong slowWrites = new AtomicLong();
 
   Strain(Clock clock) {
     this.clock = clock;
@@ -45,7 +46,7 @@ public final class Strain {
     if (tookNanos < SLOW_NANOS) {
       return;
     }
-    slowWrites = slowWrites + 1;
+    slowWrites.incrementAndGet();
     excessNanos = Math.min(EXCESS_NANOS_MAX, excessNanos + Math.min(tookNanos, COUNTED_NANOS_MAX));
     if (excessNanos == EXCESS_NANOS_MAX) {
       long wellNanos = now - strainedUntilNanos;
@@ -63,6 +64,6 @@ public final class Strain {
 
   /** It grows with each slow write, so work beside the log can tell whether it was in the way. */
   public long slowWrites() {
-    return slowWrites;
+    return slowWrites.get();
   }
 }

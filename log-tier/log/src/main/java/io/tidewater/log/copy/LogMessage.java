@@ -146,6 +146,15 @@ public sealed interface LogMessage extends Message {
       @Extension(value = 452, advisory = true) @Nullable List<byte[]> unapplied)
       implements LogMessage {}
 
+  /** Asks one replica for records that the asker has put off, in ascending order. */
+  @Tag(5300)
+  record FetchOwed(int shard, long id, long[] sequences) implements LogMessage {}
+
+  /** Answers that, with all the wanted records up to a number that the sender could read. */
+  @Tag(5301)
+  record OwedFetched(int shard, long id, List<byte[]> records, long through)
+      implements LogMessage {}
+
   /** Asks any replica for its records of finished jobs from a number on. */
   @Tag(164)
   record FetchFinished(int shard, long from) implements LogMessage {

@@ -50,6 +50,10 @@ public final class Repair {
     scrubAtMillis = askAtMillis + SCRUB_REST_MILLIS;
   }
 
+  public Damage damage() {
+    return damage;
+  }
+
   /** Empty unless jobs are damaged here. */
   public String trouble() {
     if (damage.count() == 0) {

@@ -60,7 +60,9 @@ public final class Damage {
 
   /** Whether this replica is sure that it cannot supply the record. */
   public boolean lacks(long sequence) {
-    return !store.contains(sequence) || unreadable.contains(sequence);
+    return !store.contains(sequence)
+        || unreadable.contains(sequence)
+        || (store.debt().contains(sequence) && store.loose().get(sequence) == null);
   }
 
   public void noteLackedBy(int peer, long[] sequences) {
@@ -138,11 +140,11 @@ public final class Damage {
     return store.damaged().size();
   }
 
-  /** The next checkpoints write the record to a new file. */
+  /** Takes a damaged or owed record, which the next checkpoints write to a new file. */
   public void mend(byte[] record) {
     long sequence = JobRecords.sequenceAt(record, 0);
     if (JobRecords.isIntact(record, 0, record.length, sequence)
-        && store.damaged().contains(sequence)
+        && (store.damaged().contains(sequence) || store.debt().contains(sequence))
         && store.contains(sequence)) {
       noteMended(sequence);
       store.loose().put(sequence, record);
@@ -209,6 +211,7 @@ public final class Damage {
                 store.index().slots().locate(live).stream()
                     .filter(row -> file.kept() != null ? row.file() < 0 : row.file() == file.id())
                     .map(Extent::of)
+                    .filter(extent -> !extent.isOwed())
                     .sorted(Extent.BY_PLACE)
                     .toList(),
             extents -> {

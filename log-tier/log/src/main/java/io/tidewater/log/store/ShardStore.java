@@ -74,6 +74,7 @@ public final class ShardStore {
   /** Those of the damaged records that neither a later read nor a peer will bring back. */
   private final SequenceBits ruined = new SequenceBits();
 
+  private final Debt debt = new Debt(ruined);
   private final ReadGate gate;
   private final RecordReader reader;
   private final ReadAhead readAhead;
@@ -188,6 +189,10 @@ public final class ShardStore {
     return damaged;
   }
 
+  public Debt debt() {
+    return debt;
+  }
+
   public ReadGate gate() {
     return gate;
   }
@@ -262,6 +267,7 @@ public final class ShardStore {
         cold.markDirty(file);
       }
       cold.add(file);
+      debt.recover(file, nowMillis());
     }
   }
 
@@ -313,7 +319,12 @@ public final class ShardStore {
       loose.put(sequence, Arrays.copyOfRange(entry.bytes(), offset, offset + length));
     }
     JobRecords.Description description = entry.description(job);
-    hot.add(sequence, description, entry.hash(job), length, logIndex, walPosition + offset);
+    long position = walPosition + offset;
+    if (entry.isCut()) {
+      position = RecordReader.owedPositionBeside(walPosition);
+      debt.add(sequence, nowMillis());
+    }
+    hot.add(sequence, description, entry.hash(job), length, logIndex, position);
     if (description.head().id().length == 0) {
       lastPlaceholder = sequence;
       damaged.add(sequence);
@@ -419,6 +430,7 @@ public final class ShardStore {
       before = cold.finish(file, sequence);
     }
     loose.remove(sequence);
+    debt.lapse(sequence);
     if (listener != null) {
       listener.removed(sequence, before);
     }
@@ -568,7 +580,8 @@ public final class ShardStore {
         unspilled.jobs() + spilled.jobs(),
         ShardIndex.bytesForStatuses(
             unspilled.jobs() + spilled.plain() + spilled.blocked(), errorBytes),
-        cold.lanes().diskBytes() + hot.lanes().diskBytes());
+        cold.lanes().diskBytes() + hot.lanes().diskBytes(),
+        cold.owedBytes());
   }
 
   /** The index holds a whole write in native memory, several times over. */
@@ -661,6 +674,11 @@ public final class ShardStore {
 
   public boolean hasDamage() {
     return !damaged.isEmpty();
+  }
+
+  /** Whether it owes or has damaged a record that a peer may still have. */
+  public boolean lacksRecords() {
+    return debt.isPayable() || damaged.size() > ruined.size();
   }
 
   SequenceBits ruined() {

@@ -344,10 +344,31 @@ public final class StoreReads {
                   (extent, bytes, offset) ->
                       loaded.put(extent.sequence(), parser.parse(bytes, offset)));
         },
-        damaged -> {
-          store.noteDamaged(damaged);
-          done.accept(loaded);
-        });
+        unread -> fetchOwed(unread, loaded, parser, done));
+  }
+
+  /** A peer's disk stands in for this one. What it does not supply is as good as damaged. */
+  private <T> void fetchOwed(
+      List<Long> unread, Map<Long, T> loaded, Parser<T> parser, Consumer<Map<Long, T>> done) {
+    if (unread.isEmpty()) {
+      done.accept(loaded);
+      return;
+    }
+    Runnable leave = store.gate().hold();
+    store
+        .debt()
+        .holders()
+        .fetch(
+            unread.stream().mapToLong(Long::longValue).filter(store.debt()::contains).toArray(),
+            records -> {
+              records.forEach((sequence, record) -> loaded.put(sequence, parser.parse(record, 0)));
+              store.noteDamaged(
+                  unread.stream()
+                      .filter(each -> !records.containsKey(each) && store.contains(each))
+                      .toList());
+              done.accept(loaded);
+              leave.run();
+            });
   }
 
   private <T> void run(Background.Task<T> task, Consumer<T> done) {

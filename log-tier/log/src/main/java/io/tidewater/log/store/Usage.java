@@ -6,6 +6,7 @@ package io.tidewater.log.store;
  * @param hotMemoryBytes the heap that describes hot jobs, and holds statuses that the index lacks
  * @param looseBytes records from peers that are only in memory
  * @param hotBytes records that may yet be spilled
+ * @param owedBytes records of cold jobs that were put off, and need room when they are paid
  * @param writingBytes files that are being written or deleted
  * @param garbageBytes the part of {@code fileBytes} that finished jobs take
  * @param vacatingBytes the part of {@code fileBytes} whose jobs are being copied out, so that it
@@ -23,12 +24,39 @@ public record Usage(
     long vacatingBytes,
     long jobs,
     long statusBytes,
-    long nameBytes) {
-  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long nameBytes,
+    long owedBytes) {
+  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** With no debt. */
+  public Usage(
+      long hotMemoryBytes,
+      long looseBytes,
+      long hotBytes,
+      long fileBytes,
+      long writingBytes,
+      long garbageBytes,
+      long vacatingBytes,
+      long jobs,
+      long statusBytes,
+      long nameBytes) {
+    this(
+        hotMemoryBytes,
+        looseBytes,
+        hotBytes,
+        fileBytes,
+        writingBytes,
+        garbageBytes,
+        vacatingBytes,
+        jobs,
+        statusBytes,
+        nameBytes,
+        0);
+  }
 
   /** What a store that will spill and compact no more takes until it is erased. */
   public Usage onDisk() {
-    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, 0, jobs, 0, nameBytes);
+    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, 0, jobs, 0, nameBytes, 0);
   }
 
   public Usage plus(Usage other) {
@@ -42,6 +70,7 @@ public record Usage(
         vacatingBytes + other.vacatingBytes,
         jobs + other.jobs,
         statusBytes + other.statusBytes,
-        nameBytes + other.nameBytes);
+        nameBytes + other.nameBytes,
+        owedBytes + other.owedBytes);
   }
 }

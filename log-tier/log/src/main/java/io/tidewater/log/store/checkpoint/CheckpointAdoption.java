@@ -57,17 +57,12 @@ final class CheckpointAdoption {
           store.shard(),
           plan.rewrite().size(),
           rewritten.bytes());
-      SpillFile merged =
-          SpillFile.empty(
-              rewritten.id(),
-              rewritten.first(),
-              rewritten.last(),
-              rewritten.bytes(),
-              store.nowMillis());
+      SpillFile merged = rewritten.emptied(store.nowMillis());
       plan.rewrite().forEach(merged::absorb);
       store.readAhead().forget();
       cold.add(merged);
       cold.markDirty(merged);
+      store.debt().settle(merged);
     }
     if (written.spilled() != null) {
       adoptSpilled(written.spilled());
@@ -83,6 +78,7 @@ final class CheckpointAdoption {
     LOG.debug("shard {} spilled {} jobs", store.shard(), plan.spill().size());
     file.markActive(store.nowMillis());
     cold.add(file);
+    store.debt().settle(file);
     store.storage().kept().add(store.shard(), file);
     StoreListener listener = store.listener();
     if (listener != null) {

@@ -226,7 +226,7 @@ final class CheckpointWriter {
                 next[0]++;
               }
               SpillFile file = files.get(next[0]);
-              file.uncount(row.lengthAt(at));
+              file.uncount(sequence, row.lengthAt(at));
               if (file.withStatus().contains(file.bit(sequence))) {
                 withStatus.addLong(sequence);
               } else {
@@ -258,20 +258,20 @@ final class CheckpointWriter {
 
   private void rewrite(List<Rows.Stored> survivors) throws IOException {
     survivors.sort(Comparator.comparingLong(stored -> stored.slot().sequence()));
-    long bytes = survivors.stream().mapToLong(stored -> stored.slot().length()).sum();
     SpillFile file =
-        SpillFile.empty(
+        SpillWriter.fileFor(
+            store,
             nextFile++,
             plan.rewrite().getFirst().first(),
             plan.rewrite().getLast().last(),
-            bytes,
-            0);
+            survivors.stream().map(Extent::of).toList(),
+            null);
     for (CheckpointPlan.Touched old : plan.touched()) {
       if (plan.rewrite().contains(old.file())) {
         file.absorb(old.copy());
       }
     }
-    SpillWriter writer = new SpillWriter(store, file.id(), plan.onlyCopy());
+    SpillWriter writer = new SpillWriter(store, file, plan.onlyCopy());
     for (Rows.Stored stored : survivors) {
       Rows.Slot slot = stored.slot();
       writer.add(
@@ -289,16 +289,16 @@ final class CheckpointWriter {
 
   private void spill() throws IOException {
     Spill spill = plan.spill();
+    List<HotJob> jobs = spill.jobs();
     SpillFile file =
-        SpillFile.empty(
+        SpillWriter.fileFor(
+            store,
             nextFile++,
             spill.firstSequence(),
             spill.lastSequence(),
-            spill.bytes(),
-            spill.kept(),
-            0);
-    SpillWriter writer = new SpillWriter(store, file.id(), plan.onlyCopy());
-    List<HotJob> jobs = spill.jobs();
+            jobs.stream().map(Extent::of).toList(),
+            spill.kept());
+    SpillWriter writer = new SpillWriter(store, file, plan.onlyCopy());
     for (HotJob job : jobs) {
       list(job, file, writer);
     }

@@ -88,6 +88,11 @@ public final class Checkpointer {
     statusesWanted = !store.cold().unflushed().isEmpty();
   }
 
+  /** A peer's records wait in memory for their file to be written anew. */
+  public void hurry() {
+    hurried = true;
+  }
+
   public CountReaders countReaders() {
     return countReaders;
   }
@@ -197,7 +202,8 @@ public final class Checkpointer {
       return;
     }
     List<SpillFile> rewrite = routine ? Compaction.choose(store) : List.of();
-    long rewriteBytes = rewrite.stream().mapToLong(file -> file.liveBytes()).sum();
+    long rewriteBytes =
+        rewrite.stream().mapToLong(file -> Compaction.bytesToWrite(store, file)).sum();
     if (rewriteBytes > 0 && !space.canWrite(spillBytes + rewriteBytes)) {
       rewrite = List.of();
       rewriteBytes = 0;

@@ -19,7 +19,10 @@ final class Compaction {
     for (long mended : store.loose().between(0, store.durable().coldBelow() - 1)) {
       SpillFile file = store.cold().fileOf(mended);
       if (file != null) {
-        return List.of(file);
+        if (store.storage().space().canWrite(bytesToWrite(store, file))) {
+          return List.of(file);
+        }
+        break;
       }
     }
     List<SpillFile> condemned = store.storage().kept().condemnedIn(store.cold());
@@ -38,15 +41,17 @@ final class Compaction {
     double bestRatio = urgent ? 0 : 0.5;
     for (int from = 0; from < files.size(); from++) {
       long live = 0;
+      long owed = 0;
       long jobs = 0;
       long gain = -overheadBytes;
       for (int to = from; to < Math.min(files.size(), from + FILES_MAX); to++) {
         SpillFile file = files.get(to);
         live += file.liveBytes();
+        owed += file.owedBytes();
         jobs += file.live().getCardinality();
         gain += file.sizeBytes() - file.liveBytes() + overheadBytes;
         boolean tooLarge =
-            live > bytesMax
+            live + owed > bytesMax
                 || jobs > SpillChooser.JOBS_PER_FILE_MAX
                 || file.last() - files.get(from).first() >= SpillFile.SPAN_MAX;
         if (file.kept() != null
@@ -63,6 +68,11 @@ final class Compaction {
       }
     }
     return List.copyOf(best);
+  }
+
+  /** At most, since only those of its owed records are written that have been fetched. */
+  static long bytesToWrite(ShardStore store, SpillFile file) {
+    return file.liveBytes() + Math.min(file.owedBytes(), store.loose().bytes());
   }
 
   /** Trimming has left more garbage than the shard may keep while it waits for files to empty. */

@@ -4,6 +4,7 @@ import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.files.RecordReader;
 import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.index.Bitmaps;
 import io.tidewater.log.store.index.Columns;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SpillFile;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes one spill file: a header, then records grouped by type, so that a type drains in runs. The
@@ -40,15 +42,41 @@ final class SpillWriter {
   }
 
   private final ShardStore store;
-  private final long fileId;
+  private final SpillFile file;
   private final boolean onlyCopy;
   private final List<Extent> sources = new ArrayList<>();
   private final List<Rows.Slot> unplaced = new ArrayList<>();
 
-  SpillWriter(ShardStore store, long fileId, boolean onlyCopy) {
+  SpillWriter(ShardStore store, SpillFile file, boolean onlyCopy) {
     this.onlyCopy = onlyCopy;
     this.store = store;
-    this.fileId = fileId;
+    this.file = file;
+  }
+
+  /**
+   * An empty spill for these records, which lists the owed ones. Those that have been fetched are
+   * no longer owed once they are copied.
+   */
+  static SpillFile fileFor(
+      ShardStore store,
+      long id,
+      long first,
+      long last,
+      List<Extent> records,
+      Rows.@Nullable Kept kept) {
+    RoaringBitmap owed = new RoaringBitmap();
+    long bytes = 0;
+    long owedBytes = 0;
+    for (Extent record : records) {
+      if (record.isOwed() && (kept != null || store.loose().get(record.sequence()) == null)) {
+        owed.add((int) (record.sequence() - first));
+        owedBytes += record.length();
+      } else {
+        bytes += record.length();
+      }
+    }
+    Rows.Owed row = owed.isEmpty() ? null : new Rows.Owed(Bitmaps.toBytes(owed), owedBytes);
+    return SpillFile.empty(id, first, last, bytes, kept, row, 0);
   }
 
   /** Jobs are added in order of sequence number. */
@@ -72,7 +100,7 @@ final class SpillWriter {
     Int2ObjectHashMap<Run> runs = new Int2ObjectHashMap<>();
     for (Rows.Slot slot : unplaced) {
       Run run = runs.computeIfAbsent(runOf(slot), (int _) -> startRun(slot));
-      run.bytes += slot.length();
+      run.bytes += isOwed(slot.sequence()) ? 0 : slot.length();
       run.jobsToFinish++;
     }
     int size = SpillFile.HEADER_BYTES;
@@ -83,17 +111,30 @@ final class SpillWriter {
     List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
     for (Rows.Slot slot : unplaced) {
       Run run = Objects.requireNonNull(runs.get(runOf(slot)));
-      slots.add(slot.at(run.offset));
-      run.offset += slot.length();
+      if (isOwed(slot.sequence())) {
+        slots.add(slot.at(RecordReader.OWED_OFFSET));
+      } else {
+        slots.add(slot.at(run.offset));
+        run.offset += slot.length();
+      }
     }
     // Only a leader reads its files. But small jobs are cheap to cache, and slow for the next one
     // to read.
-    boolean cached = store.listener() != null || size / slots.size() < SMALL_JOB_BYTES;
+    boolean cached =
+        store.listener() != null || (size + file.owedBytes()) / slots.size() < SMALL_JOB_BYTES;
     // The log writes new files past the cache, and reading them back span by span falls behind.
-    store.reader().fetch(sources);
-    String name = SpillNames.of(store.shard(), fileId);
-    store.storage().writer().write(name, size, image -> fill(image, slots, damaged), cached);
+    List<Extent> records = sources.stream().filter(each -> !isOwed(each.sequence())).toList();
+    store.reader().fetch(records);
+    String name = SpillNames.of(store.shard(), file.id());
+    store
+        .storage()
+        .writer()
+        .write(name, size, image -> fill(image, records, slots, damaged), cached);
     return slots;
+  }
+
+  private boolean isOwed(long sequence) {
+    return file.owed().contains(file.bit(sequence));
   }
 
   /** In place of {@link #write}: the slots of the jobs as they lie in the log's segments. */
@@ -129,9 +170,13 @@ final class SpillWriter {
         .offset();
   }
 
-  private void fill(byte[] image, List<Rows.Slot> slots, List<Long> damaged) {
+  private void fill(byte[] image, List<Extent> records, List<Rows.Slot> slots, List<Long> damaged) {
     ByteBuffer header =
-        ByteBuffer.wrap(image).putInt(MAGIC).putInt(VERSION).putInt(store.shard()).putLong(fileId);
+        ByteBuffer.wrap(image)
+            .putInt(MAGIC)
+            .putInt(VERSION)
+            .putInt(store.shard())
+            .putLong(file.id());
     CRC32C crc = new CRC32C();
     crc.update(image, 0, header.position());
     header.putInt((int) crc.getValue());
@@ -140,6 +185,6 @@ final class SpillWriter {
             System.arraycopy(
                 bytes, offset, image, offsetOf(extent.sequence(), slots), extent.length());
     RecordReader reader = store.reader();
-    damaged.addAll(onlyCopy ? reader.readForGood(sources, copy) : reader.read(sources, copy));
+    damaged.addAll(onlyCopy ? reader.readForGood(records, copy) : reader.read(records, copy));
   }
 }

@@ -84,7 +84,7 @@ final class Trimmer {
   private void trim(SpillFile file) {
     file.beginTrim();
     // A restart would bring back the jobs whose end the index does not have yet.
-    RoaringBitmap kept = file.counted().clone();
+    RoaringBitmap kept = RoaringBitmap.andNot(file.counted(), file.owed());
     Left before = new Left(file.sizeBytes(), file.holes());
     store
         .gate()

@@ -52,6 +52,7 @@ public final class ColdJobs {
   private long deadCount;
   private long salvagedCount;
   private long copiedLiveBytes;
+  private long owedBytes;
   private long unflushedErrorBytes;
   private long unflushedNameBytes;
 
@@ -173,6 +174,7 @@ public final class ColdJobs {
     fileSum += file.id();
     countJobs(file, 1);
     fileBytes += file.sizeBytes();
+    owedBytes += file.owedBytes();
     copiedLiveBytes += file.kept() == null ? file.liveBytes() : 0;
   }
 
@@ -186,6 +188,7 @@ public final class ColdJobs {
     fileSum -= file.id();
     countJobs(file, -1);
     fileBytes -= file.sizeBytes();
+    owedBytes -= file.owedBytes();
     copiedLiveBytes -= file.kept() == null ? file.liveBytes() : 0;
   }
 
@@ -318,9 +321,14 @@ public final class ColdJobs {
     return copiedLiveBytes;
   }
 
+  public long owedBytes() {
+    return owedBytes;
+  }
+
   /** The index now has the file as this copy of it is. */
   public void swept(SpillFile file, SpillFile copy, long nowMillis) {
     copiedLiveBytes += file.kept() == null ? copy.liveBytes() - file.liveBytes() : 0;
+    owedBytes += copy.owedBytes() - file.owedBytes();
     file.swept(copy, nowMillis);
   }
 

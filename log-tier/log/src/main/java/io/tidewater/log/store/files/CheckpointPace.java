@@ -14,11 +14,16 @@ public final class CheckpointPace {
   private static final long REST_NANOS_MAX = 200_000_000;
 
   private final Clock clock;
+  private final PaymentTurn paymentTurn = new PaymentTurn();
   private long restUntilNanos;
 
   public CheckpointPace(Clock clock) {
     this.clock = clock;
     restUntilNanos = clock.monotonicNanos();
+  }
+
+  public PaymentTurn paymentTurn() {
+    return paymentTurn;
   }
 
   public boolean isResting() {

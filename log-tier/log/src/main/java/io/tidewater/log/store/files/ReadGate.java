@@ -66,15 +66,23 @@ public final class ReadGate {
 
   /** Returns the read, whose result is to be run on the state-machine thread. */
   private <T> Background.Task<Runnable> enter(Background.Task<T> task, Consumer<T> done) {
-    long ticket = nextTicket++;
-    inFlight.add(ticket);
+    Runnable leave = hold();
     return () -> {
       T result = task.run();
       return () -> {
         done.accept(result);
-        inFlight.remove(ticket);
-        release();
+        leave.run();
       };
+    };
+  }
+
+  /** Counts as a read in flight until the returned action is run. */
+  public Runnable hold() {
+    long ticket = nextTicket++;
+    inFlight.add(ticket);
+    return () -> {
+      inFlight.remove(ticket);
+      release();
     };
   }
 

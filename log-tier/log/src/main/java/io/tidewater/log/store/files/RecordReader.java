@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class RecordReader {
   static final long IN_WAL = 0;
 
+  /** Where a record that was put off is said to lie. No other can: a file starts with a header. */
+  public static final int OWED_OFFSET = 0;
+
   private static final int GAP_BYTES_MAX = 16 << 10;
   private static final int SPAN_BYTES_MAX = 1 << 20;
   private static final int FETCHED_GAP_BYTES_MAX = 48 << 10;
@@ -54,6 +57,10 @@ public final class RecordReader {
       return new Extent(job.ref().sequence(), IN_WAL, job.walPosition(), job.ref().length());
     }
 
+    public boolean isOwed() {
+      return RecordReader.isOwed(position);
+    }
+
     long end() {
       return position + length;
     }
@@ -80,7 +87,16 @@ public final class RecordReader {
     this.loose = loose;
   }
 
-  /** Returns the numbers of the records that are damaged or cannot be read. */
+  public static boolean isOwed(long position) {
+    return position >= 0 && WalSegments.offsetOf(position) == OWED_OFFSET;
+  }
+
+  /** For a job whose cut entry lies there. It names the same segment, and no record. */
+  public static long owedPositionBeside(long walPosition) {
+    return walPosition - WalSegments.offsetOf(walPosition) + OWED_OFFSET;
+  }
+
+  /** Returns the numbers of the records that are damaged, owed or cannot be read. */
   public List<Long> read(List<Extent> extents, Visitor visitor) {
     return read(extents, visitor, /* forGood= */ false);
   }
@@ -100,7 +116,7 @@ public final class RecordReader {
       byte[] record = loose.get(extent.sequence());
       if (record != null && JobRecords.isIntact(record, 0, record.length, extent.sequence())) {
         visitor.visit(extent, record, 0);
-      } else if (record != null) {
+      } else if (record != null || extent.isOwed()) {
         damaged.add(extent.sequence());
       } else if (extent.position() >= 0) {
         stored.add(extent);
@@ -133,7 +149,7 @@ public final class RecordReader {
   public void fetch(List<Extent> unordered) throws IOException {
     List<Extent> extents =
         unordered.stream()
-            .filter(extent -> extent.position() >= 0)
+            .filter(extent -> extent.position() >= 0 && !extent.isOwed())
             .sorted(Extent.BY_PLACE)
             .toList();
     ArrayDeque<Extent> begun = new ArrayDeque<>();

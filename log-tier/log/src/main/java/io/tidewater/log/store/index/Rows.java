@@ -134,7 +134,11 @@ public final class Rows {
       @Extension(450) byte @Nullable [] salvaged,
       @Extension(705) byte @Nullable [] inLine,
       @Extension(706) byte @Nullable [] blocked,
-      @Extension(881) byte @Nullable [] asPlain) {}
+      @Extension(881) byte @Nullable [] asPlain,
+      @Extension(5303) @Nullable Owed owed) {}
+
+  /** A spill's jobs whose records were put off. Its other sizes leave their bytes out. */
+  public record Owed(byte[] jobs, long liveBytes) {}
 
   /** The segments of the log, ascending, in which a spill's jobs lie in place of a file. */
   public record Kept(long[] segments, int segmentBytes) {}

@@ -44,6 +44,9 @@ public final class SpillFile {
    */
   private final RoaringBitmap asPlain;
 
+  /** Those whose records are not in it. It never changes, so copies share it. */
+  private final RoaringBitmap owed;
+
   /** It is not stored, so it starts as every job that waits or runs with a status. */
   private final RoaringBitmap maybeLeased;
 
@@ -54,6 +57,9 @@ public final class SpillFile {
   private @Nullable RoaringBitmap counted;
 
   private long liveBytes;
+
+  /** Like {@link #liveBytes}, for the {@link #owed} jobs, which that leaves out. */
+  private long owedBytes;
 
   /** What is left of {@link #bytes}, as far as {@code Trimmer} has found. */
   private long sizeBytes;
@@ -94,6 +100,8 @@ public final class SpillFile {
     inLine = orEmpty(row.inLine());
     blocked = orEmpty(row.blocked());
     asPlain = orEmpty(row.asPlain());
+    owed = orEmpty(row.owed() == null ? null : row.owed().jobs());
+    owedBytes = row.owed() == null ? 0 : row.owed().liveBytes();
     maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered, blocked));
     maybeLeased.or(ending());
     sweptAtMillis = nowMillis;
@@ -124,6 +132,8 @@ public final class SpillFile {
     inLine = original.inLine.clone();
     blocked = original.blocked.clone();
     asPlain = original.asPlain;
+    owed = original.owed;
+    owedBytes = original.owedBytes;
     maybeLeased = original.maybeLeased.clone();
     counted = original.counted;
   }
@@ -190,6 +200,14 @@ public final class SpillFile {
     return asPlain;
   }
 
+  public RoaringBitmap owed() {
+    return owed;
+  }
+
+  public long owedBytes() {
+    return owedBytes;
+  }
+
   public RoaringBitmap maybeLeased() {
     return maybeLeased;
   }
@@ -236,16 +254,27 @@ public final class SpillFile {
   }
 
   public static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
-    return empty(id, first, last, bytes, null, nowMillis);
+    return empty(id, first, last, bytes, null, null, nowMillis);
+  }
+
+  /** Lies where this one does, and has no jobs yet. */
+  public SpillFile emptied(long nowMillis) {
+    return empty(id, first, last, bytes, kept, owedRow(), nowMillis);
   }
 
   public static SpillFile empty(
-      long id, long first, long last, long bytes, Rows.@Nullable Kept kept, long nowMillis) {
+      long id,
+      long first,
+      long last,
+      long bytes,
+      Rows.@Nullable Kept kept,
+      Rows.@Nullable Owed owed,
+      long nowMillis) {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
         new Rows.File(
             id, first, last, bytes, bytes, 0, none, none, none, none, null, kept, null, null, null,
-            null),
+            null, owed),
         nowMillis);
   }
 
@@ -271,7 +300,12 @@ public final class SpillFile {
         dead.isEmpty() ? null : Bitmaps.toBytes(salvaged),
         unlessEmpty(inLine),
         unlessEmpty(blocked),
-        unlessEmpty(RoaringBitmap.and(asPlain, live)));
+        unlessEmpty(RoaringBitmap.and(asPlain, live)),
+        owedRow());
+  }
+
+  private Rows.@Nullable Owed owedRow() {
+    return owedBytes == 0 ? null : new Rows.Owed(Bitmaps.toBytes(owed), owedBytes);
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
@@ -292,9 +326,13 @@ public final class SpillFile {
   }
 
   /** On a copy, for a finished job that a checkpoint takes out of the index. */
-  public void uncount(int length) {
-    liveBytes -= length;
-    check(liveBytes >= 0, "a job's bytes are uncounted once", this);
+  public void uncount(long sequence, int length) {
+    if (owed.contains(bit(sequence))) {
+      owedBytes -= length;
+    } else {
+      liveBytes -= length;
+    }
+    check(liveBytes >= 0 && owedBytes >= 0, "a job's bytes are uncounted once", this);
   }
 
   /** Follows the checkpoint that did so, whose copy this file may keep parts of. */
@@ -302,6 +340,7 @@ public final class SpillFile {
     counted = copy.live.getCardinality() == live.getCardinality() ? null : copy.live;
     withStatus.and(copy.live);
     liveBytes = copy.liveBytes;
+    owedBytes = copy.owedBytes;
     // A lease that is extended again and again is no sign that the file will empty.
     if (copy.counted != null) {
       markActive(nowMillis);
