@@ -4,7 +4,12 @@
   <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.5.0</version><relativePath>../..</relativePath></parent>
   <artifactId>tidewater-acceptance</artifactId>
   <description>HTTP, SQS and the dashboard, tested from outside against a real cluster</description>
-  <properties><maven.install.skip>true</maven.install.skip><maven.deploy.skip>true</maven.deploy.skip></properties>
+  <properties>
+    <maven.install.skip>true</maven.install.skip>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <!-- These tests mostly wait for timers, so more of them can run at once than of other modules'. -->
+    <forkCount>0.22C</forkCount>
+  </properties>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-bench</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-cli</artifactId><version>${project.version}</version><scope>test</scope></dependency>
