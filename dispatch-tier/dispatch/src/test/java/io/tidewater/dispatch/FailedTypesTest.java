@@ -136,7 +136,7 @@ class FailedTypesTest {
       shard.enqueue("b", 10, 0);
       rig.runMillis(100);
     }
-    for (int i = 0; i < 80; i++) {
+    for (int i = 0; i < 200; i++) {
       shard.enqueue("a", BAD, 0);
       rig.runMillis(20);
     }

@@ -21,7 +21,6 @@ import io.tidewater.protocol.message.RelayMessage.Reopen;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -46,13 +45,19 @@ final class FakeShard {
 
   private static final long COMMIT = 2 * Nanos.MILLI;
   private static final long READ = Nanos.MILLI;
+  private static final long YOUNG = 2_500 * Nanos.MILLI;
+  private static final int STREAMED_PER_READ = 1_024;
 
   private static final class Line {
     final PriorityQueue<FakeJob> jobs =
         new PriorityQueue<>(Comparator.comparingLong(job -> job.dueAt));
     boolean held;
     boolean announced;
+    boolean streams;
+    boolean leftToPulls;
   }
+
+  private record Place(String type, long dueAt) {}
 
   final Long2ObjectHashMap<FakeJob> unfinished = new Long2ObjectHashMap<>();
   Consumer<Outcome> onReport = _ -> {};
@@ -84,7 +89,11 @@ final class FakeShard {
   private final Set<FakeJob> recorded = new LinkedHashSet<>();
   private final List<Listed> listed = new ArrayList<>();
   private final LongArrayList dropped = new LongArrayList();
-  private final ArrayDeque<Relayed> uncovered = new ArrayDeque<>();
+
+  /** A place for each line that streams, by the due time of its next job. */
+  private final PriorityQueue<Place> stream =
+      new PriorityQueue<>(Comparator.comparingLong(Place::dueAt));
+
   private List<Verdict> verdicts = new ArrayList<>();
   private List<Relayed> fresh = new ArrayList<>();
   private List<Pulled> pulled = new ArrayList<>();
@@ -99,8 +108,9 @@ final class FakeShard {
   private RelayMessage.Renewal renewal;
   private long creditBytes;
   private long creditBytesPeak;
-  private long uncoveredBytes;
-  private long uncoveredMovedAt;
+  private long creditAwaitedSince;
+  private boolean streamIsDue;
+  private long stalledUntil;
   private long lastSequence;
 
   /** The shard's place in the map. It outlasts a move, for which a new fake takes over. */
@@ -134,12 +144,11 @@ final class FakeShard {
     Relayed relayed = job.relayed();
     if (delayNanos > 0) {
       rig.after(delayNanos, () -> leave(job));
-    } else if (open && !line.held && hasCreditSoonFor(relayed.job().weightBytes())) {
+    } else if (open && !line.held && !line.streams && relayed.job().weightBytes() <= creditBytes) {
       job.dispatched = true;
-      uncoveredMovedAt = uncovered.isEmpty() ? rig.now : uncoveredMovedAt;
-      uncovered.add(relayed);
-      uncoveredBytes += relayed.job().weightBytes();
-      spendCredit();
+      creditBytes -= relayed.job().weightBytes();
+      fresh.add(relayed);
+      feedSoon();
     } else {
       leave(job);
     }
@@ -173,7 +182,8 @@ final class FakeShard {
   }
 
   void stallReads(long nanos) {
-    Arrays.fill(readersFreeAt, rig.now + nanos);
+    stalledUntil = rig.now + nanos;
+    Arrays.fill(readersFreeAt, stalledUntil);
   }
 
   /** A new leader relays fresh jobs before it has found the older ones. */
@@ -184,7 +194,7 @@ final class FakeShard {
         SCAN,
         () -> {
           scanning = false;
-          lines.forEach(this::announce);
+          lines.forEach(this::review);
         });
   }
 
@@ -220,18 +230,61 @@ final class FakeShard {
     }
   }
 
-  private boolean hasCreditSoonFor(int bytes) {
-    return (uncovered.isEmpty() && bytes <= creditBytes)
-        || (bytes <= creditBytesPeak / 16 && uncoveredBytes + bytes <= 2 * creditBytesPeak);
+  /** Young jobs are read together, beside the pulls, and each costs as much as a pulled one. */
+  private void stream() {
+    streamIsDue = false;
+    List<FakeJob> chosen = new ArrayList<>();
+    while (!stream.isEmpty() && mayStream() && chosen.size() < STREAMED_PER_READ) {
+      String type = stream.remove().type();
+      Line line = lineOf(type);
+      FakeJob job = line.held ? null : line.jobs.peek();
+      int bytes = job == null ? 0 : job.relayed().job().weightBytes();
+      if (job != null && job.relayed().isSuspect()) {
+        line.leftToPulls = true;
+      } else if (job != null && bytes <= creditBytes) {
+        creditBytes -= bytes;
+        line.jobs.remove().dispatched = true;
+        chosen.add(job);
+      } else if (job != null && bytes <= creditBytesPeak / 16) {
+        creditAwaitedSince = rig.now;
+      } else {
+        line.leftToPulls |= job != null;
+      }
+      line.streams = !line.jobs.isEmpty() && !line.held && !line.leftToPulls;
+      if (line.streams) {
+        stream.add(new Place(type, line.jobs.element().dueAt));
+      } else {
+        review(type, line);
+      }
+    }
+    if (!chosen.isEmpty()) {
+      long round = round();
+      rig.after(READ + chosen.size() * rig.readNanosPerJob, () -> push(chosen, round));
+      streamSoon();
+    }
   }
 
-  private void spendCredit() {
-    while (!uncovered.isEmpty() && uncovered.element().job().weightBytes() <= creditBytes) {
-      fresh.add(uncovered.remove());
-      creditBytes -= fresh.getLast().job().weightBytes();
-      uncoveredBytes -= fresh.getLast().job().weightBytes();
-      uncoveredMovedAt = rig.now;
+  private void push(List<FakeJob> jobs, long round) {
+    if (round == round() && open) {
+      jobs.stream()
+          .filter(job -> unfinished.containsKey(job.key.sequence()))
+          .forEach(job -> fresh.add(job.relayed()));
       feedSoon();
+    }
+  }
+
+  private boolean mayStream() {
+    return open
+        && creditAwaitedSince == Nanos.NEVER
+        && !recall
+        && rig.now >= stalledUntil
+        && unconfirmedMillis < RelayMessage.START_LEASE_MILLIS;
+  }
+
+  private void streamSoon() {
+    if (!streamIsDue && !stream.isEmpty() && mayStream()) {
+      streamIsDue = true;
+      rig.after(0, this::stream);
     }
   }
 
@@ -252,8 +305,8 @@ final class FakeShard {
     renewal = opened.renewal();
     creditBytes = 0;
     creditBytesPeak = 0;
-    uncovered.clear();
-    uncoveredBytes = 0;
+    creditAwaitedSince = rig.now;
+    stream.clear();
     verdicts.clear();
     fresh.clear();
     pulled.clear();
@@ -266,7 +319,9 @@ final class FakeShard {
     lines.forEach((type, line) -> {
       line.held = false;
       line.announced = false;
-      announce(type, line);
+      line.streams = false;
+      line.leftToPulls = false;
+      review(type, line);
     });
     for (FakeJob job : unfinished.values()) {
       if (job.dispatched && !held.contains(job.key.sequence())) {
@@ -281,15 +336,17 @@ final class FakeShard {
     renewal = demand.renewal();
     creditBytes += demand.creditBytes();
     creditBytesPeak = Math.max(creditBytesPeak, creditBytes);
-    spendCredit();
-    if (!uncovered.isEmpty() && rig.now - uncoveredMovedAt > 100 * Nanos.MILLI) {
+    if (demand.creditBytes() > 0) {
+      creditAwaitedSince = Nanos.NEVER;
+    } else if (creditAwaitedSince != Nanos.NEVER
+        && rig.now - creditAwaitedSince > 100 * Nanos.MILLI) {
+      creditAwaitedSince = Nanos.NEVER;
       creditBytesPeak = creditBytes;
-      uncovered.forEach(job -> leave(unfinished.get(job.key().sequence())));
-      uncovered.clear();
-      uncoveredBytes = 0;
     }
     demand.pulls().forEach(pull -> lineOf(pull.name().type()).held = false);
     demand.holds().forEach(name -> lineOf(name.type()).held = true);
+    demand.pulls().forEach(pull -> review(pull.name().type(), lineOf(pull.name().type())));
+    streamSoon();
     demand.lists().forEach(this::list);
     for (long sequence : demand.returned()) {
       returnedJobs++;
@@ -386,7 +443,7 @@ final class FakeShard {
     }
     Line line = lineOf(job.type);
     line.jobs.add(job);
-    announce(job.type, line);
+    review(job.type, line);
   }
 
   private void list(ListTypes request) {
@@ -420,8 +477,21 @@ final class FakeShard {
         null);
   }
 
-  private void announce(String type, Line line) {
-    if (open && !scanning && !line.announced && !line.jobs.isEmpty()) {
+  private void review(String type, Line line) {
+    if (line.jobs.isEmpty()) {
+      line.leftToPulls = false;
+      return;
+    }
+    if (!open || scanning || line.streams) {
+      return;
+    }
+    line.leftToPulls |= line.held && hasTenants;
+    long dueAt = line.jobs.element().dueAt;
+    if (!line.held && !line.leftToPulls && rig.now - dueAt <= YOUNG) {
+      line.streams = true;
+      stream.add(new Place(type, dueAt));
+      streamSoon();
+    } else if (!line.announced) {
       line.announced = true;
       waiting.add(waitingIn(type));
       feedSoon();

@@ -13,6 +13,9 @@ final class FailureDetector {
   /** Long enough for a connection that merely broke to be made again. */
   private static final long BROKEN_MILLIS = 250;
 
+  /** So much of that must be time in which this node ran, and so could have dialled. */
+  private static final long REDIAL_MILLIS = 50;
+
   /** As long as still lets delivery resume within 1.5 s of a pause or a partition. */
   private static final long NODE_SILENCE_MILLIS = 1_100;
 
@@ -39,6 +42,7 @@ final class FailureDetector {
   private final Platform platform;
   private final RunningTime time;
   private final Long2LongHashMap spokeAtMillis = new Long2LongHashMap(NEVER);
+  private final Long2LongHashMap spokeAtRealMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap lostTouchAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap answeredAtMillis = new Long2LongHashMap(NEVER);
 
@@ -65,6 +69,7 @@ final class FailureDetector {
   /** {@code answers}: the message shows that the node also hears this one. */
   void heardFrom(int node, boolean answers) {
     spokeAtMillis.put(node, nowMillis());
+    spokeAtRealMillis.put(node, platform.clock().monotonicMillis());
     if (answers) {
       answeredAtMillis.put(node, nowMillis());
     }
@@ -78,14 +83,21 @@ final class FailureDetector {
     }
   }
 
+  /**
+   * Whether a silent session's connection has stayed broken. That is judged by real time: a failover
+   * strains the survivors just when they must act, and their strain breaks no connection.
+   */
+  boolean isCutOff(int node, long silentMillis, long silentRealMillis) {
+    long nodeSilentRealMillis = platform.clock().monotonicMillis() - spokeAtRealMillis.get(node);
+    return silentMillis >= REDIAL_MILLIS
+        && Math.min(silentRealMillis, nodeSilentRealMillis) >= BROKEN_MILLIS
+        && platform.network().isBroken(node);
+  }
+
   /** For a session that has been silent for this long. {@code led}: its node led the shard last. */
   boolean hasRunOut(
       int node, long silentMillis, boolean mayHoldJobs, boolean opening, boolean led) {
     long nodeSilentMillis = nowMillis() - spokeAtMillis.get(node);
-    if (platform.network().isBroken(node)
-        && Math.min(silentMillis, nodeSilentMillis) >= BROKEN_MILLIS) {
-      return true;
-    }
     // If all gave up on one that they had swamped, they would swamp every node in turn.
     if (silentMillis
         < Math.max(RelayMessage.SILENCE_MILLIS, opening ? shards * OPENING_MILLIS_A_SHARD : 0)) {

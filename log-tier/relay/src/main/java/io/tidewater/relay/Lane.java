@@ -27,6 +27,11 @@ final class Lane {
   /** A smaller error in its age is not worth a message. */
   static final long AGE_ERROR_MILLIS_MAX = 1_000;
 
+  /** Older than a failover would leave the jobs of a healthy type. */
+  private static final long YOUNG_MILLIS = 2_500;
+
+  private static final long NOT_YOUNG = Long.MAX_VALUE;
+
   private final QueueLanes queue;
   private final TypeName name;
   private final ShardStore store;
@@ -54,6 +59,12 @@ final class Lane {
 
   /** Fresh jobs stay in the log. */
   private boolean held;
+
+  /** While it {@link #isYoung}, none of its jobs fell due before this. */
+  private long youngSinceMillis = NOT_YOUNG;
+
+  /** It is not young again until it has been emptied, or a new round has begun. */
+  private boolean leftToPulls;
 
   /** The dispatcher has been told that jobs wait here. */
   private boolean announced;
@@ -196,6 +207,28 @@ final class Lane {
     return residentPlain.isEmpty()
         ? null
         : Objects.requireNonNull(store.resident(residentPlain.first()));
+  }
+
+  @Nullable JobRef firstResidentPlainFrom(long sequence) {
+    long found = residentPlain.firstFrom(sequence);
+    while (found != Long.MAX_VALUE
+        && turns != null
+        && !turns.residents().hasPlain(store.resident(found))) {
+      residentPlain.remove(found);
+      found = residentPlain.firstFrom(found);
+    }
+    return found == Long.MAX_VALUE ? null : store.resident(found);
+  }
+
+  @Nullable JobRef firstResidentDue(long nowMillis) {
+    JobRef timed = earlierOf(firstResidentDelayed(), firstResidentRetry());
+    return earlierOf(firstResidentPlain(), timed != null && timed.isDue(nowMillis) ? timed : null);
+  }
+
+  private static @Nullable JobRef earlierOf(@Nullable JobRef one, @Nullable JobRef other) {
+    return one == null || (other != null && JobRef.BY_DUE_TIME.compare(other, one) < 0)
+        ? other
+        : one;
   }
 
   @Nullable JobRef lastResidentPlain() {
@@ -396,6 +429,36 @@ final class Lane {
     return residentPlain.isEmpty() && coldPlain.isAtEnd() ? nextTimedAtMillis() : 0;
   }
 
+  boolean mayHaveColdDue(long nowMillis) {
+    return !coldPlain.isAtEnd() || coldTimed.from().atMillis() <= nowMillis;
+  }
+
+  /**
+   * Whether its resident jobs are for the {@link JobStream}, as of its last review: it is not held,
+   * and has no old backlog that they would pass. A lane that was young when it began to wait stays
+   * so, however long it takes to find a dispatcher and credit.
+   */
+  boolean isYoung() {
+    return youngSinceMillis != NOT_YOUNG && !held && !leftToPulls;
+  }
+
+  void reviewYouth(long nowMillis) {
+    long since = Math.min(youngSinceMillis, nowMillis - YOUNG_MILLIS);
+    youngSinceMillis =
+        due && !held && !leftToPulls && isNoneOlderThan(since, nowMillis) ? since : NOT_YOUNG;
+  }
+
+  private boolean isNoneOlderThan(long millis, long nowMillis) {
+    JobRef first = firstResidentDue(nowMillis);
+    return (coldPlain.isAtEnd() || coldPlainDueAtMillis >= millis)
+        && (first == null || first.atMillis() >= millis);
+  }
+
+  void leaveToPulls() {
+    leftToPulls = true;
+    changed();
+  }
+
   long nextTimedAtMillis() {
     return Math.min(coldTimed.from().atMillis(), firstResidentTimedAtMillis());
   }
@@ -478,6 +541,8 @@ final class Lane {
 
   void setHeld(boolean isHeld) {
     held = isHeld;
+    // A held type's tenants get their turns from pulls, and the stream would give them none.
+    leftToPulls |= isHeld && hasTenants();
     changed();
   }
 
@@ -487,6 +552,7 @@ final class Lane {
 
   void setAnnounced(boolean isAnnounced) {
     announced = isAnnounced;
+    leftToPulls &= isAnnounced;
   }
 
   /** Whether the index has all that it knows. */
@@ -497,6 +563,11 @@ final class Lane {
         && reads.isEmpty()
         && loading == 0
         && !fetching;
+  }
+
+  /** Its type may have another lane by now. */
+  boolean isForgotten() {
+    return !equals(queue.existingLane(name));
   }
 
   boolean isIdle() {

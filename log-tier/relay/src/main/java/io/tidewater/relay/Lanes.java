@@ -173,7 +173,7 @@ final class Lanes {
             census.walk(
                 queue.lanes(),
                 lane -> {
-                  if (lane.equals(queue.existingLane(lane.name()))) {
+                  if (!lane.isForgotten()) {
                     visitor.accept(lane);
                   }
                 }));
@@ -218,7 +218,7 @@ final class Lanes {
     return store.coldTypeCount() * (BYTES_PER_LANE + 2 * Limits.NAME_BYTES_MAX) <= bytes;
   }
 
-  /** Tells dispatchers of the lanes that have fallen due, and keeps to the budget. */
+  /** Streams or announces the lanes that have fallen due, and keeps to the budget. */
   void flush() {
     if (changed.isEmpty()) {
       return;
@@ -244,6 +244,27 @@ final class Lanes {
     if (lane.setDue(due)) {
       lane.queue().setDue(lane, due);
     }
+    lane.reviewYouth(nowMillis);
+    boolean streams = target != null && target.stream().offer(lane, nowMillis);
+    if (!streams || lane.mayHaveColdDue(nowMillis)) {
+      announce(lane, target, nowMillis);
+    }
+    if (due || dueAt == Long.MAX_VALUE) {
+      alarms.cancel(lane);
+    } else {
+      alarms.set(lane, dueAt);
+    }
+    peeks.review(lane, due);
+    setForgettable(lane, false);
+    if (lane.isIdle()) {
+      forget(lane);
+    } else {
+      setForgettable(lane, lane.isForgettable());
+    }
+  }
+
+  private static void announce(Lane lane, @Nullable Session target, long nowMillis) {
+    boolean due = lane.isDue();
     boolean isNews =
         due != lane.isAnnounced()
             || (due && (lane.hasReturned() || lane.isOlderThanTold(nowMillis)));
@@ -258,18 +279,6 @@ final class Lanes {
       lane.setAnnounced(false);
     }
     lane.forgetReturned();
-    if (due || dueAt == Long.MAX_VALUE) {
-      alarms.cancel(lane);
-    } else {
-      alarms.set(lane, dueAt);
-    }
-    peeks.review(lane, due);
-    setForgettable(lane, false);
-    if (lane.isIdle()) {
-      forget(lane);
-    } else {
-      setForgettable(lane, lane.isForgettable());
-    }
   }
 
   private void setForgettable(Lane lane, boolean is) {

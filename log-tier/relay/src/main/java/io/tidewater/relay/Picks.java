@@ -93,6 +93,10 @@ final class Picks {
 
   /** Ends a lease or a job whose time is up. Null if the job may be chosen. */
   @Nullable Result dismiss(JobRef job) {
+    return dismiss(job, leader, inFlight);
+  }
+
+  static @Nullable Result dismiss(JobRef job, ShardLeader leader, InFlight inFlight) {
     if (inFlight.contains(job.sequence()) || !leader.mayRelay(job)) {
       return Result.PASSED_OVER;
     }

@@ -107,8 +107,7 @@ final class Puller {
     // Only a read tells the age of a lane that a new leader has yet to look at.
     ageMillis = oldest == 0 ? 0 : now - oldest;
     prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
-    boolean leftByFailover = prompt && relay.sessions().lostJobsWithin(PROMPT_WAIT_MILLIS_MAX);
-    metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN && !leftByFailover;
+    metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN;
     reads = prompt ? relay.leader().reads().promptly() : relay.leader().reads();
   }
 

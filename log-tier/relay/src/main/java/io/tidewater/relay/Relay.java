@@ -11,12 +11,10 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +22,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Lanes} or {@link InFlight}.
  */
 final class Relay implements ShardLeader.Listener {
-  /**
-   * Listing a backlog takes tens of milliseconds. The enqueues that waited for this leader go
-   * first, and so do the latest jobs, which the last one may not have relayed.
-   */
+  /** Listing a backlog takes tens of milliseconds, so the enqueues that waited for it go first. */
   private static final long SCAN_AFTER_MILLIS = 50;
-
-  private static final int LATEST_JOBS = 2_048;
 
   /** What a node's relays share. {@code laneBytes} is the budget of each. */
   record Context(
@@ -51,8 +44,8 @@ final class Relay implements ShardLeader.Listener {
   private final InFlight inFlight;
   private final LeftLeases leftLeases;
   private final Lister lister;
-  private final LatePushes latePushes;
   private final TenantReads tenantReads;
+  private final long firstOwnSequence;
   private long scanAtMillis;
   private boolean stopped;
 
@@ -77,13 +70,8 @@ final class Relay implements ShardLeader.Listener {
             leader.expiry()::watchLease);
     inFlight = new InFlight(leader.store(), lanes, leftLeases);
     lister = new Lister(lanes, new LaneReads(leader.store()), platform.clock());
-    latePushes = new LatePushes(leader, lanes, inFlight, platform.clock());
     sessions.inherit();
-    long next = leader.store().nextSequence();
-    LongStream.range(Math.max(0, next - LATEST_JOBS), next)
-        .mapToObj(leader.store()::resident)
-        .filter(Objects::nonNull)
-        .forEach(this::addResident);
+    firstOwnSequence = leader.store().nextSequence();
     scanAtMillis = platform.clock().monotonicMillis() + SCAN_AFTER_MILLIS;
   }
 
@@ -95,15 +83,11 @@ final class Relay implements ShardLeader.Listener {
         .store()
         .forEachResident(job -> {
           if (!inFlight.contains(job.sequence())) {
-            addResident(job);
+            lanes.add(job);
+            leftLeases.note(job);
           }
         });
     leftLeases.noteCold(leader.store());
-  }
-
-  private void addResident(JobRef job) {
-    lanes.add(job);
-    leftLeases.note(job);
   }
 
   @Override
@@ -121,13 +105,10 @@ final class Relay implements ShardLeader.Listener {
     boolean flows =
         fresh != null
             && target != null
-            && (lane == null || !lane.isHeld())
+            && (lane == null || !(lane.isHeld() || target.stream().has(lane)))
             && target.tryPush(queue, job, fresh);
     if (!flows) {
       (lane != null ? lane : queue.lane(job.name())).add(job);
-      if (fresh != null && sessions.hasUnknownJobs()) {
-        latePushes.noteFresh(job);
-      }
     }
   }
 
@@ -152,7 +133,6 @@ final class Relay implements ShardLeader.Listener {
     } else {
       leftLane(before);
       lanes.add(after);
-      latePushes.noteTurn(after);
     }
   }
 
@@ -337,11 +317,12 @@ final class Relay implements ShardLeader.Listener {
   void flush() {
     pullWindow.serve();
     rerouteIfChanged();
-    if (!sessions.hasUnknownJobs()) {
-      latePushes.forgetFresh();
-    }
-    latePushes.flush(this::isStopped);
     lanes.flush();
+    for (Session session : sessions.all()) {
+      if (session.stream().flush()) {
+        lanes.flush();
+      }
+    }
     leftLeases.flush(lanes, inFlight, sessions);
     sessions.flush();
   }
@@ -352,6 +333,11 @@ final class Relay implements ShardLeader.Listener {
 
   Platform platform() {
     return platform;
+  }
+
+  /** No earlier leader knew a job with this number or a higher one. */
+  long firstOwnSequence() {
+    return firstOwnSequence;
   }
 
   Sessions sessions() {

@@ -42,11 +42,12 @@ final class Session {
   private final Outbox outbox = new Outbox();
   private final Referrals referrals = new Referrals();
   private final Reports reports;
-  private final Credit credit;
   private final Drops drops;
   private final DispatcherMap map;
   private final StartLease startLease;
   private Changes.Holder holder;
+  private Credit credit;
+  private JobStream stream;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean neverLeft;
@@ -59,7 +60,11 @@ final class Session {
   private long sent;
   private long received;
   private long sentAtMillis;
+
+  /** By {@link FailureDetector#nowMillis}, which leaves out this node's own hold-ups. */
   private long heardAtMillis;
+
+  private long heardAtRealMillis;
   private long busyAtMillis;
   private long lastEarlierLeaseId;
   private long firstOpenedAtMillis = Long.MAX_VALUE;
@@ -72,17 +77,17 @@ final class Session {
     platform = relay.platform();
     inFlight = relay.inFlight();
     reports = new Reports(this, leader, inFlight);
-    credit = new Credit(this, platform.clock(), inFlight, outbox);
     drops = new Drops(inherited);
     map = new DispatcherMap(leader.loggedMapVersion());
     startLease = new StartLease(platform.clock(), detector);
     hasUnknownJobs = inherited;
+    credit = new Credit(platform.clock());
+    stream = new JobStream(relay, this, credit);
     markBusy();
     confirmRound();
   }
 
   private void startRound() {
-    credit.revoke();
     map.forget();
     outbox.clear();
     foreignTold = List.of();
@@ -152,6 +157,8 @@ final class Session {
         node(),
         opened.held().size());
     phase = Phase.OPEN;
+    credit = new Credit(platform.clock());
+    stream = new JobStream(relay, this, credit);
     lastEarlierLeaseId = opened.lastLeaseId();
     heard();
     renewStartLease(opened.renewal());
@@ -284,27 +291,30 @@ final class Session {
 
   /** Hands a job over straight from its commit, if there is credit. */
   boolean tryPush(QueueLanes queue, JobRef ref, Job job) {
-    int bytes = job.weightBytes();
-    if (!credit.hasRoomFor(bytes)) {
-      return false;
+    boolean pushed = tryPush(new RelayMessage.Relayed(ref.key(), 0, 0, ref.atMillis(), job));
+    if (pushed) {
+      inFlight.add(this, queue, ref);
     }
-    Dispatched out = inFlight.add(this, queue, ref);
-    credit.spend(out, new RelayMessage.Relayed(ref.key(), 0, 0, ref.atMillis(), job), bytes);
-    return true;
+    return pushed;
   }
 
-  /** The same for a job that had to be read. */
-  boolean tryPush(Dispatched out, RelayMessage.Relayed job) {
-    int bytes = job.job().weightBytes();
-    boolean hasRoom = credit.hasRoomFor(bytes);
-    if (hasRoom) {
-      credit.spend(out, job, bytes);
+  /** The same for a job that is in flight already. */
+  boolean tryPush(RelayMessage.Relayed job) {
+    boolean covered = credit.trySpend(job.job().weightBytes());
+    if (covered) {
+      outbox.add(job);
     }
-    return hasRoom;
+    return covered;
   }
 
-  boolean hasCreditFor(long bytes) {
-    return credit.covers(bytes);
+  /** That of its latest open round. */
+  JobStream stream() {
+    return stream;
+  }
+
+  /** Whether its dispatcher could start a job that was sent now, as far as can be known here. */
+  boolean hasStartLease() {
+    return phase == Phase.OPEN && startLease.isLive(leader.followedAtMillis());
   }
 
   void answer(RelayMessage.Pulled pulled) {
@@ -411,16 +421,15 @@ final class Session {
     } else if (phase == Phase.OPENING && now() - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS) {
       sendOpen();
     }
-    return !detector.hasRunOut(
-        node(),
-        detector.nowMillis() - heardAtMillis,
-        mayHoldJobs(),
-        phase == Phase.OPENING,
-        leader.succeeds(node()));
+    long silentMillis = detector.nowMillis() - heardAtMillis;
+    return !detector.isCutOff(node(), silentMillis, now() - heardAtRealMillis)
+        && !detector.hasRunOut(
+            node(), silentMillis, mayHoldJobs(), phase == Phase.OPENING, leader.succeeds(node()));
   }
 
   private void heard() {
     heardAtMillis = detector.nowMillis();
+    heardAtRealMillis = now();
   }
 
   /**

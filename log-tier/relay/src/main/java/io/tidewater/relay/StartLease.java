@@ -50,6 +50,12 @@ final class StartLease {
     return sentAtMillis - unconfirmedMillis + RelayMessage.START_LEASE_MILLIS;
   }
 
+  /** Whether a feed that is sent now would carry a lease that has yet to end. */
+  boolean isLive(long followedAtMillis) {
+    long countsFromMillis = Math.min(arrivedAtMillis, followedAtMillis);
+    return countsFromMillis > clock.monotonicMillis() - RelayMessage.START_LEASE_MILLIS;
+  }
+
   /** Whether the dispatcher is sure to start nothing more, unless this is renewed. */
   boolean isOver() {
     return clock.monotonicMillis() - arrivedAtMillis >= WAIT_MILLIS;

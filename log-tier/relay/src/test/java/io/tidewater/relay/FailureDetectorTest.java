@@ -6,6 +6,7 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.world.Host;
 import io.tidewater.world.Program;
 import io.tidewater.world.World;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
@@ -41,6 +42,17 @@ class FailureDetectorTest {
 
     world.runFor(120);
     assertThat(detector.hasRunOut(DISPATCHER, 1_000, true, false, false)).isTrue();
+  }
+
+  @Test
+  void aBrokenLinkIsJudgedByRealTimeThoughThisNodeIsHeldUp() {
+    FailureDetector detector = heardFromJustNow();
+    Objects.requireNonNull(world.host(DISPATCHER)).crash();
+    world.runFor(300);
+
+    assertThat(detector.isCutOff(DISPATCHER, 60, 200)).isFalse();
+    assertThat(detector.isCutOff(DISPATCHER, 10, 300)).as("it has yet to dial").isFalse();
+    assertThat(detector.isCutOff(DISPATCHER, 60, 300)).isTrue();
   }
 
   @Test

@@ -42,7 +42,7 @@ class SessionsTest {
             .filter(id -> rig.shardOf(id) == rig.shardOf("job"))
             .toList();
     rig.enqueue(ids.get(0), MAIL, 0);
-    rig.world.runFor(100);
+    rig.world.await("it is announced", () -> first.waiting.contains(MAIL), 1_000);
     rig.ask(rig.first, dispatcher -> dispatcher.grant(16_000));
     rig.enqueue(new NewJob(ids.get(1), MAIL.queue(), "large", 0, 0, Map.of(), new byte[15_500]));
     NewJob job = new NewJob("job", MAIL.queue(), "edit", 0, 0, Map.of(), new byte[600]);
@@ -95,11 +95,12 @@ class SessionsTest {
     rig.world.runFor(100);
     rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
     rig.node.execute(node -> node.drainMeter().limit(0));
+    standby.creditBytes = 1 << 20;
     rig.first.pause();
     rig.world.runFor(1_300);
-    rig.ask(rig.standby, dispatcher -> dispatcher.pull(List.of(MAIL)));
 
     assertThat(standby.jobIds).hasSize(10);
+    assertThat(standby.waiting).isEmpty();
   }
 
   @Test

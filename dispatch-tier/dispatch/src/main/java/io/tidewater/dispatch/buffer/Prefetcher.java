@@ -3,6 +3,7 @@ package io.tidewater.dispatch.buffer;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.state.Backlog;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobType;
@@ -152,10 +153,20 @@ public final class Prefetcher {
     int window = lane.backlog().windowJobs();
     // Holding starts short of the limit, as a job that has to be evicted is sent twice.
     boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax() * 3 / 4;
-    if ((lane.buffered() > window && lane.isBehind(now))
+    if ((lane.buffered() > window && lane.isBehind(now) && !isCatchingUp(lane, now))
         || (full && !isUnsuspected(lane.type(), now))) {
       hold(job.session(), lane);
     }
+  }
+
+  /**
+   * Whether the lane is behind only as a failover or a pause would leave a healthy type. Held, it
+   * would have to catch up by small pulls, among those of the slow types.
+   */
+  private boolean isCatchingUp(Lane lane, long now) {
+    return lane.oldestDueAtMillis() > clock.wallMillis() - Backlog.OLD_MILLIS
+        && memory.bytesOf(Use.BUFFER) <= memory.bufferBytesMax() / 2
+        && isUnsuspected(lane.type(), now);
   }
 
   /** Fresh jobs may overfill the buffer. It evicts extra, so that it is seldom needed. */
@@ -224,11 +235,16 @@ public final class Prefetcher {
     memory.take(Use.BUFFER, pull.bytesMax());
     Session session = catalog.sessionAt(lane.backlog().open(pull));
     session.pull(pull);
-    // Where pulls are all that a type waits for, its fresh jobs had better not join them.
-    if (lane.backlog().held() && (!isStarved(lane, now) || lane.backlog().isFetchedEarly())) {
+    if (lane.backlog().held() && staysHeld(lane, now)) {
       session.hold(lane.name());
     }
     lane.type().queue().countOpenPulls(1);
+  }
+
+  private boolean staysHeld(Lane lane, long now) {
+    // Where pulls are all that a type waits for, its fresh jobs had better not join them.
+    boolean awaitsOnlyPulls = isStarved(lane, now) && !lane.backlog().isFetchedEarly();
+    return !awaitsOnlyPulls && (lane.backlog().hasTenants() || !isCatchingUp(lane, now));
   }
 
   private boolean needsClearing(Lane lane, long now) {

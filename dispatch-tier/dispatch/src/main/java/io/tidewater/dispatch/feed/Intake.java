@@ -171,10 +171,10 @@ public final class Intake {
     lapsed.clear();
   }
 
-  /** The shard keeps them, and the next ones of their types, until they are pulled. */
+  /** The shard sends the young ones again with the next start lease, and announces the rest. */
   void evictBuffered(Session session, long now) {
     for (BufferedJob job : bufferedOf(session)) {
-      prefetcher.evict(job);
+      prefetcher.giveBack(job);
       prefetcher.consider(job.type(), now);
     }
   }
@@ -238,7 +238,7 @@ public final class Intake {
     memory.free(Use.CREDIT, bytes);
     memory.take(Use.BUFFER, bytes);
     JobType type = catalog.type(session, nameOf(relayed), Victims.ANY, now);
-    BufferedJob job = buffer(session, type, relayed, bytes, Way.PUSHED, now, now);
+    BufferedJob job = buffer(session, type, relayed, bytes, Way.PUSHED, now);
     if (job != null) {
       fresh.add(job);
     }
@@ -273,9 +273,8 @@ public final class Intake {
         return false;
       }
       memory.take(Use.BUFFER, bytes);
-      long waitedMillis = Math.clamp(wallMillis - relayed.dueAtMillis(), 0, Integer.MAX_VALUE);
       Way way = pull.newestToo() != null && relayed.attempts() == 0 ? Way.AS_SCOUT : Way.PULLED;
-      buffer(session, type, relayed, bytes, way, now - waitedMillis * Nanos.MILLI, now);
+      buffer(session, type, relayed, bytes, way, now);
     }
     prefetcher.consider(type, now);
     return true;
@@ -306,7 +305,6 @@ public final class Intake {
       Relayed relayed,
       int bytes,
       Way way,
-      long dueAt,
       long now) {
     long sequence = relayed.key().sequence();
     session.noteInflow(bytes);
@@ -321,7 +319,7 @@ public final class Intake {
       session.giveBack(sequence);
       return null;
     }
-    var job = new BufferedJob(session, type, relayed, bytes, way, now, dueAt);
+    var job = new BufferedJob(session, type, relayed, bytes, way, now, waitsSince(type, relayed, way, now));
     session.jobs().put(sequence, job);
     type.add(job);
     type.queue().noteJob(bytes);
@@ -329,6 +327,19 @@ public final class Intake {
     type.markActive(now);
     agenda.offer(type);
     return job;
+  }
+
+  /**
+   * A job's wait in the log counts only if it is part of a backlog. What a pause or a failover has
+   * delayed must not make a healthy type pass for one that cannot keep up.
+   */
+  private long waitsSince(JobType type, Relayed relayed, Way way, long now) {
+    if (way == Way.PUSHED && type.lane(relayed.job().priority()).backlog().isEmpty()) {
+      return now;
+    }
+    long waitedMillis =
+        Math.clamp(clock.wallMillis() - relayed.dueAtMillis(), 0, Integer.MAX_VALUE);
+    return now - waitedMillis * Nanos.MILLI;
   }
 
   private static TypeName nameOf(Relayed relayed) {

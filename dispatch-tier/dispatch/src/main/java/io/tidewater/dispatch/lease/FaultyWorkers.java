@@ -38,7 +38,7 @@ final class FaultyWorkers {
   /** A pause makes all of a worker's jobs a little late at once, which counts as one. */
   void completed(Lease lease, long now) {
     failedTypes.completed(lease, now);
-    boolean late = lease.run().isOverdue(now);
+    boolean late = lease.run().hasOutlastedHabit(now);
     if (!late || !lease.taker().worker().health().hasCountedSince(lease.startedAt())) {
       ran(lease, !late, now);
     }

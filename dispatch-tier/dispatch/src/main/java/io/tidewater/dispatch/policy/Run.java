@@ -75,6 +75,11 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
     return delay > Times.NOISE ? delay : 0;
   }
 
+  /** Like {@link #isOverdue}, but a type with no habit yet may simply have long jobs. */
+  public boolean hasOutlastedHabit(long now) {
+    return flow.conduct().hasHabit() && isOverdue(now);
+  }
+
   /** Whether it has been out for longer than its type's habit explains. */
   public boolean isOverdue(long now) {
     return took(now) > flow.conduct().overdueAfter();

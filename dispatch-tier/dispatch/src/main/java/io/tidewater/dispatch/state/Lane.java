@@ -69,6 +69,12 @@ public final class Lane {
     return newest;
   }
 
+  /** Of its jobs here and in the log; {@link Long#MAX_VALUE} if none is known. */
+  public long oldestDueAtMillis() {
+    long here = oldest == null ? Long.MAX_VALUE : oldest.relayed().dueAtMillis();
+    return Math.min(here, backlog.oldestDueAtMillis());
+  }
+
   public boolean isBehind(long now) {
     return oldest != null && now - oldest.dueAt() > JobType.BEHIND;
   }

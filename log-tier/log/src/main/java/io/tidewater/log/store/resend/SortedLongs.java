@@ -35,6 +35,13 @@ public class SortedLongs {
     return values[start + Objects.checkIndex(size() - 1, size())];
   }
 
+  /** The least value that is at least this one, or {@link Long#MAX_VALUE} if there is none. */
+  public long firstFrom(long value) {
+    int found = indexOf(value);
+    int at = found < 0 ? ~found : found;
+    return at < end ? values[at] : Long.MAX_VALUE;
+  }
+
   public void forEach(LongConsumer visitor) {
     Arrays.stream(values, start, end).forEach(visitor);
   }
