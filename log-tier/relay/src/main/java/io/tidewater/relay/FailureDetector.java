@@ -84,8 +84,8 @@ final class FailureDetector {
   }
 
   /**
-   * Whether a silent session's connection has stayed broken. That is judged by real time: a failover
-   * strains the survivors just when they must act, and their strain breaks no connection.
+   * Whether a silent session's connection has stayed broken. That is judged by real time: a
+   * failover strains the survivors just when they must act, and their strain breaks no connection.
    */
   boolean isCutOff(int node, long silentMillis, long silentRealMillis) {
     long nodeSilentRealMillis = platform.clock().monotonicMillis() - spokeAtRealMillis.get(node);

@@ -300,12 +300,7 @@ public final class Intake {
 
   /** Its bytes are already counted as buffered. Null if the job is not kept. */
   private @Nullable BufferedJob buffer(
-      Session session,
-      @Nullable JobType type,
-      Relayed relayed,
-      int bytes,
-      Way way,
-      long now) {
+      Session session, @Nullable JobType type, Relayed relayed, int bytes, Way way, long now) {
     long sequence = relayed.key().sequence();
     session.noteInflow(bytes);
 
@@ -319,7 +314,9 @@ public final class Intake {
       session.giveBack(sequence);
       return null;
     }
-    var job = new BufferedJob(session, type, relayed, bytes, way, now, waitsSince(type, relayed, way, now));
+    var job =
+        new BufferedJob(
+            session, type, relayed, bytes, way, now, waitsSince(type, relayed, way, now));
     session.jobs().put(sequence, job);
     type.add(job);
     type.queue().noteJob(bytes);

@@ -53,6 +53,7 @@ public final class Agenda {
 
   public void refresh(Taker taker) {
     taker.refresh();
+    taker.pool().slotCounts().countPolls();
     taker.pool().lookForTypes();
     wake(taker.pool());
   }

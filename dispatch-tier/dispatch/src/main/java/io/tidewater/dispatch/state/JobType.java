@@ -291,14 +291,22 @@ public final class JobType implements Throttle.Owner {
     BufferedJob next = oldest();
     return next != null
         && passesBreaker(next, now)
-        && (shares == null || !awaitsHigherThan(next.lane(), now));
+        && (shares == null || !awaitsAnotherThan(next.lane(), now));
   }
 
-  /** A pull brings only a few jobs at first, and lower ones must not start between two pulls. */
-  private boolean awaitsHigherThan(Lane next, long now) {
-    return !breaker.isOpen()
-        && lanes.subList(0, next.priority().position()).stream()
-            .anyMatch(lane -> lane.buffered() == 0 && lane.isAwaited(now));
+  /**
+   * A pull brings only a few jobs at first. Between two pulls no lower priority may start, and no
+   * higher one either once the turn is this one's.
+   */
+  private boolean awaitsAnotherThan(Lane next, long now) {
+    if (breaker.isOpen()) {
+      return false;
+    }
+    Priority owed = Objects.requireNonNull(shares).next(waitingPriorities());
+    return lanes.stream()
+        .filter(lane ->
+            lane.priority().position() < next.priority().position() || lane.priority() == owed)
+        .anyMatch(lane -> lane.buffered() == 0 && lane.isAwaited(now));
   }
 
   private Lane nextLane() {

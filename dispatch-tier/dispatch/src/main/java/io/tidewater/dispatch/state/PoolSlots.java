@@ -24,11 +24,16 @@ public final class PoolSlots implements Slots {
     this.pool = pool;
   }
 
+  /** Follows each poll, as most may come while no job waits. */
+  void countPolls() {
+    pollsPeak = Math.max(pollsPeak, pool.takersWithRoom());
+    pollersPeak = Math.max(pollersPeak, pool.takersWithRoom() + pool.running());
+  }
+
   /** Precedes each round of starts. */
   public void count(long now) {
     firstCountAt = Math.min(firstCountAt, now);
-    pollsPeak = Math.max(pollsPeak, pool.takersWithRoom());
-    pollersPeak = Math.max(pollersPeak, pool.takersWithRoom() + pool.running());
+    countPolls();
     severalAt = pool.takersWithRoom() + pool.running() > 1 ? now : severalAt;
     if (pool.freeSlots() > 0
         && now - Math.max(severalAt, pool.nextTaker().admittedAt()) > GATHERS_FOR) {

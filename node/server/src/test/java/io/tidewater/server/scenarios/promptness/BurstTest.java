@@ -44,7 +44,7 @@ class BurstTest {
   }
 
   @Test
-  void aBurstWaitsForCreditAndIsNotReadBackFromTheLog() {
+  void aBurstWaitsForCreditAndIsNotPulled() {
     startWorker(500);
     enqueue(80);
     cluster.world.runFor(100);
@@ -55,11 +55,14 @@ class BurstTest {
   @Test
   void whatABurstLeavesInTheLogDoesNotHoldUpLaterJobs() {
     startWorker(500);
-    // With quick reads some are pulled before all are committed, and a later job joins the burst.
     cluster.hosts.forEach(host -> host.drive().setReadDelayMillis(10));
     enqueue(400);
-    cluster.world.runFor(20);
-    assertThatALaterJobIsPushed();
+    cluster.world.await("some have been read", () -> delivered.size() > 100, 1_000);
+    assertThat(delivered).as("others still wait in the log").hasSizeLessThan(401);
+    enqueue(1);
+    cluster.world.runFor(1_000);
+    assertThat(delivered).hasSize(402).doesNotHaveDuplicates();
+    assertThat(pulled).containsExactly(delivered.getFirst());
   }
 
   @Test
@@ -69,18 +72,23 @@ class BurstTest {
     enqueue(400);
     cluster.world.runFor(400);
     assertThat(delivered).hasSize(401);
-    assertThat(pulled).hasSizeGreaterThan(100);
+    assertThat(pulled).containsExactly(delivered.getFirst());
   }
 
   @Test
-  void freshJobsPassABacklogThatIdleWorkersWaitFor() {
+  void aYoungBacklogIsStreamedOnceAWorkerComes() {
     enqueue(400);
     cluster.world.runFor(500);
-    startWorker(0);
-    assertThatALaterJobIsPushed();
+    startWorker(100);
+    assertThat(delivered).hasSize(401).doesNotHaveDuplicates();
+    assertThat(pulled).hasSizeLessThan(200);
   }
 
-  private void assertThatALaterJobIsPushed() {
+  @Test
+  void freshJobsPassAnOldBacklogThatIdleWorkersWaitFor() {
+    enqueue(400);
+    cluster.world.runFor(3_000);
+    startWorker(0);
     cluster.world.await("some are pulled", () -> pulled.size() > 1, 1_000);
     assertThat(delivered).as("others still wait in the log").hasSizeLessThan(401);
     String later = enqueue(1).getFirst().id();
