@@ -282,3 +282,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterAttemptsFailing",severity="warning"}', value: 1}
           - {labels: '{alertname="TidewaterDeadLettersGrowing",severity="warning"}', value: 1}
+
+  - name: a log's collector stalls
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'tidewater_log_lines_dropped_total{kind="audit"}', values: 0x10 7x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidewaterLogNotRead",severity="warning"}', value: 1}

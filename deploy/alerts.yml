@@ -130,3 +130,12 @@ groups:
         annotations:
           summary: "More than one attempt in six fails in {{ $labels.queue }}"
           runbook: docs/operating/runbooks.md#tidewaterattemptsfailing
+
+      - alert: TidewaterLogNotRead
+        expr: >
+          min_over_time(tidewater_log_lines_waiting[5m]) > 100
+          or sum without (kind) (increase(tidewater_log_lines_dropped_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of {{ $labels.instance }} is not being read, so audit lines may be lost"
+          runbook: docs/operating/runbooks.md#tidewaterlognotread

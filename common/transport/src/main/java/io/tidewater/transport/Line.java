@@ -18,8 +18,5 @@ public interface Line extends Link {
   /** While false nothing more is read, which holds the sender back. It is not taken for dead. */
   void setReading(boolean reading);
 
-  /** Bytes that are encoded and wait for room in the socket. */
-  long unsentBytes();
-
   @Nullable SocketAddress remoteAddress();
 }

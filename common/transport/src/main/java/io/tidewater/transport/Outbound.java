@@ -21,6 +21,9 @@ final class Outbound {
   /** Past this a batch goes on in another write. */
   private static final int BATCH_BYTES_FULL = 2 * Scratch.BYTES;
 
+  /** What must wait is counted off in such pieces, which tells a slow reader from a stuck one. */
+  private static final int PIECE_BYTES = 64 << 10;
+
   @SuppressWarnings("NullAway") // The field holds null while nothing waits.
   private static final AtomicReferenceFieldUpdater<Outbound, @Nullable Queued> NEWEST =
       AtomicReferenceFieldUpdater.newUpdater(Outbound.class, Queued.class, "newest");
@@ -87,8 +90,13 @@ final class Outbound {
 
   /** Writes whole frames behind all that was written before, and releases the buffer. */
   void writeFrames(Channel channel, ByteBuf frames, List<Runnable> callbacks) {
+    countUnsent(frames.readableBytes());
+    while (frames.readableBytes() > PIECE_BYTES) {
+      channel
+          .write(frames.readRetainedSlice(PIECE_BYTES))
+          .addListener(written -> countUnsent(-PIECE_BYTES));
+    }
     int bytes = frames.readableBytes();
-    countUnsent(bytes);
     channel
         .writeAndFlush(frames)
         .addListener(written -> {

@@ -100,6 +100,7 @@ final class Scheduler {
           && !pool.controller().hasWaiters()) {
         pool.controller().review(now);
         while (pool.freeSlots() > 0
+            && outbox.hasRoomFor(pool)
             && type.canStart(now)
             && pool.controller().admits(claim.flow(), now)) {
           Taker taker = leases.failedTypes().takerFor(claim, now);
@@ -120,7 +121,7 @@ final class Scheduler {
     pool.slotCounts().count(now);
     pool.controller().review(now);
     List<Flow<Claim>> passed = new ArrayList<>();
-    while (pool.freeSlots() > 0) {
+    while (pool.freeSlots() > 0 && outbox.hasRoomFor(pool)) {
       Flow<Claim> flow = pool.controller().next(now);
       if (flow == null) {
         break;

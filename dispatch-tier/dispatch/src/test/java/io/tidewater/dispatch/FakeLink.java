@@ -14,10 +14,13 @@ final class FakeLink implements Link {
 
   boolean closed;
 
+  private long socketBytes = 1 << 20;
+
   private final Rig rig;
   private final Rig.Node node;
   private final Consumer<Message> worker;
   private final List<Runnable> unsent = new ArrayList<>();
+  private final List<Message> held = new ArrayList<>();
 
   FakeLink(Rig rig, Rig.Node node, Consumer<Message> worker) {
     this.rig = rig;
@@ -41,9 +44,30 @@ final class FakeLink implements Link {
     send(message);
     if (stuck && !closed) {
       unsent.add(gone);
+      held.add(message);
     } else {
       node.handle(_ -> gone.run());
     }
+  }
+
+  /** A stuck link takes a little more, and if that ends its oldest message, passes that on. */
+  void trickle(boolean endsMessage) {
+    socketBytes--;
+    if (endsMessage && !unsent.isEmpty()) {
+      Runnable gone = unsent.removeFirst();
+      Message message = held.removeFirst();
+      rig.after(Rig.HOP, () -> worker.accept(message));
+      node.handle(_ -> gone.run());
+    }
+  }
+
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
+
+  @Override
+  public long unsentBytes() {
+    return socketBytes;
   }
 
   @Override

@@ -44,6 +44,9 @@ public final class Main {
       System.err.println("tidewater: an argument is not " + ARGUMENT_CHARSET + " text");
       System.exit(CommandLine.ExitCode.USAGE);
     }
+    if (args.length > 0 && args[0].equals("work")) {
+      LogBuffer.installForLogger();
+    }
     // A node has no use for the classes of the other commands.
     boolean isNode = args.length > 0 && args[0].equals("server");
     System.exit((isNode ? commandLine(List.of(ServerCommand.class)) : commandLine()).execute(args));

@@ -63,7 +63,8 @@ final class ServerCommand implements Callable<Integer> {
       System.out.println(String.join(" ", config.memory().jvmFlags(cores)));
       return 0;
     }
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    LogBuffer log = LogBuffer.install();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(explain(failure), log));
     // Building it takes as long as opening the data directory and its native library.
     Thread.ofPlatform().daemon().name("codec").start(Node::codec);
     DataDirectory.keepNewFilesPrivate();
@@ -80,29 +81,30 @@ final class ServerCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(() -> {
               server.close();
-              awaitEnd(server);
+              awaitEnd(server, log);
             }));
     Optional.ofNullable(System.getenv(PARENT_VARIABLE))
         .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
         .ifPresent(parent -> {
           var _ = parent.onExit().thenRun(server::close);
         });
-    awaitEnd(server);
+    awaitEnd(server, log);
     return 0;
   }
 
   /** Halting is what gives a stop by signal the exit code 0. */
-  private static void awaitEnd(Server server) {
+  private static void awaitEnd(Server server, LogBuffer log) {
     try {
       server.ended().join();
-      Runtime.getRuntime().halt(0);
+      halt(ExitCode.OK, log);
     } catch (CompletionException e) {
-      halt(Objects.requireNonNullElse(e.getCause(), e));
+      halt(explain(Objects.requireNonNullElse(e.getCause(), e)), log);
     }
   }
 
-  private static void halt(Throwable failure) {
-    Runtime.getRuntime().halt(explain(failure));
+  private static void halt(int code, LogBuffer log) {
+    log.drain();
+    Runtime.getRuntime().halt(code);
   }
 
   /** Returns the exit code. A supervisor must leave a removed or replaced node stopped. */

@@ -10,6 +10,11 @@ public interface Link {
 
   void close();
 
+  /** Bytes that are encoded and wait for room in the socket. It falls as the other end reads. */
+  default long unsentBytes() {
+    return 0;
+  }
+
   /** The other end's, for people to read. Empty if that is not known. */
   default String address() {
     return "";

@@ -7,6 +7,7 @@ import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Chain;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
@@ -25,11 +26,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gathers a flush's jobs into one message a taker, and counts their bytes until they have left. */
+/**
+ * Gathers a flush's jobs into one message a taker, and counts their bytes until they have left.
+ *
+ * <p>Free slots say nothing of what a link carries. So a pool may have only as much unsent as all
+ * pools together leave free of half the memory. Workers whose links lag get half of that, and come
+ * last, which leaves room for the others.
+ */
 public final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
 
   private static final long STUCK_AFTER = Nanos.SECOND;
+
+  private static final long LAGS_AFTER = 100 * Nanos.MILLI;
+
+  /** The more jobs share a thin link at once, the longer each takes, until its lease runs out. */
+  private static final long LAGGING_BYTES_MAX = 16 << 20;
 
   private final Memory memory;
   private final Agenda agenda;
@@ -54,6 +66,15 @@ public final class Outbox {
     }
     Policy policy = SqsLabels.policyOf(lease.type().queue().name(), map);
     return Objects.requireNonNullElse(SqsLabels.redrivePolicy(policy), "");
+  }
+
+  /** Whether the pool's next taker may be given a job now. The pool must have a free slot. */
+  public boolean hasRoomFor(Pool pool) {
+    long room = memory.limitBytes() / 2 - memory.bytesOf(Use.UNSENT);
+    if (pool.nextTaker().worker().isLagging()) {
+      room = Math.min(room / 2, LAGGING_BYTES_MAX);
+    }
+    return pool.unsentBytes() == 0 || pool.unsentBytes() < room;
   }
 
   public void add(Lease lease, BufferedJob job, long now) {
@@ -81,6 +102,7 @@ public final class Outbox {
       sending.add(worker.amongSending());
     }
     worker.queued(bytes, now);
+    taker.pool().countUnsent(bytes);
     if (worker.isClogged()) {
       worker.takers().values().forEach(Taker::refresh);
     } else if (jobs % Taker.TURN_JOBS == 0 && !taker.pool().key().polled()) {
@@ -106,18 +128,23 @@ public final class Outbox {
       } else {
         taker.requeue();
       }
-      worker.link().send(deliveries, () -> gone(worker, bytes, now));
+      worker.link().send(deliveries, () -> gone(worker, taker.pool(), bytes, now));
     }
     filled.clear();
   }
 
-  /** One stuck socket holds little, but many could hold everything. Their leases will expire. */
+  /**
+   * One stuck socket holds little, but many could keep their pool from its sound workers. Their
+   * leases will expire. A link that is only slow is kept, as what it has carried would be wasted.
+   */
   public void closeStuckLinks(long now) {
-    if (memory.bytesOf(Use.UNSENT) < memory.limitBytes() / 4) {
+    long unsentBytes = memory.bytesOf(Use.UNSENT);
+    if (unsentBytes < Math.min(memory.limitBytes() / 8, LAGGING_BYTES_MAX)) {
       return;
     }
     for (Worker worker : sending.stream().toList()) {
-      if (now - worker.drainedAt() > STUCK_AFTER) {
+      worker.watchLink(LAGS_AFTER, now);
+      if (unsentBytes >= memory.limitBytes() / 4 && now - worker.movedAt() > STUCK_AFTER) {
         LOG.warn(
             "Closing a worker's connection: it has left {} bytes unread", worker.unsentBytes());
         sending.remove(worker.amongSending());
@@ -132,8 +159,10 @@ public final class Outbox {
     closing.forEach(worker -> recount.add(Use.UNSENT, worker.unsentBytes()));
   }
 
-  private void gone(Worker worker, int bytes, long sentAt) {
+  private void gone(Worker worker, Pool pool, int bytes, long sentAt) {
     boolean wasClogged = worker.isClogged();
+    pool.countUnsent(-bytes);
+    agenda.wake(pool);
     memory.free(Use.UNSENT, bytes);
     worker.sent(bytes, sentAt);
     if (worker.unsentBytes() == 0) {

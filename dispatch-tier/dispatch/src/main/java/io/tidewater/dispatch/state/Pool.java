@@ -69,8 +69,11 @@ public final class Pool {
   /** Takers with free slots, longest unserved first, but for those in mid-turn. */
   private final Chain<Taker> ready = new Chain<>();
 
-  /** Likewise, for those whose worker may have frozen. */
+  /** Likewise, for those whose worker may have frozen, or lags behind its link. */
   private final Chain<Taker> doubtful = new Chain<>();
+
+  /** Of the jobs that its takers were given, and their sockets have yet to take. */
+  private long unsentBytes;
 
   public Pool(JobQueue queue, Key key) {
     this.queue = queue;
@@ -214,6 +217,14 @@ public final class Pool {
 
   public boolean isUnused() {
     return takers.isEmpty() && running == 0;
+  }
+
+  public long unsentBytes() {
+    return unsentBytes;
+  }
+
+  public void countUnsent(long change) {
+    unsentBytes += change;
   }
 
   public int takersWithRoom() {

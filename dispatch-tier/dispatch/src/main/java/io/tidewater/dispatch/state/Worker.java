@@ -51,6 +51,16 @@ public final class Worker {
   /** When its socket last took a delivery, or had none to take. */
   private long drainedAt;
 
+  /** When its socket last took any bytes, and how many were left then. */
+  private long movedAt;
+
+  private long bytesAtSocket;
+
+  /** Whether its latest jobs waited for its link. It then gets one at a time. */
+  private boolean lagging;
+
+  private boolean laggingNow;
+
   private final long unsentBytesMax;
 
   public Worker(Link link, long serial, long unsentBytesMax) {
@@ -100,13 +110,29 @@ public final class Worker {
     return unsentBytes;
   }
 
-  public long drainedAt() {
-    return drainedAt;
+  public long movedAt() {
+    return Math.max(movedAt, drainedAt);
+  }
+
+  public boolean isLagging() {
+    return lagging;
+  }
+
+  /** For one that has unsent jobs. */
+  public void watchLink(long patience, long now) {
+    long left = link.unsentBytes();
+    movedAt = left == bytesAtSocket ? movedAt : now;
+    bytesAtSocket = left;
+    if (!laggingNow && now - drainedAt > patience) {
+      laggingNow = true;
+      lagging = true;
+      takers.values().forEach(Taker::requeue);
+    }
   }
 
   /** Returns whether it had been in doubt. */
   public boolean hear(long now) {
-    boolean was = isDoubtful();
+    boolean was = standing != Standing.HEARD;
     heardAt = now;
     standing = Standing.HEARD;
     return was;
@@ -139,10 +165,14 @@ public final class Worker {
     unsentBytes -= bytes;
     Invariant.check(unsentBytes >= 0, "a delivery leaves once", link);
     drainedAt = Math.max(drainedAt, sentAt);
+    if (unsentBytes == 0) {
+      lagging = laggingNow;
+      laggingNow = false;
+    }
   }
 
   public boolean isClogged() {
-    return unsentBytes >= unsentBytesMax;
+    return unsentBytes >= (lagging ? 1 : unsentBytesMax);
   }
 
   public boolean takesJobs() {
@@ -150,7 +180,7 @@ public final class Worker {
   }
 
   public boolean isDoubtful() {
-    return standing != Standing.HEARD;
+    return standing != Standing.HEARD || lagging;
   }
 
   /** Lowers its standing if it has said nothing since the given time. */

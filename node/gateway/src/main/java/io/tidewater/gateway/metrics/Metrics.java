@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -98,6 +99,13 @@ public final class Metrics {
         traffic.bufferedBytes());
     families.counter(
         "tidewater_http_replies", "HTTP and SQS replies", "status", traffic.repliesByStatus());
+    LogLines log = LogLines.OF_PROCESS;
+    families.gauge("tidewater_log_lines_waiting", "Log lines yet to be read", log.waiting.sum());
+    families.counter(
+        "tidewater_log_lines_dropped",
+        "Log lines that were not read in time",
+        "kind",
+        new TreeMap<>(Map.of("audit", log.droppedAudit.sum(), "other", log.droppedOther.sum())));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(families.snapshots()));

@@ -264,6 +264,11 @@ final class ClientLink implements Link {
   }
 
   @Override
+  public long unsentBytes() {
+    return connection.unsentBytes();
+  }
+
+  @Override
   public String address() {
     if (address.isEmpty() && connection.remoteAddress() instanceof InetSocketAddress at) {
       address = NetUtil.toSocketAddressString(at);

@@ -244,6 +244,11 @@ public final class Guard implements Link {
   }
 
   @Override
+  public long unsentBytes() {
+    return client.unsentBytes();
+  }
+
+  @Override
   public String address() {
     return client.address();
   }
