@@ -66,6 +66,19 @@ public final class Admin {
     return engine.await(() -> async.lookUp(queue, id, key, wait));
   }
 
+  /** The final job of the batch with this handle, while that is unfinished or dead. */
+  public Optional<JobView> lookUpBatch(String handle) {
+    return engine.await(() -> async.lookUpBatch(handle));
+  }
+
+  /**
+   * Gives an open batch its count, which takes only the right to produce. False if its final job is
+   * gone, as it may be because an earlier try has worked.
+   */
+  public boolean closeBatch(String handle, int parts) {
+    return engine.await(() -> async.closeBatch(handle, parts));
+  }
+
   /** Fails as {@code ambiguous}, and removes nothing, if several queues have such a job. */
   public Optional<JobView> cancel(String id) {
     return cancel(null, id);

@@ -23,6 +23,7 @@ import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.Done;
 import io.tidewater.protocol.message.ControlRequest;
@@ -80,6 +81,16 @@ public final class AsyncAdmin {
     long millis = wait.toMillis();
     return engine.call(core ->
         core.lookUp(queue, id, key, millis, caller).thenApply(job -> job.map(Compression::expand)));
+  }
+
+  public CompletableFuture<Optional<JobView>> lookUpBatch(String handle) {
+    BatchHandle batch = BatchWriter.parse(handle);
+    return engine.call(core -> core.lookUp(batch).thenApply(job -> job.map(Compression::expand)));
+  }
+
+  public CompletableFuture<Boolean> closeBatch(String handle, int parts) {
+    BatchHandle batch = BatchWriter.parse(handle);
+    return engine.call(core -> core.closeBatch(batch, parts));
   }
 
   public CompletableFuture<Optional<JobView>> cancel(String id) {

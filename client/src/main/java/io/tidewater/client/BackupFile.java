@@ -8,6 +8,7 @@ import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Extension;
@@ -83,7 +84,8 @@ final class BackupFile {
       @Extension(423) JobView.@Nullable Cause cause,
       @Extension(859) JobView.@Nullable End end,
       @Extension(value = 1306, advisory = true) JobView.@Nullable Sequel sequel,
-      @Extension(value = 2114, advisory = true) @Nullable Long placeMillis) {
+      @Extension(value = 2114, advisory = true) @Nullable Long placeMillis,
+      @Extension(5619) @Nullable BatchFacts facts) {
     static Kept of(JobView view) {
       return new Kept(
           view.job(),
@@ -97,7 +99,8 @@ final class BackupFile {
           view.cause(),
           view.end(),
           view.sequel(),
-          view.placeMillis());
+          view.placeMillis(),
+          view.facts());
     }
 
     JobView toView() {
@@ -118,7 +121,8 @@ final class BackupFile {
           null,
           end,
           sequel,
-          placeMillis);
+          placeMillis,
+          facts);
     }
   }
 

@@ -39,8 +39,10 @@ public final class Backups {
    * @param damaged jobs that were left out, as their only copy cannot be read
    * @param uncheckedKeys the first order keys whose jobs kept moving, so that it may lack one that
    *     lay between two that it has
+   * @param mayLackEnds it has batches, and stood still for so long that it may lack their parts'
+   *     ends
    */
-  public record Summary(long jobs, long damaged, List<String> uncheckedKeys) {
+  public record Summary(long jobs, long damaged, List<String> uncheckedKeys, boolean mayLackEnds) {
     /** What is wrong with the backup, which can be restored all the same. Mostly nothing. */
     public List<String> flaws() {
       List<String> flaws = new ArrayList<>();
@@ -54,6 +56,9 @@ public final class Backups {
                 + (uncheckedKeys.size() < BackedUpLines.KEYS_NAMED_MAX
                     ? ""
                     : ", and perhaps more"));
+      }
+      if (mayLackEnds) {
+        flaws.add("it stood still for ten minutes, so its batches may await parts that have ended");
       }
       return flaws;
     }

@@ -31,19 +31,7 @@ final class Compression {
     int bytes = LZ4.fastCompressor().compress(job.payload(), block);
     return bytes > plainBytes - plainBytes / 8
         ? job
-        : new NewJob(
-            job.id(),
-            job.queue(),
-            job.type(),
-            job.delayMillis(),
-            job.dueAtMillis(),
-            job.headers(),
-            Arrays.copyOf(block, bytes),
-            plainBytes,
-            job.expiresInMillis(),
-            job.runsAgain(),
-            job.standing(),
-            job.sqs());
+        : job.withContent(job.headers(), Arrays.copyOf(block, bytes), plainBytes);
   }
 
   /**
@@ -77,7 +65,8 @@ final class Compression {
         job.lineage(),
         job.standing(),
         job.sequence(),
-        job.ownerMillis());
+        job.ownerMillis(),
+        job.batch());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

@@ -7,17 +7,21 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.message.ShardRequest.HoldEnds;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /** Reads a cluster's jobs into one backup. Blocking. */
 final class Export implements BackedUpLines.Source, Closeable {
   private static final int JOBS_PER_PART = 4_096;
+  private static final long RENEWAL_NANOS = TimeUnit.MILLISECONDS.toNanos(HoldEnds.MILLIS_MAX / 10);
 
   private interface Choice {
     boolean takes(JobView view) throws IOException;
@@ -42,6 +46,11 @@ final class Export implements BackedUpLines.Source, Closeable {
   private long jobs;
   private long damaged;
 
+  private final long name = new SecureRandom().nextLong();
+  private long heldAtNanos;
+  private boolean holdHasLapsed;
+  private boolean awaitsParts;
+
   /** The folder is for temporary files. */
   Export(Engine engine, Admin admin, OutputStream out, Path folder, LongConsumer progress) {
     this.engine = engine;
@@ -57,15 +66,21 @@ final class Export implements BackedUpLines.Source, Closeable {
   Backups.Summary run() throws IOException {
     var ticks = new PendingTicks(engine, copiedTicks);
     laterJobs = ticks.begin();
+    holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ false);
     forEachPage(
         Operation.EXPORT,
         "",
         page -> {
+          if (System.nanoTime() - heldAtNanos > RENEWAL_NANOS) {
+            holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
+          }
+          awaitsParts |= page.stream().anyMatch(view -> view.job().batch() != null);
           ticks.noteCopied(page, Long.MAX_VALUE);
           noteCopied(page);
           lines.add(page.stream().filter(JobView::isInLine).toList());
           write(page.stream().filter(view -> !view.isInLine()).toList());
         });
+    holdEnds(0, /* renews= */ true);
     List<String> uncheckedKeys = lines.drain(this, this::write);
     if (ticks.hasSchedules()) {
       long now = admin.stats(false).timeMillis();
@@ -75,7 +90,13 @@ final class Export implements BackedUpLines.Source, Closeable {
     // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
     forEachPage(Operation.EXPORT_FINISHED, "", this::write);
     BackupFile.write(out, new BackupFile.End(records));
-    return new Backups.Summary(jobs, damaged, uncheckedKeys);
+    return new Backups.Summary(jobs, damaged, uncheckedKeys, awaitsParts && holdHasLapsed);
+  }
+
+  private void holdEnds(long millis, boolean renews) {
+    heldAtNanos = System.nanoTime();
+    holdHasLapsed |=
+        !engine.await(() -> engine.call(core -> core.holdEnds(0, name, millis, renews)));
   }
 
   private void noteCopied(List<JobView> page) throws IOException {

@@ -6,6 +6,8 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.PartId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,6 +69,7 @@ public final class JobRequest {
   }
 
   private JobRequest named(@Nullable String key, String id) {
+    require(PartId.parse(job.id()) == null ? null : "a part takes no id or order_key");
     require(OrderedId.check(key, id));
     return new JobRequest(job.withId(OrderedId.whole(key, id)), OrderedId.isOne(id));
   }
@@ -100,6 +103,49 @@ public final class JobRequest {
    */
   public JobRequest runAgainIfRunning() {
     return new JobRequest(job.withOptions(job.expiresInMillis(), true), idCameWhole);
+  }
+
+  /**
+   * With {@link #runAgainIfRunning} and a delay: further edits put the job off no later than so
+   * long after the first that has not run.
+   */
+  public JobRequest maxDelay(Duration bound) {
+    return new JobRequest(job.waiting(job.awaits(), bound.toMillis()), idCameWhole);
+  }
+
+  /** Makes it the final job of a batch, which awaits so many parts. See {@link Tidewater#batch}. */
+  public JobRequest parts(int count) {
+    require(Limits.checkRange("parts", count, 1, Awaits.PARTS_MAX));
+    return awaiting(new Awaits(count, awaits().after(), awaits().timeoutMillis()));
+  }
+
+  /**
+   * Makes it a final job that runs once its parts have ended, even if some died or were cancelled.
+   */
+  public JobRequest afterFinished() {
+    return awaiting(new Awaits(awaits().parts(), Awaits.After.FINISHED, awaits().timeoutMillis()));
+  }
+
+  /**
+   * Makes it a final job that dies if it has awaited its parts so long. The default is seven days.
+   */
+  public JobRequest partsTimeout(Duration limit) {
+    return awaiting(new Awaits(awaits().parts(), awaits().after(), limit.toMillis()));
+  }
+
+  /** Makes it this part of a batch, counted from 0. That gives it its ID, so it must have none. */
+  public JobRequest partOf(String batch, int part) {
+    require(job.id().isEmpty() ? PartId.check(batch, part) : "a part takes no id or order_key");
+    return new JobRequest(job.withId(PartId.of(batch, part)), false);
+  }
+
+  /** Until a count is given, the batch is open. */
+  Awaits awaits() {
+    return Objects.requireNonNullElse(job.awaits(), Awaits.of(Awaits.OPEN));
+  }
+
+  JobRequest awaiting(Awaits awaits) {
+    return new JobRequest(job.waiting(awaits, job.maxDelayMillis()), idCameWhole);
   }
 
   /** Within a type, tenants with due jobs take turns. */

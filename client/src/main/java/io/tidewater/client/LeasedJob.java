@@ -4,10 +4,16 @@ import io.tidewater.client.core.Lease;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.batch.Batch;
+import io.tidewater.protocol.batch.PartId;
+import io.tidewater.protocol.batch.Progress;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,6 +24,7 @@ public final class LeasedJob {
   private final Lease lease;
   private volatile @Nullable Job expanded;
   private volatile byte @Nullable [] result;
+  private volatile List<NewJob> followUps = List.of();
 
   LeasedJob(Lease lease) {
     this.lease = lease;
@@ -114,6 +121,42 @@ public final class LeasedJob {
       throw JobFailure.permanent(problem);
     }
     setResult(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** For a final job: how its parts have ended. */
+  public Optional<Progress> progress() {
+    return Optional.ofNullable(job().batch()).map(Batch::progress);
+  }
+
+  /** For a part: its batch, and its number there. */
+  public Optional<PartId> part() {
+    return Optional.ofNullable(PartId.parse(id()));
+  }
+
+  /**
+   * Has the completion of this job enqueue another, in the same step. So that is made exactly once,
+   * and not at all if this job fails, is cancelled, or is completed by another run.
+   *
+   * @throws JobFailure a permanent one, if it has an ID or an order key, or with the earlier ones
+   *     passes 100 jobs or 1 MiB
+   */
+  public void thenEnqueue(JobRequest next) {
+    thenEnqueue(next.toNewJob());
+  }
+
+  /** Likewise, in the form that {@link Tidewater#submit} takes. */
+  public synchronized void thenEnqueue(NewJob given) {
+    List<NewJob> all = new ArrayList<>(followUps);
+    all.add(Producer.prepare(given, /* compression= */ false));
+    String problem = Limits.checkFollowUps(all);
+    if (problem != null) {
+      throw JobFailure.permanent(problem);
+    }
+    followUps = all;
+  }
+
+  List<NewJob> followUps() {
+    return followUps;
   }
 
   byte @Nullable [] result() {

@@ -1,6 +1,7 @@
 package io.tidewater.client;
 
 import io.tidewater.client.core.Caller;
+import io.tidewater.client.core.Completed;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.OutcomeBatch;
@@ -8,6 +9,7 @@ import io.tidewater.client.core.Poll;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerTag;
 import java.util.ArrayList;
@@ -166,6 +168,19 @@ public final class Leases {
     Objects.requireNonNull(queue, "queue");
     Map<String, String> own = new LinkedHashMap<>(headers);
     return engine.call(core -> core.move(lease, queue, own, redrivePolicy));
+  }
+
+  /**
+   * Completes a job, and in the same step enqueues up to 100 others, which have no IDs. If it fails
+   * with {@link TidewaterException.NotDone}, as when there is no room for them, the lease stays. It
+   * may be repeated for two minutes, and then gives the same answer.
+   */
+  public CompletableFuture<Completed> complete(Outcome completion, List<NewJob> followUps) {
+    Objects.requireNonNull(completion.lease().key(), "lease");
+    List<NewJob> jobs = followUps.stream().map(job -> Producer.prepare(job, false)).toList();
+    return jobs.isEmpty()
+        ? report(List.of(completion)).thenApply(statuses -> Completed.withNone(statuses.get(0)))
+        : engine.call(core -> core.complete(completion, jobs));
   }
 
   /**

@@ -38,7 +38,7 @@ final class Producer {
   /** Waits for room, except on the I/O thread, which is the one that makes room. */
   CompletableFuture<Receipt> submitWithinBound(NewJob given, JobId id) {
     id.sending(given.id());
-    NewJob job = prepare(given);
+    NewJob job = prepare(given, compression);
     int bytes = engine.isOwnThread() ? 0 : Math.min(ClientCore.bytesOf(job), bufferBytes);
     try {
       if (bytes > 0) {
@@ -64,7 +64,7 @@ final class Producer {
   }
 
   CompletableFuture<Receipt> submit(NewJob given) {
-    NewJob job = prepare(given);
+    NewJob job = prepare(given, compression);
     CompletableFuture<Receipt> result = new CompletableFuture<>();
     Hearing hearing = result::complete;
     engine.run(() -> engine.core().enqueue(job, hearing));
@@ -73,7 +73,7 @@ final class Producer {
 
   CompletableFuture<List<Receipt>> submitAll(
       List<NewJob> given, @Nullable List<Origin> origins, Caller caller) {
-    List<NewJob> jobs = given.stream().map(this::prepare).toList();
+    List<NewJob> jobs = given.stream().map(job -> prepare(job, compression)).toList();
     if (jobs.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -94,22 +94,13 @@ final class Producer {
   }
 
   /** Shares nothing with the caller, as a job may be sent after its call has ended as unknown. */
-  private NewJob prepare(NewJob given) {
+  static NewJob prepare(NewJob given, boolean compression) {
     checkComplete(given);
     NewJob job = compression ? Compression.compress(given) : given;
-    return new NewJob(
-        job.id(),
-        job.queue(),
-        job.type(),
-        job.delayMillis(),
-        job.dueAtMillis(),
+    return job.withContent(
         job.headers().isEmpty() ? Map.of() : new LinkedHashMap<>(job.headers()),
         job.plainBytes() == given.plainBytes() ? job.payload().clone() : job.payload(),
-        job.plainBytes(),
-        job.expiresInMillis(),
-        job.runsAgain(),
-        job.standing(),
-        job.sqs());
+        job.plainBytes());
   }
 
   /** A null must fail its caller here, not the thread that serves every caller. */

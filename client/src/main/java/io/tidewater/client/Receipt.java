@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param message why the job is not known to be saved; else empty
  * @param sequence as {@link EnqueueResult#sequence}
  * @param messageId as {@link EnqueueResult#messageId}, and so null unless a gateway asked
+ * @param batch the handle of a job with parts. A duplicate has that of the existing job, if any
  */
 public record Receipt(
     String id,
@@ -24,7 +25,8 @@ public record Receipt(
     String code,
     String message,
     @Nullable Long sequence,
-    @Nullable String messageId) {
+    @Nullable String messageId,
+    @Nullable String batch) {
   public Receipt(
       String id,
       Status status,
@@ -33,7 +35,7 @@ public record Receipt(
       String code,
       String message,
       @Nullable Long sequence) {
-    this(id, status, queue, type, code, message, sequence, null);
+    this(id, status, queue, type, code, message, sequence, null, null);
   }
 
   public Receipt(String id, Status status, String queue, String type, String code, String message) {
@@ -65,7 +67,7 @@ public record Receipt(
 
   /** In the terms of the wire, where a job that could not be sent counts as unknown. */
   public EnqueueResult result() {
-    return new EnqueueResult(wireStatus(), queue, type, message);
+    return new EnqueueResult(wireStatus(), queue, type, message, null, null, batch);
   }
 
   private EnqueueResult.Status wireStatus() {
@@ -86,7 +88,15 @@ public record Receipt(
   static Receipt saved(String id, EnqueueResult result) {
     Status status = result.status() == EnqueueResult.Status.SAVED ? Status.SAVED : Status.DUPLICATE;
     return new Receipt(
-        id, status, result.queue(), result.type(), "", "", result.sequence(), result.messageId());
+        id,
+        status,
+        result.queue(),
+        result.type(),
+        "",
+        "",
+        result.sequence(),
+        result.messageId(),
+        result.batch());
   }
 
   static Receipt failed(String id, Failure failure) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,9 @@ final class Runs implements Subscription.Listener {
 
   /** Keeps a job that no thread would take from coming straight back. */
   private static final Duration NO_THREAD_SNOOZE = Duration.ofSeconds(1);
+
+  /** While there is no room for its follow-ups, a job keeps its slot for so many seconds. */
+  private static final int FOLLOW_UP_TRIES = 10;
 
   /** A handler of either kind. */
   sealed interface Action {}
@@ -256,7 +260,9 @@ final class Runs implements Subscription.Listener {
       if (!runs.remove(run)) {
         stuck.remove(run);
       }
-      if (failure == null) {
+      if (failure == null && !run.job.followUps().isEmpty()) {
+        completeWithFollowUps(lease, run.job, FOLLOW_UP_TRIES);
+      } else if (failure == null) {
         subscription().complete(lease, run.job.result());
       } else if (!run.hasBegun() && failure.retryInMillis() <= 0) {
         subscription().giveBack(lease);
@@ -265,5 +271,43 @@ final class Runs implements Subscription.Listener {
         subscription().finish(lease, failure.action(), error, failure.retryInMillis());
       }
     });
+  }
+
+  /**
+   * The lease is renewed meanwhile. A plain completion must follow only an answer from the shard.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is passed on.
+  private void completeWithFollowUps(Lease lease, LeasedJob job, int triesLeft) {
+    Outcome completion =
+        Outcome.of(lease.delivery().lease(), Outcome.Action.COMPLETE).withResult(job.result());
+    engine
+        .core()
+        .followUp(completion, job.followUps())
+        .whenComplete((made, thrown) -> {
+          Failure failure = thrown == null ? null : Failure.of(thrown);
+          String code = failure == null ? Failure.UNAVAILABLE : failure.code();
+          if (thrown == null) {
+            if (made.ids().isEmpty() && !made.isInDoubt()) {
+              LOG.info(
+                  "{} was cancelled, or is finished by another run, so this one enqueues nothing",
+                  job);
+            }
+            subscription().complete(lease, job.result());
+          } else if (failure != null
+              && (code.equals(Failure.INVALID) || code.equals(Failure.FORBIDDEN))) {
+            subscription().finish(lease, Outcome.Action.FAIL, failure.reason(), Outcome.BY_POLICY);
+          } else if (code.equals(Failure.QUOTA_EXHAUSTED) && triesLeft > 1) {
+            engine.after(
+                TimeUnit.SECONDS.toNanos(1),
+                () -> completeWithFollowUps(lease, job, triesLeft - 1));
+          } else {
+            // Its slot must be free for the jobs that can make room. If a try has worked, this is
+            // stale.
+            LOG.warn("The follow-ups of {} may not be saved ({}), so it may run again", job, code);
+            subscription()
+                .finish(
+                    lease, Outcome.Action.RELEASE, "", TimeUnit.SECONDS.toMillis(FOLLOW_UP_TRIES));
+          }
+        });
   }
 }

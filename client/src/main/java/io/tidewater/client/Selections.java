@@ -23,6 +23,11 @@ public final class Selections {
     return new Selection(queue, type, 0, Long.MAX_VALUE, List.of());
   }
 
+  /** The parts of the batch with this handle, in every queue. */
+  public static Selection batch(String handle) {
+    return all().ofBatch(BatchWriter.parse(handle));
+  }
+
   /** Exactly these jobs. No keys select nothing. */
   public static Selection keys(Collection<JobKey> keys) {
     return new Selection("", "", 0, keys.isEmpty() ? 0 : Long.MAX_VALUE, List.copyOf(keys));
@@ -39,7 +44,8 @@ public final class Selections {
                 Math.max(selection.earliestMillis(), from.toEpochMilli()),
                 Math.min(selection.toMillis(), until.toEpochMilli()),
                 selection.keys())
-            .ofTenant(selection.tenant());
+            .ofTenant(selection.tenant())
+            .ofBatch(selection.batch());
     return selection.salvagedFromMillis() == null ? all : all.onlySalvaged();
   }
 }

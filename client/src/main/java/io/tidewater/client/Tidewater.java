@@ -189,6 +189,14 @@ public final class Tidewater implements AutoCloseable {
     return engine.call(ClientCore::topology);
   }
 
+  /**
+   * Saves the final job of a batch, and returns what adds its parts. Without {@link
+   * JobRequest#parts} the count is that of the parts which are added. Blocks.
+   */
+  public BatchWriter batch(JobRequest finalJob) {
+    return new BatchWriter(this, engine, enqueue(finalJob.awaiting(finalJob.awaits())));
+  }
+
   /** Stops the workers gracefully, waits for the results of enqueues, and disconnects. */
   @Override
   public void close() {

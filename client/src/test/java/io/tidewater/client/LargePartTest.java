@@ -17,7 +17,8 @@ class LargePartTest {
     Job job = new Job("id", "q", "t", 1, 1, Map.of(), new byte[0]);
     var end = new JobView.End(3, null, new byte[64 << 10]);
     var record =
-        new BackupFile.Kept(job, "COMPLETED", 1, 2, "", null, null, null, null, end, null, null);
+        new BackupFile.Kept(
+            job, "COMPLETED", 1, 2, "", null, null, null, null, end, null, null, null);
     var out = new ByteArrayOutputStream();
     BackupFile.write(out, new BackupFile.Jobs(Collections.nCopies(780, record)));
 

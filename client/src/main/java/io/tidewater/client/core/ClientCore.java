@@ -12,6 +12,7 @@ import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.WorkerView;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Reply;
@@ -60,6 +61,7 @@ public final class ClientCore {
   private final Settlements timedOutcomes;
   private final ShardCalls shardCalls;
   private final ShardCalls endWaits;
+  private final ShardCalls followUps;
   private final ControlCalls controlCalls;
   private final MapWatch mapWatch;
   private final Polls polls;
@@ -95,6 +97,8 @@ public final class ClientCore {
         new Settlements(cluster, timeoutMillis, Call.Kind.PROMPT, /* ordersExtensions= */ true);
     shardCalls = new ShardCalls(cluster, timeoutMillis, Call.Kind.PROMPT);
     endWaits = new ShardCalls(cluster, EndWait.PATIENCE_MILLIS, Call.Kind.PATIENT);
+    // These wait for room as enqueues do, so they keep off the connections of other outcomes.
+    followUps = new ShardCalls(cluster, timeoutMillis, Call.Kind.BULK);
     controlCalls = new ControlCalls(cluster, timeoutMillis);
     mapWatch = new MapWatch(cluster, timeoutMillis);
     polls = new Polls(cluster, timedOutcomes);
@@ -109,6 +113,7 @@ public final class ClientCore {
             timedOutcomes,
             shardCalls,
             endWaits,
+            followUps,
             controlCalls,
             mapWatch));
   }
@@ -194,6 +199,70 @@ public final class ClientCore {
   public CompletableFuture<Boolean> move(
       LeaseToken lease, String queue, Map<String, String> headers, @Nullable String redrivePolicy) {
     return shardCalls.move(lease, queue, headers, redrivePolicy);
+  }
+
+  /** Completes a polled job, and in the same step enqueues these. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Unless that report arrives, the lease runs out.
+  public CompletableFuture<Completed> complete(Outcome completion, List<NewJob> jobs) {
+    return followUp(completion, jobs)
+        .thenCompose(made -> {
+          // The job is finished, or this cannot finish it. It frees the slot.
+          CompletableFuture<Outcome.Status> plain = report(completion);
+          return made.ids().isEmpty()
+              ? plain.thenApply(
+                  status -> Completed.withNone(made.isInDoubt() ? Outcome.Status.UNKNOWN : status))
+              : CompletableFuture.completedFuture(
+                  new Completed(Outcome.Status.OK, made.ids(), made.batches()));
+        });
+  }
+
+  /** As in {@link ShardRequest.FollowUp}. */
+  public CompletableFuture<ShardReply.FollowedUp> followUp(Outcome completion, List<NewJob> jobs) {
+    String problem = Limits.check(completion);
+    problem = problem != null ? problem : Limits.checkFollowUps(jobs);
+    return problem != null
+        ? CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false))
+        : followUps.ask(
+            ShardReply.FollowedUp.class,
+            completion.lease().key().hash(),
+            Caller.PATIENT,
+            (request, shard) -> new ShardRequest.FollowUp(request, shard, completion, jobs));
+  }
+
+  /** The batch's final job, while that is unfinished or dead. */
+  public CompletableFuture<Optional<JobView>> lookUp(BatchHandle batch) {
+    return shardCalls
+        .ask(batch.hash(), (request, shard) -> new ShardRequest.FindBatch(request, shard, batch))
+        .thenApply(page -> page.jobs().stream().findFirst());
+  }
+
+  /** Gives an open batch its count. False if its final job is gone. */
+  public CompletableFuture<Boolean> closeBatch(BatchHandle batch, int parts) {
+    return shardCalls
+        .ask(
+            batch.hash(),
+            (request, shard) -> new ShardRequest.CloseBatch(request, shard, batch, parts))
+        .thenApply(page -> page.count() > 0);
+  }
+
+  /**
+   * Sends each shard from this hash on a {@link ShardRequest.HoldEnds}. False if one that was to
+   * renew its hold had none.
+   */
+  public CompletableFuture<Boolean> holdEnds(
+      long firstHash, long backup, long millis, boolean renews) {
+    return shardCalls
+        .ask(
+            ShardReply.EndsHeld.class,
+            firstHash,
+            Caller.PATIENT,
+            (request, shard) ->
+                new ShardRequest.HoldEnds(request, shard, firstHash, backup, millis, renews))
+        .thenCompose(held ->
+            (held.lastHash() == Long.MAX_VALUE
+                    ? CompletableFuture.completedFuture(true)
+                    : holdEnds(held.lastHash() + 1, backup, millis, renews))
+                .thenApply(rest -> rest && !held.hasLapsed()));
   }
 
   /** With no queue, it fails as {@code ambiguous} if several have the ID. */
@@ -319,7 +388,8 @@ public final class ClientCore {
 
   /** Fails the open polls, enqueues, reports and calls to shards as if their time were up. */
   public void giveUp(String code, String reason) {
-    List.of(polls, enqueues, timedOutcomes, shardCalls).forEach(part -> part.abandon(code, reason));
+    List.of(polls, enqueues, timedOutcomes, shardCalls, followUps)
+        .forEach(part -> part.abandon(code, reason));
   }
 
   /** Drops every connection and fails every call, now and later. Follow it with a flush. */

@@ -3,6 +3,7 @@ package io.tidewater.client.core;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,6 +82,11 @@ public final class Import {
       JobView view = jobs.get(count).view;
       bytes += view.job().weightBytes() + 3L * view.lastError().length();
       bytes += view.end() == null || view.end().result() == null ? 0 : view.end().result().length;
+      bytes += view.facts() == null ? 0 : view.facts().bytes();
+      if (count > 0 && bytes > Message.REQUEST_BYTES_MAX / 2) {
+        // A large batch's bitmaps need a request of their own.
+        break;
+      }
     }
     long[] serials = jobs.stream().limit(count).mapToLong(Numbered::serial).toArray();
     List<JobView> views = jobs.stream().limit(count).map(Numbered::view).toList();

@@ -130,6 +130,7 @@ final class Sweeps {
     return (long) view.job().weightBytes()
         + view.job().plainBytes()
         + view.lastError().length()
+        + (view.facts() == null ? 0 : view.facts().bytes())
         + (result == null ? 0 : result.length);
   }
 
@@ -219,7 +220,8 @@ final class Sweeps {
               all.toMillis(),
               own.isEmpty() ? keys : own,
               all.salvagedFromMillis(),
-              all.tenant());
+              all.tenant(),
+              all.batch());
       return new ShardRequest.Sweep(
           requestId,
           shard,

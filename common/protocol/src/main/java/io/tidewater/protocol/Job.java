@@ -2,6 +2,8 @@ package io.tidewater.protocol;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidewater.protocol.batch.Batch;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence only for a job with an {@linkplain OrderedId order key}. It rises with each job
  *     of that key, and is below 2^53
  * @param ownerMillis only in a later payload that 0.4.0 stored. It is read, and never used
+ * @param batch set for a final job
  */
 public record Job(
     String id,
@@ -36,9 +39,46 @@ public record Job(
     @Extension(value = 570, advisory = true) @Nullable Lineage lineage,
     @Extension(value = 740, advisory = true) @Nullable Standing standing,
     @Extension(value = 700, advisory = true) @Nullable Long sequence,
-    @Extension(value = 2470, advisory = true) @Nullable Long ownerMillis) {
+    @Extension(value = 2470, advisory = true) @Nullable Long ownerMillis,
+    @Extension(5610) @Nullable Batch batch) {
   /** What a tenant's objects and its line at a dispatcher take, counted as characters. */
   private static final int TENANT_CHARS = 96;
+
+  /** A job that is no final one. */
+  public Job(
+      String id,
+      String queue,
+      String type,
+      long enqueuedAtMillis,
+      long dueAtMillis,
+      Map<String, String> headers,
+      byte[] payload,
+      int plainBytes,
+      @Nullable Long expiresInMillis,
+      @Nullable Long version,
+      @Nullable Long redrivenFromMillis,
+      @Nullable Lineage lineage,
+      @Nullable Standing standing,
+      @Nullable Long sequence,
+      @Nullable Long ownerMillis) {
+    this(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        version,
+        redrivenFromMillis,
+        lineage,
+        standing,
+        sequence,
+        ownerMillis,
+        null);
+  }
 
   /** A job with no options. */
   public Job(
@@ -128,7 +168,8 @@ public record Job(
         lineage,
         standing,
         sequence,
-        ownerMillis);
+        ownerMillis,
+        batch);
   }
 
   public Job redrivenFrom(@Nullable Long millis) {
@@ -147,7 +188,8 @@ public record Job(
         lineage,
         standing,
         sequence,
-        ownerMillis);
+        ownerMillis,
+        batch);
   }
 
   public Job with(@Nullable Lineage other) {
@@ -166,7 +208,33 @@ public record Job(
         other,
         standing,
         sequence,
-        ownerMillis);
+        ownerMillis,
+        batch);
+  }
+
+  public Job withBatch(@Nullable Batch other) {
+    return new Job(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        version,
+        redrivenFromMillis,
+        lineage,
+        standing,
+        sequence,
+        ownerMillis,
+        other);
+  }
+
+  /** Null unless it is a final job. */
+  public @Nullable BatchHandle handle() {
+    return batch == null ? null : batch.handle(queue, JobKey.hashOf(id));
   }
 
   public Job withSequence(long number) {
@@ -185,7 +253,8 @@ public record Job(
         lineage,
         standing,
         number,
-        ownerMillis);
+        ownerMillis,
+        batch);
   }
 
   /**
@@ -220,7 +289,8 @@ public record Job(
         lineage,
         standing,
         sequence,
-        null);
+        null,
+        batch);
   }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */
@@ -231,6 +301,6 @@ public record Job(
     for (Map.Entry<String, String> header : headers.entrySet()) {
       chars += 64 + header.getKey().length() + header.getValue().length();
     }
-    return 256 + 2 * chars + payload.length;
+    return (batch == null ? 256 : 384) + 2 * chars + payload.length;
   }
 }

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 public record JobKey(long hash, long sequence) {
   /**
    * From 0 to {@link Long#MAX_VALUE}, and part of the stored format. An {@link OrderedId} has its
-   * key's.
+   * key's, and a {@link MadeId} chooses some bits.
    */
   public static long hashOf(String id) {
     return hashOf(id.getBytes(StandardCharsets.UTF_8));
@@ -16,7 +16,7 @@ public record JobKey(long hash, long sequence) {
 
   public static long hashOf(byte[] utf8) {
     long ofKey = OrderedId.keyHashOf(utf8);
-    return ofKey != OrderedId.NO_KEY ? ofKey : hashOf(utf8, 0, utf8.length);
+    return ofKey != OrderedId.NO_KEY ? ofKey : MadeId.hashOf(utf8, hashOf(utf8, 0, utf8.length));
   }
 
   /** Of these very bytes. */

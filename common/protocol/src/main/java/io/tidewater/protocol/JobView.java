@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A job and where it stands.
  *
  * @param attempts how many have been charged, a recorded lease included
- * @param atMillis when it is due, its recorded lease ends, it died or finished, or its ID is
- *     forgotten
+ * @param atMillis when it is due, its recorded lease ends, it times out, died or finished, or its
+ *     ID is forgotten
  * @param heldUntilMillis only for a restore: the end of a snooze or a backoff, which the delay of a
  *     later payload may outlast; or when a salvaged dead letter was due
  * @param expiresFromMillis only for a restore: what its expiry counts from, if not {@code atMillis}
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequel only for a restore: what has followed a dead letter, if anything has
  * @param placeMillis only for a restore: where it stood in its lane before a run that was given up
  *     or lost, or is still going
+ * @param facts only for a restore
  */
 public record JobView(
     JobKey key,
@@ -35,7 +37,8 @@ public record JobView(
     @Extension(value = 707, advisory = true) @Nullable String behind,
     @Extension(853) @Nullable End end,
     @Extension(value = 1300, advisory = true) @Nullable Sequel sequel,
-    @Extension(value = 2113, advisory = true) @Nullable Long placeMillis) {
+    @Extension(value = 2113, advisory = true) @Nullable Long placeMillis,
+    @Extension(5614) @Nullable BatchFacts facts) {
   /**
    * What is known of a finished job's end, besides its time.
    *
@@ -49,13 +52,13 @@ public record JobView(
       JobKey key, Job job, State state, int attempts, long atMillis, String lastError, End end) {
     return new JobView(
         key, job, state, attempts, atMillis, lastError, null, null, null, null, null, end, null,
-        null);
+        null, null);
   }
 
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
     this(
         key, job, state, attempts, atMillis, lastError, null, null, null, null, null, null, null,
-        null);
+        null, null);
   }
 
   public JobView(
@@ -80,6 +83,7 @@ public record JobView(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -98,7 +102,8 @@ public record JobView(
         behind,
         end,
         sequel,
-        placeMillis);
+        placeMillis,
+        facts);
   }
 
   public JobView withState(State shown) {
@@ -116,7 +121,8 @@ public record JobView(
         behind,
         end,
         sequel,
-        placeMillis);
+        placeMillis,
+        facts);
   }
 
   public JobView withLastError(String error) {
@@ -134,7 +140,8 @@ public record JobView(
         behind,
         end,
         sequel,
-        placeMillis);
+        placeMillis,
+        facts);
   }
 
   public JobView withCause(Cause why) {
@@ -152,7 +159,27 @@ public record JobView(
         behind,
         end,
         sequel,
-        placeMillis);
+        placeMillis,
+        facts);
+  }
+
+  public JobView with(@Nullable BatchFacts changed) {
+    return new JobView(
+        key,
+        job,
+        state,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        cause,
+        behind,
+        end,
+        sequel,
+        placeMillis,
+        changed);
   }
 
   public JobView blockedBehind(String id) {
@@ -170,7 +197,8 @@ public record JobView(
         id,
         end,
         sequel,
-        placeMillis);
+        placeMillis,
+        facts);
   }
 
   /** Whether it is unfinished or dead, and not just what a finished job has left. */
@@ -183,7 +211,7 @@ public record JobView(
     return OrderedId.isOne(job.id())
         && switch (state) {
           case WAITING, DELAYED, DISPATCHED, LEASED -> true;
-          case DEAD, REMEMBERED, COMPLETED, CANCELLED -> false;
+          case AWAITING, DEAD, REMEMBERED, COMPLETED, CANCELLED -> false;
         };
   }
 
@@ -217,7 +245,9 @@ public record JobView(
      * It was read from files that had been given up, or merged from a backup, and may have finished
      * since.
      */
-    SALVAGED
+    SALVAGED,
+    /** It is a final job, and some of its parts failed or did not end in time. */
+    PARTS
   }
 
   /** A job in its first second of running still shows as {@code DISPATCHED}. */
@@ -229,6 +259,7 @@ public record JobView(
     DEAD,
     REMEMBERED,
     COMPLETED,
-    CANCELLED
+    CANCELLED,
+    AWAITING
   }
 }

@@ -3,6 +3,7 @@ package io.tidewater.protocol;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class Limits {
   public static final int PAYLOAD_BYTES_MAX = 1 << 20;
   public static final int RESULT_BYTES_MAX = 64 << 10;
   public static final int HEADERS_MAX = 16;
+  public static final int FOLLOW_UPS_MAX = 100;
 
   /** What headers may take beside any payload. They may also take what a payload leaves. */
   public static final int HEADER_BYTES_MAX = 8 << 10;
@@ -127,6 +129,10 @@ public final class Limits {
     if (job.runsAgain() && OrderedId.isOne(job.id())) {
       return "if_running cannot be combined with an order_key";
     }
+    problem = job.awaits() == null && job.maxDelayMillis() == null ? null : checkWaiting(job);
+    if (problem != null) {
+      return problem;
+    }
     if (job.payload().length > PAYLOAD_BYTES_MAX) {
       return "payload must be at most " + PAYLOAD_BYTES_MAX + " bytes, got " + job.payload().length;
     }
@@ -149,6 +155,44 @@ public final class Limits {
     return job.headers().isEmpty()
         ? null
         : checkHeaders(job.headers(), Math.max(job.payload().length, job.plainBytes()));
+  }
+
+  private static @Nullable String checkWaiting(NewJob job) {
+    if (job.maxDelayMillis() != null && !job.runsAgain()) {
+      return "max_delay_ms goes only with if_running";
+    }
+    if (job.awaits() == null) {
+      return checkRange(
+          "max_delay_ms", Objects.requireNonNull(job.maxDelayMillis()), 0, DELAY_MILLIS_MAX);
+    }
+    return job.runsAgain() || OrderedId.isOne(job.id())
+        ? "parts cannot be combined with if_running or an order_key"
+        : job.awaits().check();
+  }
+
+  /** For the jobs that a completion enqueues. Their IDs are left to the shard. */
+  public static @Nullable String checkFollowUps(List<NewJob> jobs) {
+    if (jobs.size() > FOLLOW_UPS_MAX) {
+      return "enqueue must have at most " + FOLLOW_UPS_MAX + " jobs, got " + jobs.size();
+    }
+    long bytes = 0;
+    for (int i = 0; i < jobs.size(); i++) {
+      NewJob job = jobs.get(i);
+      String problem =
+          !job.id().isEmpty() || job.runsAgain() || job.sqs() != null
+              ? "a follow-up takes no id, order_key, batch or if_running"
+              : check(job.withId("-"));
+      if (problem != null) {
+        return "enqueue[" + i + "]: " + problem;
+      }
+      bytes += bytesOf(job.headers()) + Math.max(job.payload().length, job.plainBytes());
+    }
+    return bytes > PAYLOAD_BYTES_MAX
+        ? "enqueue must have at most "
+            + PAYLOAD_BYTES_MAX
+            + " bytes of payloads and headers, got "
+            + bytes
+        : null;
   }
 
   public static @Nullable String check(Outcome outcome) {

@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param runsAgain if an unfinished job has its ID, that one takes its payload, and runs once more
  *     if it has started
  * @param sqs only for a job that SQS sends
+ * @param awaits makes it the final job of a batch
+ * @param maxDelayMillis with {@code runsAgain}: it falls due no later than so long after the first
+ *     of its ID's payloads that has not run
  */
 public record NewJob(
     String id,
@@ -26,7 +30,9 @@ public record NewJob(
     long expiresInMillis,
     boolean runsAgain,
     @Extension(value = 741, advisory = true) @Nullable Standing standing,
-    @Extension(1601) @Nullable SqsMessage sqs) {
+    @Extension(1601) @Nullable SqsMessage sqs,
+    @Extension(value = 5611, advisory = true) @Nullable Awaits awaits,
+    @Extension(value = 5612, advisory = true) @Nullable Long maxDelayMillis) {
   public NewJob(
       String id,
       String queue,
@@ -51,6 +57,8 @@ public record NewJob(
         expiresInMillis,
         runsAgain,
         standing,
+        null,
+        null,
         null);
   }
 
@@ -100,7 +108,9 @@ public record NewJob(
         expiresInMillis,
         runsAgain,
         standing,
-        sqs);
+        sqs,
+        awaits,
+        maxDelayMillis);
   }
 
   public NewJob withOptions(long newExpiresInMillis, boolean newRunsAgain) {
@@ -116,7 +126,9 @@ public record NewJob(
         newExpiresInMillis,
         newRunsAgain,
         standing,
-        sqs);
+        sqs,
+        awaits,
+        maxDelayMillis);
   }
 
   public NewJob with(@Nullable Standing other) {
@@ -132,7 +144,45 @@ public record NewJob(
         expiresInMillis,
         runsAgain,
         other,
-        sqs);
+        sqs,
+        awaits,
+        maxDelayMillis);
+  }
+
+  public NewJob waiting(@Nullable Awaits newAwaits, @Nullable Long newMaxDelayMillis) {
+    return new NewJob(
+        id,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        runsAgain,
+        standing,
+        sqs,
+        newAwaits,
+        newMaxDelayMillis);
+  }
+
+  public NewJob withContent(Map<String, String> newHeaders, byte[] newPayload, int newPlainBytes) {
+    return new NewJob(
+        id,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        newHeaders,
+        newPayload,
+        newPlainBytes,
+        expiresInMillis,
+        runsAgain,
+        standing,
+        sqs,
+        awaits,
+        maxDelayMillis);
   }
 
   public NewJob sentAs(SqsMessage message, Map<String, String> newHeaders) {
@@ -148,7 +198,9 @@ public record NewJob(
         expiresInMillis,
         runsAgain,
         standing,
-        message);
+        message,
+        awaits,
+        maxDelayMillis);
   }
 
   /** Of its payload and its headers. */
@@ -157,6 +209,8 @@ public record NewJob(
   }
 
   public NewJob withOptionsOf(NewJob other) {
-    return withOptions(other.expiresInMillis, other.runsAgain).with(other.standing);
+    return withOptions(other.expiresInMillis, other.runsAgain)
+        .with(other.standing)
+        .waiting(other.awaits, other.maxDelayMillis);
   }
 }

@@ -35,6 +35,13 @@ public final class RestoreLimits {
           Limits.checkRange(
               "the last error's length", view.lastError().length(), 0, Limits.ERROR_CHARS_MAX);
     }
+    if (problem == null && job.batch() != null) {
+      problem =
+          OrderedId.isOne(job.id()) ? "a final job has no order key" : job.batch().awaits().check();
+    }
+    if (problem == null && job.batch() == null && view.state() == JobView.State.AWAITING) {
+      problem = "only a final job awaits parts";
+    }
     if (problem == null) {
       problem = problemOfEnd(view);
     }

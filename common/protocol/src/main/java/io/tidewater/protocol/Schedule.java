@@ -55,6 +55,9 @@ public record Schedule(String cron, String zone, long everyMillis, NewJob job) {
     if (OrderedId.isOne(job.id())) {
       return "a schedule's job takes no order_key";
     }
+    if (job.awaits() != null) {
+      return "a schedule's job takes no parts, as nobody would get its handle";
+    }
     if (!job.id().isEmpty() || job.dueAtMillis() != 0 || job.runsAgain()) {
       return "a schedule's job takes no id, due_at_ms or if_running, as each tick makes its own";
     }

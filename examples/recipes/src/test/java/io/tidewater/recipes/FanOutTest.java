@@ -7,7 +7,6 @@ import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Tidewater;
 import io.tidewater.embedded.EmbeddedTidewater;
 import io.tidewater.protocol.JobKey;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ final class FanOutTest implements FanOut.Chat {
   private static final Duration SOON = Duration.ofMillis(100);
 
   @AutoClose private final EmbeddedTidewater node = EmbeddedTidewater.start();
-  @AutoClose private final Postgres postgres = new Postgres();
+
   private final Map<JobKey, String> typesOfJobs = new ConcurrentHashMap<>();
   private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
   private final Set<String> reached = ConcurrentHashMap.newKeySet();
@@ -40,11 +39,10 @@ final class FanOutTest implements FanOut.Chat {
   private final Tidewater client =
       Tidewater.builder(node.address()).aroundHandler(this::repeatTheSplit).connect();
 
-  private final FanOut fanOut = new FanOut(client, postgres.client(), this);
+  private final FanOut fanOut = new FanOut(client, this);
 
   @BeforeEach
-  void start() throws IOException {
-    postgres.load("fan-out.sql");
+  void start() {
     fanOut.startWorker();
   }
 
@@ -74,7 +72,7 @@ final class FanOutTest implements FanOut.Chat {
   void aPostForNobodyFinishesToo() {
     fanOut.publish("echo");
     Waits.untilDrained(node, "posts");
-    assertThat(typesOfJobs.values()).containsExactlyInAnyOrder("split", "finish");
+    assertThat(typesOfJobs.values()).containsExactlyInAnyOrder("publish", "split", "finish");
   }
 
   /** Runs the split again and again, for the last time when every other job is over. */
@@ -91,7 +89,7 @@ final class FanOutTest implements FanOut.Chat {
 
   private boolean hasFinished(String post) {
     return !reachedAtFinish.isEmpty()
-        && node.client().admin().lookUp("posts", "finish/" + post + "/").isEmpty();
+        && node.client().admin().lookUp("posts", "finish/" + post).isEmpty();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.lead.HashRange;
@@ -315,6 +316,12 @@ public final class LogTier implements Component {
   }
 
   public void receive(int from, QuotaMessage message) {
+    Optional.ofNullable(replicas.get(message.shard()))
+        .flatMap(Replica::openLeader)
+        .ifPresent(leader -> leader.receive(from, message));
+  }
+
+  public void receive(int from, BatchMessage message) {
     Optional.ofNullable(replicas.get(message.shard()))
         .flatMap(Replica::openLeader)
         .ifPresent(leader -> leader.receive(from, message));

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.quota.QuotaMessage;
@@ -56,6 +57,8 @@ final class LogNode implements Program {
   public void receive(int from, Message message) {
     if (message instanceof LogMessage logMessage) {
       log.receive(from, logMessage);
+    } else if (message instanceof BatchMessage batchMessage) {
+      log.receive(from, batchMessage);
     } else if (message instanceof QuotaMessage quotaMessage) {
       log.receive(from, quotaMessage);
     } else if (!(message instanceof LimitMessage.HorizonWanted)) {

@@ -1,6 +1,8 @@
 package io.tidewater.relay;
 
+import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Ending;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
@@ -106,7 +108,8 @@ final class InFlight {
    * the shard knows whether it has started, and under what lease.
    */
   void withdraw(Session session, JobRef job) {
-    if (job.state() instanceof Ending ending && ending.lease() != null) {
+    JobState state = job.state();
+    if (state instanceof Owing || (state instanceof Ending ending && ending.lease() != null)) {
       finished(job.sequence());
     } else {
       session.jobReplaced(job.sequence());

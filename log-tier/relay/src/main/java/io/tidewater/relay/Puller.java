@@ -412,7 +412,7 @@ final class Puller {
           past.attempts(),
           past.losses(),
           ref.dueAtMillis(),
-          job,
+          ref.shown(job),
           expiresFrom,
           past.placeMillis() == null ? null : true);
     }

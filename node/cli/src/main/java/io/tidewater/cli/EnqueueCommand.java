@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -92,6 +93,13 @@ final class EnqueueCommand extends ClientCommand {
   private boolean runsAgain;
 
   @Option(
+      names = "--max-delay",
+      paramLabel = "DURATION",
+      description =
+          "With --run-again: edits put a job off no later than so long after the first that has not run.")
+  private @Nullable Duration maxDelay;
+
+  @Option(
       names = "--order-key",
       paramLabel = "KEY",
       description = "For jobs with none. A queue's jobs with one key run in order, one at a time.")
@@ -115,6 +123,10 @@ final class EnqueueCommand extends ClientCommand {
       description = "That one job's ID (default: generated).")
   private @Nullable String id;
 
+  @Mixin private BatchOptions batch = new BatchOptions();
+
+  private long jobsRead;
+
   @Override
   boolean run(Tidewater client) throws IOException, InterruptedException {
     if (Stream.of(file, payload, payloadFile).filter(Objects::nonNull).count() > 1) {
@@ -123,6 +135,7 @@ final class EnqueueCommand extends ClientCommand {
     if (expiresIn != null && expiresIn.toMillis() < 1) {
       throw UserError.misuse("--expires-in must be at least 1ms");
     }
+    batch.check(payload != null || payloadFile != null);
     if (payload != null) {
       return enqueueOne(client, payload.getBytes(StandardCharsets.UTF_8));
     }
@@ -164,15 +177,21 @@ final class EnqueueCommand extends ClientCommand {
     }
     job = expiresIn == null ? job : job.expiresIn(expiresIn);
     job = runsAgain ? job.runAgainIfRunning() : job;
+    job = maxDelay == null ? job : job.maxDelay(maxDelay);
     job = orderKey == null ? job : job.orderKey(orderKey);
     Receipt receipt;
     try {
-      receipt = client.enqueue(id == null ? job : job.id(id));
+      receipt = client.enqueue(batch.addTo(id == null ? job : job.id(id)));
     } catch (TidewaterException.Unknown e) {
       reportUnknown(Objects.requireNonNull(e.jobId()), String.valueOf(e.getMessage()));
       return false;
     }
-    output.print(JobForms.of(receipt.id(), receipt.result()), Text.printable(receipt.id()));
+    if (receipt.batch() == null && batch.makesFinalJob()) {
+      throw new UserError("a job with this ID is saved already, and has no parts");
+    }
+    output.print(
+        JobForms.of(receipt.id(), receipt.result()),
+        Text.printable(Objects.requireNonNullElse(receipt.batch(), receipt.id())));
     if (receipt.status() == Receipt.Status.DUPLICATE) {
       output.note(
           "A job with this ID is saved already, "
@@ -220,6 +239,7 @@ final class EnqueueCommand extends ClientCommand {
   /** Returns whether the line holds a valid job. */
   private boolean submit(JobReader reader, JsonLines.Line line, Upload upload, boolean isOpening)
       throws InterruptedException {
+    long place = jobsRead++;
     byte[] bytes = line.bytes();
     if (bytes == null) {
       upload.reject(
@@ -236,7 +256,7 @@ final class EnqueueCommand extends ClientCommand {
               .formatted(line.number()));
     }
     try {
-      JobReader.Item item = reader.read(bytes);
+      JobReader.Item item = batch.addTo(reader.read(bytes), place);
       if (item.problem() != null) {
         upload.reject(line.number(), item.job().id(), item.problem());
         return false;
@@ -254,6 +274,10 @@ final class EnqueueCommand extends ClientCommand {
         job.expiresInMillis() != 0 || expiresIn == null
             ? job.expiresInMillis()
             : expiresIn.toMillis();
-    return job.withOptions(expiry, job.runsAgain() || runsAgain);
+    Long bound =
+        job.maxDelayMillis() != null || maxDelay == null
+            ? job.maxDelayMillis()
+            : (Long) maxDelay.toMillis();
+    return job.withOptions(expiry, job.runsAgain() || runsAgain).waiting(job.awaits(), bound);
   }
 }

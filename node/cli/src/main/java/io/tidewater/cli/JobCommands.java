@@ -130,7 +130,7 @@ final class JobCommands {
       }
     }
 
-    private static String describe(JobView view) {
+    static String describe(JobView view) {
       Job job = view.job();
       Table table = new Table("id", job.id());
       table.add("key", view.key());
@@ -147,6 +147,7 @@ final class JobCommands {
       if (view.behind() != null && !view.behind().isEmpty()) {
         table.add("behind", view.behind());
       }
+      BatchCommands.addRows(table, job);
       table.add("attempts", view.attempts());
       table.add("enqueued", Instant.ofEpochMilli(job.enqueuedAtMillis()));
       if (view.atMillis() > 0) {
@@ -154,6 +155,7 @@ final class JobCommands {
             switch (view.state()) {
               case WAITING, DELAYED, DISPATCHED -> "due";
               case LEASED -> "lease ends";
+              case AWAITING -> "times out";
               case DEAD -> "died";
               case COMPLETED, CANCELLED -> "finished";
               case REMEMBERED -> "forgotten";

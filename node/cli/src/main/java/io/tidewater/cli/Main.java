@@ -83,6 +83,7 @@ public final class Main {
         WorkCommand.class,
         WorkersCommand.class,
         JobCommands.class,
+        BatchCommands.class,
         DeadCommands.class,
         PolicyCommands.class,
         PolicyCommands.Pause.class,

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import io.tidewater.client.Selections;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Selection;
@@ -26,6 +27,9 @@ final class SelectionOptions {
   @Option(names = "--tenant", paramLabel = "NAME", description = "Only this tenant's jobs.")
   private @Nullable String tenant;
 
+  @Option(names = "--batch", paramLabel = "HANDLE", description = "Only this batch's parts.")
+  private @Nullable String batch;
+
   @Option(
       names = "--since",
       converter = Units.Moment.class,
@@ -51,7 +55,7 @@ final class SelectionOptions {
   private boolean salvaged;
 
   boolean spansEveryQueue() {
-    return queue == null && keys.isEmpty();
+    return queue == null && keys.isEmpty() && batch == null;
   }
 
   Selection toSelection() {
@@ -70,7 +74,8 @@ final class SelectionOptions {
                 since.toEpochMilli(),
                 until.toEpochMilli(),
                 keys.stream().map(JobKey::parse).toList())
-            .ofTenant(tenant);
+            .ofTenant(tenant)
+            .ofBatch(batch == null ? null : Selections.batch(batch).batch());
     return salvaged ? all.onlySalvaged() : all;
   }
 

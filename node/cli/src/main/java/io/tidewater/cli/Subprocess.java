@@ -40,7 +40,8 @@ final class Subprocess {
   enum Output {
     SHARED,
     TO_ERRORS,
-    RESULT
+    RESULT,
+    FOLLOW_UPS
   }
 
   private final String program;
@@ -73,7 +74,7 @@ final class Subprocess {
       switch (output) {
         case SHARED -> builder.redirectOutput(ProcessBuilder.Redirect.INHERIT);
         case TO_ERRORS -> pump(out, pipe -> copy(pipe, false));
-        case RESULT -> pump(out, this::keepResult);
+        case RESULT, FOLLOW_UPS -> pump(out, this::keepResult);
       }
       process = start(builder, job.payload());
     }
@@ -108,6 +109,16 @@ final class Subprocess {
             "TRACEPARENT", job.headers().getOrDefault("traceparent", ""),
             "TRACESTATE", job.headers().getOrDefault("tracestate", ""))
         .forEach((name, value) -> environment.put(name, variableOf(value)));
+    environment.put("TIDEWATER_JOB_BATCH", job.part().map(id -> id.batch().toString()).orElse(""));
+    environment.put(
+        "TIDEWATER_JOB_PART", job.part().map(id -> Integer.toString(id.part())).orElse(""));
+    environment.put(
+        "TIDEWATER_JOB_PROGRESS",
+        job.progress()
+            .map(parts ->
+                "%d %d %d %d"
+                    .formatted(parts.parts(), parts.completed(), parts.dead(), parts.cancelled()))
+            .orElse(""));
     // The launcher sets LC_ALL for Java's sake, and says here what it was.
     String locale = System.getProperty("tidewater.locale");
     if (locale != null) {
@@ -159,9 +170,14 @@ final class Subprocess {
   private void keepResult(InputStream pipe) throws IOException {
     byte[] buffer = new byte[8 << 10];
     for (int read; (read = pipe.read(buffer)) > 0; ) {
-      result.write(buffer, 0, result.size() > Limits.RESULT_BYTES_MAX ? 0 : read);
+      result.write(buffer, 0, result.size() > keptBytesMax() ? 0 : read);
     }
     resultIsWhole = true;
+  }
+
+  /** JSON may take six bytes for one of a payload. */
+  private int keptBytesMax() {
+    return output == Output.RESULT ? Limits.RESULT_BYTES_MAX : 8 * Limits.PAYLOAD_BYTES_MAX;
   }
 
   /** Throws a permanent failure if it is too long. */
@@ -169,10 +185,11 @@ final class Subprocess {
     if (!resultIsWhole) {
       throw JobFailure.retry("the command's output could not be read");
     }
-    if (result.size() > Limits.RESULT_BYTES_MAX) {
+    if (result.size() > keptBytesMax()) {
       throw JobFailure.permanent(
-          "result must be at most "
-              + Limits.RESULT_BYTES_MAX
+          (output == Output.RESULT ? "result" : "the follow-ups")
+              + " must be at most "
+              + keptBytesMax()
               + " bytes, and the command wrote more");
     }
     return result.toByteArray();
@@ -191,7 +208,7 @@ final class Subprocess {
     boolean undisturbed;
     try {
       process.waitFor();
-      if (output == Output.RESULT) {
+      if (output == Output.RESULT || output == Output.FOLLOW_UPS) {
         pumps.getLast().join();
       }
       awaitOutput();

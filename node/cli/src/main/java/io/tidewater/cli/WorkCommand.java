@@ -1,10 +1,14 @@
 package io.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.tidewater.client.Admin;
 import io.tidewater.client.JobFailure;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
+import io.tidewater.gateway.json.BadJsonException;
+import io.tidewater.gateway.json.JobReader;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
@@ -33,7 +37,7 @@ import picocli.CommandLine.Parameters;
     customSynopsis = "tidewater work [OPTIONS] -- COMMAND [ARG...]",
     description = {
       "The command is run directly, never by a shell. It gets the payload on standard input, and"
-          + " TIDEWATER_JOB_ID, _QUEUE, _TYPE, _KEY, _ATTEMPT, _ORDER_KEY and _SEQUENCE in its"
+          + " TIDEWATER_JOB_ID, _QUEUE, _TYPE, _KEY, _ATTEMPT, _ORDER_KEY, _SEQUENCE, _BATCH, _PART and _PROGRESS in its"
           + " environment. Exit code 0"
           + " completes the job. Any other fails it, with its standard error as the error."
     })
@@ -101,6 +105,12 @@ final class WorkCommand extends ClientCommand {
           "Its standard output is the job's result. More than 64 KiB makes a dead letter.")
   private boolean hasResult;
 
+  @Option(
+      names = "--follow-ups",
+      description =
+          "Its standard output is JSON Lines of up to 100 jobs, which its completion enqueues in the same step.")
+  private boolean hasFollowUps;
+
   private final AtomicLong started = new AtomicLong();
   private final AtomicInteger running = new AtomicInteger();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -111,6 +121,9 @@ final class WorkCommand extends ClientCommand {
 
   @Override
   boolean run(Tidewater client) throws InterruptedException {
+    if (hasResult && hasFollowUps) {
+      throw UserError.misuse("give --result or --follow-ups, not both");
+    }
     if (count < 1) {
       throw UserError.misuse("--count must be at least 1, got " + count);
     }
@@ -189,14 +202,7 @@ final class WorkCommand extends ClientCommand {
     }
     running.incrementAndGet();
     try {
-      Subprocess run =
-          new Subprocess(
-              command,
-              job,
-              hasResult
-                  ? Subprocess.Output.RESULT
-                  : output.isJson() ? Subprocess.Output.TO_ERRORS : Subprocess.Output.SHARED,
-              sentinel());
+      Subprocess run = new Subprocess(command, job, outputOfCommand(), sentinel());
       int code = run.await();
       // The wait for its last output is no part of the run, which may have a time limit.
       var _ =
@@ -244,10 +250,37 @@ final class WorkCommand extends ClientCommand {
     }
   }
 
+  private Subprocess.Output outputOfCommand() {
+    if (hasResult || hasFollowUps) {
+      return hasResult ? Subprocess.Output.RESULT : Subprocess.Output.FOLLOW_UPS;
+    }
+    return output.isJson() ? Subprocess.Output.TO_ERRORS : Subprocess.Output.SHARED;
+  }
+
+  /** One that names no queue goes to its parent's. */
+  private static void addFollowUps(LeasedJob job, byte[] lines) {
+    var reader = new JobReader(job.queue(), null, Map.of());
+    // This charset keeps every byte, so that the reader can refuse those that are not UTF-8.
+    for (String line :
+        new String(lines, ISO_8859_1).lines().filter(each -> !each.isBlank()).toList()) {
+      try {
+        JobReader.Item item = reader.read(line.getBytes(ISO_8859_1));
+        if (item.problem() != null) {
+          throw JobFailure.permanent("a follow-up is invalid: " + item.problem());
+        }
+        job.thenEnqueue(item.job());
+      } catch (BadJsonException e) {
+        throw JobFailure.permanent("a follow-up is invalid: " + e.getMessage());
+      }
+    }
+  }
+
   private void settle(LeasedJob job, int code, Subprocess run) throws InterruptedException {
     if (code == 0) {
       if (hasResult) {
         job.setResult(run.result());
+      } else if (hasFollowUps) {
+        addFollowUps(job, run.result());
       }
       return;
     }

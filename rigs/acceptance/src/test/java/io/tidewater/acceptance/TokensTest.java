@@ -490,4 +490,41 @@ class TokensTest {
         secret,
         UrlConnectionHttpClient.builder().tlsTrustManagersProvider(() -> trust));
   }
+
+  @Test
+  void neitherAHandleNorALeaseGivesARightThatTheTokenLacks() {
+    Api owner = anonymous.with("Authorization", "Bearer " + OWNER);
+    Api producer = anonymous.with("Authorization", "Bearer " + PRODUCER);
+    String batch =
+        owner
+            .post("/v1/jobs", "{'jobs':[{'queue':'owned','id':'final','type':'f','parts':'open'}]}")
+            .ok()
+            .at("/results/0/batch")
+            .asString();
+    String part = "{'jobs':[{'queue':%s,'type':'part','batch':%s,'part':0}]}";
+
+    producer.post("/v1/jobs", part, "mail", batch).error(403);
+    owner.post("/v1/jobs", part, "mail", batch).error(403);
+    producer.call("PUT", "/v1/batches/" + batch, "{'parts':0}").error(403);
+    producer.get("/v1/batches/" + batch).error(403);
+    owner.get("/v1/waiting?batch=" + batch).error(403);
+
+    owner.post("/v1/jobs", part, "owned", batch).ok();
+    String lease =
+        owner
+            .post("/v1/leases", "{'queue':'owned','types':['part']}")
+            .ok()
+            .at("/jobs/0/lease")
+            .asString();
+    String completion =
+        "{'outcomes':[{'lease':%s,'action':'complete','enqueue':[{'queue':%s,'type':'next'}]}]}";
+    owner.post("/v1/outcomes", completion, lease, "mail").error(403);
+    producer.post("/v1/outcomes", completion, lease, "mail").error(403);
+    assertThat(
+            owner.post("/v1/outcomes", completion, lease, "owned").ok().at("/results/0/enqueued"))
+        .hasSize(1);
+    for (String type : List.of("f", "next")) {
+      owner.remove("/v1/purge", "{'queue':'owned','type':%s}", type).ok();
+    }
+  }
 }

@@ -100,6 +100,8 @@ public final class Simulation {
     }
     await(Check.CLUSTER_RECOVERS, cluster::isSettled);
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
+    Check.WORKFLOWS_END.require(
+        holdsInTime(load::workflowsHaveEnded), () -> load.describeWorkflows() + cluster.describe());
     load.judgeScripts();
     History history = cluster.audits().history();
     awaitTicks(history);

@@ -54,4 +54,23 @@ public sealed interface ShardReply extends Reply {
       List<Job> owed,
       Map<String, Long> afterMillis)
       implements ShardReply {}
+
+  /**
+   * What became of a completion's follow-ups.
+   *
+   * @param ids empty unless this completion, or an earlier try of it, made them
+   * @param batches a handle for each of those, or an empty text for one that has no parts
+   * @param isInDoubt the job is gone, and the shard has had no room to remember how it ended
+   */
+  @Tag(5614)
+  record FollowedUp(long requestId, List<String> ids, List<String> batches, boolean isInDoubt)
+      implements ShardReply {}
+
+  /**
+   * The shard serves hashes up to {@code lastHash}.
+   *
+   * @param hasLapsed a hold that was to be renewed had run out
+   */
+  @Tag(5615)
+  record EndsHeld(long requestId, long lastHash, boolean hasLapsed) implements ShardReply {}
 }

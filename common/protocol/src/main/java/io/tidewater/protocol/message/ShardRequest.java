@@ -8,6 +8,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -70,6 +71,10 @@ public sealed interface ShardRequest extends Request {
 
     /** About the heap that it takes until it is answered. */
     public long heapBytes() {
+      return heapBytesOf(jobs);
+    }
+
+    private static long heapBytesOf(List<NewJob> jobs) {
       long bytes = 256;
       for (NewJob job : jobs) {
         bytes += 256 + job.id().length() + job.queue().length() + job.type().length();
@@ -270,6 +275,48 @@ public sealed interface ShardRequest extends Request {
         long requestId, int shard, LeaseToken lease, String queue, Map<String, String> headers) {
       this(requestId, shard, lease, queue, headers, null);
     }
+  }
+
+  /**
+   * Completes a leased job, and in the same log entry adds these. Answered by {@link
+   * ShardReply.FollowedUp}. The lease still needs a plain completion, to free its slot.
+   */
+  @Tag(5610)
+  record FollowUp(long requestId, int shard, Outcome completion, List<NewJob> jobs)
+      implements ShardRequest {
+    /** About the heap that it takes until it is answered. */
+    public long heapBytes() {
+      return Enqueue.heapBytesOf(jobs) + completion.resultBytes();
+    }
+  }
+
+  /**
+   * Answered by {@link ShardReply.Page} with the batch's final job, if that is unfinished or dead.
+   */
+  @Tag(5611)
+  record FindBatch(long requestId, int shard, BatchHandle batch) implements ShardRequest {}
+
+  /**
+   * Gives an open batch its count. Answered by {@link ShardReply.Page}, whose count is 0 if the
+   * batch is gone.
+   */
+  @Tag(5612)
+  record CloseBatch(long requestId, int shard, BatchHandle batch, int parts)
+      implements ShardRequest {}
+
+  /**
+   * For a backup: has the shard keep the ends of the parts that it has now, also once their batches
+   * have counted them. Answered by {@link ShardReply.EndsHeld}.
+   *
+   * @param backup a random name
+   * @param millis for how long from now; 0 ends it
+   * @param renews whether the shard should have such a hold already
+   */
+  @Tag(5613)
+  record HoldEnds(
+      long requestId, int shard, long firstHash, long backup, long millis, boolean renews)
+      implements ShardRequest {
+    public static final long MILLIS_MAX = 600_000;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.Edits;
 import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Waiting;
@@ -21,10 +22,14 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.batch.BatchHandle;
+import io.tidewater.protocol.batch.BatchState;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,8 +148,39 @@ final class Admission {
     return obstacle;
   }
 
+  /** Why some jobs cannot be added now, and the queue that it concerns. */
+  record Obstacle(String queue, EnqueueResult result) {}
+
+  /** For follow-ups, which are added all or none. */
+  @Nullable Obstacle obstacleToAll(List<Job> jobs) {
+    if (group.majorityRoom() == Room.EXHAUSTED) {
+      return new Obstacle("", refuse());
+    }
+    for (List<Job> ofQueue :
+        jobs.stream()
+            .collect(Collectors.groupingBy(Job::queue, TreeMap::new, Collectors.toList()))
+            .values()) {
+      EnqueueResult result = resultOf(queueQuotas.consider(ofQueue));
+      if (result != null) {
+        return new Obstacle(ofQueue.getFirst().queue(), result);
+      }
+    }
+    return null;
+  }
+
+  /** It commits with its parent's end. */
+  void addFollowUp(JobRef parent, Job job) {
+    queueQuotas.admit(job);
+    proposals.addSuccessor(parent, job);
+    noteAdded(job);
+  }
+
   private @Nullable EnqueueResult takeQueueRoom(Job job) {
-    return switch (queueQuotas.take(job)) {
+    return resultOf(queueQuotas.take(job));
+  }
+
+  private static @Nullable EnqueueResult resultOf(QueueQuotas.Verdict verdict) {
+    return switch (verdict) {
       case ADMITTED -> null;
       case REFUSED -> NO_ROOM_IN_QUEUE;
       case WAITS -> AWAITS_QUOTA;
@@ -186,11 +222,7 @@ final class Admission {
       return earlier;
     }
     long now = clock.wallMillis();
-    if (job.dueAtMillis() > now + Limits.DELAY_MILLIS_MAX) {
-      return EnqueueResult.failed(
-          Status.INVALID, "due_at_ms must be within ten years, got " + job.dueAtMillis());
-    }
-    String objection = transitions.policies().objectionTo(job);
+    String objection = objectionTo(job);
     if (objection != null) {
       return resends.turnedDown(request, i, EnqueueResult.failed(Status.INVALID, objection));
     }
@@ -216,12 +248,15 @@ final class Admission {
     if (inDoubt || !hasRoom) {
       return resends.turnedDown(request, i, inDoubt ? IN_DOUBT : refuse());
     }
-    long delayMillis = transitions.policies().delayMillis(job);
-    // The clock rounds down, so a delay gains a millisecond in order never to end early.
-    long dueAt = Math.max(delayMillis == 0 ? now : now + delayMillis + 1, job.dueAtMillis());
+    long dueAt = dueAtMillis(job, now);
+    Edits edits =
+        job.maxDelayMillis() == null
+            ? null
+            : editsOf(replaced, sameId, dueAt, job.maxDelayMillis(), now);
+    dueAt = edits == null ? dueAt : edits.bound(dueAt, job.maxDelayMillis(), now);
     // Salvage tells the newer of two records by this time.
     long enqueuedAt = replaced == null ? now : Math.max(now, replaced.enqueuedAtMillis() + 1);
-    Job stored = Job.of(job, enqueuedAt, dueAt);
+    Job stored = transitions.finalJobs().withBatch(Job.of(job, enqueuedAt, dueAt), job.awaits());
     EnqueueResult obstacle =
         refusal != null
             ? refusal
@@ -232,7 +267,7 @@ final class Admission {
     if (replaced == null) {
       add(stored, sameId);
     } else {
-      transitions.apply(replaced, new Replace(stored, proposals.nextSequence()));
+      transitions.apply(replaced, new Replace(stored, proposals.nextSequence(), edits));
     }
     if (job.runsAgain()) {
       idHolders.followLetters(sameId, Sequel.REPLACEMENT);
@@ -243,8 +278,39 @@ final class Admission {
         request,
         i,
         replaced == null
-            ? EnqueueResult.SAVED
+            ? EnqueueResult.SAVED.withBatch(stored.handle())
             : EnqueueResult.duplicateOf(job.queue(), job.type()));
+  }
+
+  /** What is wrong with a job by this shard's time and policies, or null. */
+  @Nullable String objectionTo(NewJob job) {
+    return job.dueAtMillis() != 0
+            && job.dueAtMillis() > clock.wallMillis() + Limits.DELAY_MILLIS_MAX
+        ? "due_at_ms must be within ten years, got " + job.dueAtMillis()
+        : transitions.policies().objectionTo(job);
+  }
+
+  long dueAtMillis(NewJob job, long nowMillis) {
+    long delayMillis = transitions.policies().delayMillis(job);
+    // The clock rounds down, so a delay gains a millisecond in order never to end early.
+    return Math.max(delayMillis == 0 ? nowMillis : nowMillis + delayMillis + 1, job.dueAtMillis());
+  }
+
+  private Edits editsOf(
+      @Nullable JobRef replaced,
+      List<JobRef> sameId,
+      long dueAtMillis,
+      long maxDelayMillis,
+      long nowMillis) {
+    return replaced == null
+        ? new Edits(nowMillis, null)
+        : Edits.after(
+            replaced.state(),
+            CurrentJob.among(proposals, replaced, sameId).enqueuedAtMillis(),
+            relay.get().mayBeDispatched(replaced.sequence()),
+            dueAtMillis,
+            maxDelayMillis,
+            nowMillis);
   }
 
   private EnqueueResult duplicate(Arrival next, int i, CurrentJob holder) {
@@ -253,10 +319,15 @@ final class Admission {
     if (job.sqs() != null && name == null) {
       return AWAITS_NAME;
     }
+    BatchState batch = job.awaits() == null ? null : holder.job().facts().state();
+    BatchHandle handle =
+        batch == null ? null : batch.batch().handle(job.queue(), holder.job().hash());
     // An entry may end before the answer, but not between that and the note of its call.
     EnqueueResult result =
         resends.turnedDown(
-            next.request(), i, EnqueueResult.duplicateOf(job.queue(), holder.job().name().type()));
+            next.request(),
+            i,
+            EnqueueResult.duplicateOf(job.queue(), holder.job().name().type()).withBatch(handle));
     sqsRetries.answered(next.request(), i, name);
     return name == null ? result : result.named(name);
   }
@@ -266,6 +337,9 @@ final class Admission {
     String cannot = "if_running cannot change a job's ";
     if (!old.name().type().equals(job.type())) {
       return cannot + "type, and this ID's is " + old.name().type();
+    }
+    if (old.facts().state() != null) {
+      return "if_running cannot change a job that has parts";
     }
     if (old.name().priority() != job.priority()) {
       return cannot + "priority, and this ID's is " + old.name().priority().word();
@@ -298,10 +372,15 @@ final class Admission {
 
   private void add(Job job, List<JobRef> sameId) {
     proposals.add(job);
-    relay.get().expectJobOf(job.queue());
-    counters.uses().log(job.queue());
+    noteAdded(job);
     idHolders.followLetters(sameId, Sequel.ANOTHER_JOB);
     idHolders.forgetStandIns(sameId);
+  }
+
+  private void noteAdded(Job job) {
+    transitions.finalJobs().begin(job);
+    relay.get().expectJobOf(job.queue());
+    counters.uses().log(job.queue());
     counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
   }
 }

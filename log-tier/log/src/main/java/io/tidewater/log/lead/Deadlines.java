@@ -1,10 +1,12 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.entry.JobRef;
@@ -63,10 +65,11 @@ final class Deadlines implements Proposals.Watcher {
           Objects.requireNonNullElse(waiting.expiresAtMillis(policyMillis), NEVER);
       case Blocked blocked ->
           Objects.requireNonNullElse(blocked.next().expiresAtMillis(policyMillis), NEVER);
+      case Awaiting awaiting -> awaiting.timesOutAtMillis();
       case Ending ending -> ending.overAtMillis();
       case Dead _ when job.fillsSlot() -> job.leaseOverAtMillis();
       // The relay finds the first, and a janitor the stand-ins.
-      case Leased _, Dead _, StandIn _, LaterPayload _ -> NEVER;
+      case Leased _, Dead _, Owing _, StandIn _, LaterPayload _ -> NEVER;
     };
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
@@ -66,6 +67,6 @@ final class EndingPayloads {
     proposals.restore(
         new Job(ids.newIn(queue), queue, job.name().type(), at, at, Map.of(), new byte[0]),
         job.state());
-    transitions.discard(job);
+    transitions.apply(job, new JobEvent.Discard());
   }
 }

@@ -11,6 +11,7 @@ import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
 import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Unfinished;
 import io.tidewater.log.life.Lease;
@@ -71,7 +72,7 @@ final class IdHolders {
           sameId.stream().anyMatch(other -> other.state() instanceof Freed)
               ? 0
               : rememberedUntilMillis(job);
-      case Ending _, Freed _, LaterPayload _ -> 0;
+      case Ending _, Owing _, Freed _, LaterPayload _ -> 0;
     };
   }
 
@@ -158,7 +159,7 @@ final class IdHolders {
   /** This frees the group at any cluster format. */
   private void dropUncountedLease(JobRef purged) {
     if (isFifoMessageInFlight(purged) && !policies.get().isLimited(purged.name())) {
-      transitions.discard(purged);
+      transitions.apply(purged, new Discard());
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
+import io.tidewater.log.batch.PartBits;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.ImportRules.Source;
 import io.tidewater.log.life.JobState;
@@ -72,7 +73,7 @@ final class ImportCall {
   void serve() {
     String problem =
         request.jobs().stream()
-            .map(RestoreLimits::problemOf)
+            .map(ImportCall::problemOf)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
@@ -82,6 +83,12 @@ final class ImportCall {
     }
     List<ScopedId> ids = request.jobs().stream().map(ImportCall::idOf).toList();
     readEnds(() -> readTwins(ids));
+  }
+
+  private static @Nullable String problemOf(JobView view) {
+    return view.facts() == null || PartBits.areWellFormed(view.facts().blocks())
+        ? RestoreLimits.problemOf(view)
+        : "a batch's bitmaps are malformed";
   }
 
   private static ScopedId idOf(JobView view) {
@@ -238,7 +245,7 @@ final class ImportCall {
       return false;
     }
     if (mended == null) {
-      rules.add(job, state, sameId);
+      rules.add(job, state, view.facts(), sameId);
     } else {
       rules.mend(mended, job, sameId);
     }

@@ -16,9 +16,11 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.batch.BatchFacts;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one imported record does to a shard. An import only adds: nothing here is removed or changed
@@ -58,6 +60,10 @@ record ImportRules(
   }
 
   boolean leavesOut(Job job, JobState state, List<JobRef> sameId, Twins twins) {
+    if (state instanceof JobState.Owing) {
+      // To tell a batch of an end twice does no harm, but a merge changes nothing that is here.
+      return source == Source.MERGE;
+    }
     if (state instanceof Freed && source == Source.MERGE) {
       // It would end the hold of a letter that is here.
       return true;
@@ -89,16 +95,19 @@ record ImportRules(
    * An ID has one unfinished job at most. A restore keeps the later of two, and the other becomes a
    * dead letter. In a shard that serves, the job that is here goes on.
    */
-  void add(Job job, JobState state, List<JobRef> sameId) {
+  void add(Job job, JobState state, @Nullable BatchFacts sent, List<JobRef> sameId) {
+    BatchFacts facts = sent != null && source == Source.MERGE ? sent.owing(null) : sent;
+    FinalJobs finalJobs = transitions.finalJobs();
     JobRef here = sameId.stream().filter(JobRef::isUnfinished).findAny().orElse(null);
     if (here == null || !(state instanceof Unfinished arrived)) {
-      proposals.restore(job, state);
+      finalJobs.restore(job, state, facts);
     } else if (source == Source.RESTORE && here.enqueuedAtMillis() <= job.enqueuedAtMillis()) {
       // This comes first, as the two may fall into different entries.
       transitions.apply(here, new Displace(DISPLACED));
-      proposals.restore(job, state);
+      finalJobs.restore(job, state, facts);
     } else {
-      proposals.restore(job, Dead.of(arrived, Cause.DISPLACED, DISPLACED, clock.wallMillis()));
+      finalJobs.restore(
+          job, Dead.of(arrived, Cause.DISPLACED, DISPLACED, clock.wallMillis()), facts);
     }
   }
 
@@ -117,7 +126,9 @@ record ImportRules(
     if (!damaged.isLaterPayload()) {
       JobView asHere = JobViews.exported(damaged.key(), job, damaged.statusOrInitial());
       transitions.apply(damaged, new Supersede(relay.get().mayBeDispatched(damaged.sequence())));
-      proposals.restore(job, JobViews.imported(asHere, clock.wallMillis()));
+      transitions
+          .finalJobs()
+          .restoreWith(job, JobViews.imported(asHere, clock.wallMillis()), damaged.facts());
       return;
     }
     for (JobRef owner : sameId) {

@@ -97,7 +97,7 @@ final class Leftovers {
     List<JobRef> chosen =
         Arrays.stream(listed)
             .mapToObj(found::get)
-            .filter(job -> job != null && hashes.test(job.hash()) && JobViews.travels(job.state()))
+            .filter(job -> job != null && hashes.test(job.hash()) && JobViews.travels(job))
             .toList();
     long[] withPayloads =
         chosen.stream()

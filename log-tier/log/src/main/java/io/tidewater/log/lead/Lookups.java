@@ -254,7 +254,7 @@ final class Lookups {
             }
             idHolders.cancel(job, request.id(), record, jobs);
           }
-          replyWithJobs(call, found, request.id(), false, new byte[0]);
+          replyWithJobs(call, found, request.id(), new byte[0]);
         });
   }
 
@@ -312,12 +312,9 @@ final class Lookups {
   /**
    * A damaged job sends the client round again, by when a peer has probably mended it. With no peer
    * it is shown as the index describes it, under {@code knownId}.
-   *
-   * @param exports whether the jobs are to be restored elsewhere
    */
-  void replyWithJobs(
-      Call call, List<CurrentJob> jobs, String knownId, boolean exports, byte[] cursor) {
-    view(call, jobs, knownId, exports, views -> reply(call, views, cursor));
+  void replyWithJobs(Call call, List<CurrentJob> jobs, String knownId, byte[] cursor) {
+    view(call, jobs, knownId, false, views -> reply(call, views, cursor));
   }
 
   void reply(Call call, List<JobView> views, byte[] cursor) {
@@ -325,7 +322,8 @@ final class Lookups {
         () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
   }
 
-  private void view(
+  /** With {@code exports}, the jobs are to be restored elsewhere. */
+  void view(
       Call call,
       List<CurrentJob> jobs,
       String knownId,

@@ -6,6 +6,7 @@ import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.Namesakes;
+import io.tidewater.log.store.SequenceBits;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
@@ -31,6 +32,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.Tenants;
+import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -118,6 +120,9 @@ public final class Proposals {
 
   final Activity.Mean commitTime = new Activity.Mean();
 
+  /** The records whose debts have been applied, until {@link PartDebts} takes them. */
+  final SequenceBits newDebts = new SequenceBits();
+
   private final Group group;
   private final Clock clock;
   private final Background background;
@@ -194,6 +199,11 @@ public final class Proposals {
         current != null && Objects.equals(current.status(), job.status()),
         "a decision sees all that came before it",
         job);
+    sealIfFull();
+  }
+
+  /** Likewise, for a change that rests on no job's status. */
+  void beginChange() {
     sealIfFull();
   }
 
@@ -338,13 +348,21 @@ public final class Proposals {
   }
 
   void setState(JobRef job, JobState state) {
+    setState(job, state, job.facts());
+  }
+
+  void setState(JobRef job, JobState state, BatchFacts facts) {
     lettersVersion += job.isDead() ? 1 : 0;
-    Status status = Status.of(state);
-    JobRef after = job.with(status.freeingFirstPayload());
+    JobRef after = job.with(Status.of(state).freeingFirstPayload().with(facts));
     addStatus(after);
     if (job.isInLine() && !after.isInLine()) {
       fronts.left(job);
     }
+  }
+
+  /** It commits with the change before it. */
+  void setFacts(JobRef job, BatchFacts facts) {
+    addStatus(job.with(job.statusOrInitial().with(facts)));
   }
 
   /** Brings a state that an earlier release stored into today's form. */
@@ -656,6 +674,9 @@ public final class Proposals {
     for (JobRef job : proposal.statuses) {
       errorChars -= job.statusOrInitial().errorChars();
       changed.remove((Object) job.sequence(), job);
+      if (job.statusOrInitial().owes()) {
+        newDebts.add(job.sequence());
+      }
     }
     proposal.finished.forEachOrderedLong(finishing::remove);
     proposal.ended.forEach(record -> lastKept.remove(record.queue(), record.number()));

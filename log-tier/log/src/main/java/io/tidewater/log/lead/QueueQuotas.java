@@ -71,6 +71,26 @@ final class QueueQuotas {
     return verdict;
   }
 
+  /** For jobs of one queue that are admitted all or none. It takes no room. */
+  Verdict consider(List<Job> jobs) {
+    QuotaAccount account = accountOf(jobs.getFirst().queue());
+    if (account == null) {
+      return Verdict.ADMITTED;
+    }
+    Verdict verdict =
+        account.consider(jobs.getFirst().id(), jobs.stream().mapToInt(JobRecords::lengthOf).sum());
+    watch(account);
+    return verdict;
+  }
+
+  /** Takes the room for one of those, which must be the next that is added. */
+  void admit(Job job) {
+    QuotaAccount account = accountOf(job.queue());
+    if (account != null) {
+      account.admit(JobRecords.lengthOf(job));
+    }
+  }
+
   /** Straight after {@link Verdict#WAITS}. The action is to put its job at the head of its line. */
   void await(String queue, Runnable retry) {
     Objects.requireNonNull(accounts.get(queue)).await(retry);

@@ -86,13 +86,25 @@ final class QuotaAccount {
 
   /** An admitted job must be the next that is added. */
   Verdict take(String id, int bytes) {
+    Verdict verdict = consider(id, bytes);
+    if (verdict == Verdict.ADMITTED) {
+      admit(bytes);
+    }
+    return verdict;
+  }
+
+  /** For the job that is added next. */
+  void admit(int bytes) {
+    unapplied.add(new Admitted(shard.proposals.nextSequence(), bytes));
+    unappliedBytes += bytes;
+    reportedOrAdmittedBytes += bytes;
+  }
+
+  /** Like {@link #take}, but it leaves the room to {@link #admit}. */
+  Verdict consider(String id, int bytes) {
     Verdict verdict = judge(bytes);
     switch (verdict) {
-      case ADMITTED -> {
-        unapplied.add(new Admitted(shard.proposals.nextSequence(), bytes));
-        unappliedBytes += bytes;
-        reportedOrAdmittedBytes += bytes;
-      }
+      case ADMITTED -> {}
       case REFUSED -> refusedAtMillis = now();
       case WAITS -> {
         wantedById.putIfAbsent(id, bytes);

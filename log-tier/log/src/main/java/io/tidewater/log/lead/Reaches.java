@@ -31,7 +31,7 @@ record Reaches(Proposals proposals) {
         Objects.requireNonNullElse(jobs.tenant(), ""),
         jobs.fromMillis(),
         jobs.salvagedFromMillis(),
-        jobs.keys().isEmpty(),
+        Objects.toString(jobs.batch(), "") + jobs.keys().isEmpty(),
         attempt != null && attempt.isOneSweep() != null ? attempt.call() : jobs.toMillis());
   }
 

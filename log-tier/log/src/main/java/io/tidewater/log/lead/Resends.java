@@ -180,7 +180,7 @@ final class Resends {
       long sender, long floor, long fence, long serial, @Nullable EnqueueResult kept) {
     long[] serials = kept == null ? new long[0] : new long[] {serial};
     List<Changes.Answer> answers =
-        kept == null || kept.status() == Status.SAVED
+        kept == null || (kept.status() == Status.SAVED && kept.batch() == null)
             ? null
             : List.of(new Changes.Answer(kept, serials));
     proposals.mark(new Changes.Mark(sender, Math.max(0, floor), fence, serials, answers));

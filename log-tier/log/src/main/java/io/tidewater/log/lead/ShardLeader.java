@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
+import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.ImportRules.Source;
 import io.tidewater.log.life.JobEvent.TimeUp;
@@ -145,6 +146,10 @@ public final class ShardLeader implements Issuer.Host {
   private final Settlement settlement;
   private final FormatFourSlots formatFourSlots;
   private final Moves moves;
+  private final FollowUps followUps;
+  private final EndHolds endHolds;
+  private final PartDebts partDebts;
+  private final BatchCounts batchCounts;
   private final Lookups lookups;
   private final EndWaits endWaits;
   private final Bounds bounds;
@@ -297,7 +302,25 @@ public final class ShardLeader implements Issuer.Host {
     var deadLetters =
         new DeadLetterSweeps(
             group, store, proposals, idHolders, removals, policies, this::isOnlyCopy);
-    sweeps = new Sweeps(store, proposals, lookups, unfinished, deadLetters, 2 * entryBytes);
+    var batchSweeps = new BatchSweeps(reads, proposals, this::isOnlyCopy);
+    sweeps =
+        new Sweeps(store, proposals, lookups, unfinished, deadLetters, batchSweeps, 2 * entryBytes);
+    followUps =
+        new FollowUps(store, proposals, transitions, hashRange, this::relay, admission, clock);
+    endHolds = new EndHolds(proposals, hashRange, clock);
+    partDebts =
+        new PartDebts(
+            store, proposals, transitions, hashRange, policies, endHolds, platform, clock);
+    batchCounts =
+        new BatchCounts(
+            store,
+            proposals,
+            transitions,
+            hashRange,
+            lookups,
+            this::isOnlyCopy,
+            clock,
+            platform.network());
     withheld = new Withheld(store);
     issuer = new Issuer(this, platform);
     leaseCounts =
@@ -381,6 +404,11 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Cancel cancel ->
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
+      case ShardRequest.FollowUp next ->
+          followUps.receive(call.answeredThrough(relay::afterDrops), next);
+      case ShardRequest.FindBatch find -> batchCounts.lookUp(call, find);
+      case ShardRequest.CloseBatch close -> batchCounts.close(call, close);
+      case ShardRequest.HoldEnds hold -> endHolds.serve(call, hold);
       case ShardRequest.Restore restore -> serveImport(client, call, restore);
       case ShardRequest.ListTicks ticks ->
           new TickListing(
@@ -430,6 +458,16 @@ public final class ShardLeader implements Issuer.Host {
     queueQuotas.receive(from, message);
   }
 
+  /** During a restore a final job may have yet to arrive, and would seem to be gone. */
+  public void receive(int from, BatchMessage message) {
+    if (relay != null && !policies().isClosed()) {
+      switch (message) {
+        case BatchMessage.Tell tell -> batchCounts.receive(from, tell);
+        case BatchMessage.Counted counted -> partDebts.receive(counted);
+      }
+    }
+  }
+
   public void topologyChanged() {
     issuer.followMap();
     followClosure();
@@ -462,6 +500,7 @@ public final class ShardLeader implements Issuer.Host {
       schedules.tick();
       expiry.tick();
       aging.tick();
+      partDebts.tick();
     }
     if (relay != null) {
       turns.tick();
@@ -481,9 +520,14 @@ public final class ShardLeader implements Issuer.Host {
     bounds.flush();
     settlement.flush();
     moves.flush();
+    followUps.flush();
+    batchCounts.flush();
     enqueues.flush();
     if (relay != null) {
       turns.flush();
+    }
+    if (relay != null && !policies().isClosed()) {
+      partDebts.flush();
     }
     proposals.flush();
   }

@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.IdMatches;
@@ -132,11 +133,11 @@ final class SweepStep {
     return switch (request.operation()) {
       case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.isDead();
       case PURGE -> job.isUnfinished();
-      case EXPORT -> JobViews.travels(job.state());
+      case EXPORT -> JobViews.travels(job);
       case EXPORT_FINISHED -> false;
       case FORGET_IDS ->
           job.state() instanceof Remembered || (job.isDead() && job.sequel() == null);
-      case LIST_WAITING -> job.state().asWaiting() != null;
+      case LIST_WAITING -> job.state().asWaiting() != null || job.state() instanceof Awaiting;
       case RETRY_NOW -> {
         Waiting waiting = job.state().asWaiting();
         yield waiting != null && waiting.backsOffAt(clock.wallMillis());

@@ -57,6 +57,7 @@ final class Sweeps {
   private final Lookups lookups;
   private final UnfinishedSweeps unfinished;
   private final DeadLetterSweeps deadLetters;
+  private final BatchSweeps batches;
   private final int stepBytes;
 
   Sweeps(
@@ -65,12 +66,14 @@ final class Sweeps {
       Lookups lookups,
       UnfinishedSweeps unfinished,
       DeadLetterSweeps deadLetters,
+      BatchSweeps batches,
       int stepBytes) {
     this.store = store;
     this.proposals = proposals;
     this.lookups = lookups;
     this.unfinished = unfinished;
     this.deadLetters = deadLetters;
+    this.batches = batches;
     this.stepBytes = stepBytes;
   }
 
@@ -101,8 +104,14 @@ final class Sweeps {
     list(
         step,
         cursor,
-        listed ->
-            reads.findWithVersions(listed.sequences(), found -> take(step, cursor, listed, found)));
+        all ->
+            batches.narrow(
+                step,
+                all,
+                stepBytes,
+                listed ->
+                    reads.findWithVersions(
+                        listed.sequences(), found -> take(step, cursor, listed, found))));
   }
 
   /** Its end is left to the first step. */
@@ -225,6 +234,7 @@ final class Sweeps {
           bytes +=
               switch (request.operation()) {
                 case PURGE, DELETE_DEAD -> current.lengthForRemoval();
+                case EXPORT -> current.length() + BatchSweeps.bytesToExport(current.job());
                 default -> current.length();
               };
         }
@@ -256,9 +266,19 @@ final class Sweeps {
       case PURGE -> unfinished.purge(step, chosen);
       case DELETE_DEAD -> deadLetters.delete(step, chosen);
       case FORGET_IDS -> deadLetters.forgetIds(step, chosen);
-      case LIST_DEAD, LIST_WAITING, EXPORT, EXPORT_FINISHED ->
-          lookups.replyWithJobs(
-              step.call(), chosen, "", operation == Operation.EXPORT, step.nextCursor());
+      case LIST_DEAD, LIST_WAITING, EXPORT_FINISHED ->
+          lookups.replyWithJobs(step.call(), chosen, "", step.nextCursor());
+      case EXPORT -> {
+        byte[] next = step.nextCursor();
+        lookups.view(
+            step.call(),
+            chosen,
+            "",
+            true,
+            views ->
+                batches.addBlocks(
+                    step.call(), views, whole -> lookups.reply(step.call(), whole, next)));
+      }
     }
   }
 }

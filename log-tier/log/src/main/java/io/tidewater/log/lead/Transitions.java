@@ -11,7 +11,10 @@ import io.tidewater.log.life.Invariants;
 import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobEvent.Discard;
 import io.tidewater.log.life.JobEvent.Follow;
+import io.tidewater.log.life.JobEvent.PartsEnded;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.Remembered;
+import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
 import io.tidewater.log.store.entry.JobRef;
@@ -26,8 +29,13 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.batch.BatchFacts;
+import io.tidewater.protocol.batch.BatchState;
+import io.tidewater.protocol.batch.PartEnd;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -44,6 +52,7 @@ final class Transitions {
   private final Counters counters;
   private final EndWaits endWaits;
   private final FormatFourSlots formatFourSlots;
+  private final FinalJobs finalJobs;
 
   Transitions(
       Proposals proposals,
@@ -60,10 +69,15 @@ final class Transitions {
     this.counters = counters;
     this.endWaits = endWaits;
     this.formatFourSlots = formatFourSlots;
+    finalJobs = new FinalJobs(proposals, clock);
   }
 
   Policies policies() {
     return policies.get();
+  }
+
+  FinalJobs finalJobs() {
+    return finalJobs;
   }
 
   /** Changes nothing. The job must be as the decisions so far leave it. */
@@ -87,7 +101,10 @@ final class Transitions {
     JobRef letter = proposals.current(found);
     if (letter != null
         && decide(letter, new Follow(sequel)).change() instanceof Become(var state)) {
-      proposals.setState(letter, state);
+      // Its batch may have counted it as dead, and is to await the job that has taken its ID.
+      boolean isRevived = MadeId.mayBePart(letter.hash()) && letter.facts().owed() == null;
+      proposals.setState(
+          letter, state, isRevived ? letter.facts().owing(PartEnd.PENDING) : letter.facts());
     }
   }
 
@@ -99,8 +116,36 @@ final class Transitions {
         && !job.isFollowed();
   }
 
-  void discard(JobRef record) {
-    apply(record, new Discard());
+  /** For a record that is of no use here, even if it owes its batch an end. */
+  void discard(JobRef found) {
+    JobRef record = proposals.current(found);
+    if (record != null) {
+      propose(record, decide(record, new Discard()), null, record.facts().owing(null));
+    }
+  }
+
+  /** The part's batch has counted what it owed. */
+  void clearDebt(JobRef part) {
+    if (part.state() instanceof Owing) {
+      discard(part);
+    } else {
+      proposals.beginChangeOf(part);
+      proposals.setFacts(part, part.facts().owing(null));
+    }
+  }
+
+  /** Gives a final job its batch's new state, and makes it due or dead if all parts have ended. */
+  void count(JobRef job, BatchFacts facts) {
+    BatchState state = Objects.requireNonNull(facts.state());
+    Decision decision =
+        state.progress().hasEnded()
+            ? decide(job, new PartsEnded(state.progress(), state.batch().awaits().after()))
+            : Decision.REFUSED;
+    if (decision.change() instanceof Become(var next)) {
+      propose(job, decision, null, next instanceof Waiting ? finalJobs.release(facts) : facts);
+    } else if (!facts.equals(job.facts())) {
+      proposals.setFacts(job, facts);
+    }
   }
 
   /** That is how the run ends of a job that was removed at cluster format 4. */
@@ -165,7 +210,7 @@ final class Transitions {
       proposals.keep(
           JobView.finished(
               job.key(),
-              record,
+              job.shown(record),
               end.cancelled() ? JobView.State.CANCELLED : JobView.State.COMPLETED,
               end.attempts(),
               end.atMillis(),
@@ -182,19 +227,32 @@ final class Transitions {
 
   /** Changes that follow, up to the next job or status, commit with it. */
   private void propose(JobRef job, Decision decision, @Nullable Job standIn) {
-    if (!decision.change().isTraceless()) {
+    propose(job, decision, standIn, job.facts());
+  }
+
+  private void propose(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts known) {
+    PartEnd partEnd = MadeId.mayBePart(job.hash()) ? decision.endOfPart(job.state()) : null;
+    BatchFacts facts = partEnd == null ? known : known.owing(partEnd);
+    if (!decision.change().isTraceless() || partEnd != null) {
       Invariants.check(job.state(), decision.change());
       proposals.beginChangeOf(job);
     }
     switch (decision.change()) {
       case Stay _ -> {}
-      case Become(var state) -> proposals.setState(job, state);
+      case Become(var state) -> proposals.setState(job, state, facts);
       case TakePayload(var payload, var state) -> {
         proposals.addPayload(payload);
         proposals.setState(job, state);
         dropLaterPayloadOf(job);
       }
-      case Exit exit -> leave(job, exit, standIn);
+      case Exit exit -> {
+        // Whatever counts for nothing leaves a job that carries on with the blocks, here or
+        // elsewhere.
+        if (facts.state() != null && decision.count() != Count.NOTHING) {
+          finalJobs.dropBlocks(facts);
+        }
+        leave(job, exit, standIn, facts.owed());
+      }
     }
     LeaseEnd end = decision.leaseEnd();
     if (end != null) {
@@ -204,21 +262,31 @@ final class Transitions {
     endWaits.changed(job);
   }
 
-  private void leave(JobRef job, Exit exit, @Nullable Job standIn) {
+  private void leave(JobRef job, Exit exit, @Nullable Job standIn, @Nullable PartEnd owed) {
     if (standIn != null) {
       proposals.addToChange(standIn, Objects.requireNonNull(exit.standIn()));
+      BatchState batch = job.facts().state();
+      if (batch != null) {
+        // A duplicate is to give the same handle.
+        proposals.setFacts(
+            finalJobs.added(standIn), BatchFacts.NONE.with(batch.released(), List.of()));
+      }
       if (job.isDead() && exit.standIn() instanceof Remembered) {
         proposals.noteSuccessorOf(job);
       }
     }
     if (exit.successor() != null) {
       proposals.addSuccessor(job, exit.successor());
+      if (exit.successor().batch() != null) {
+        finalJobs.carryOn(job, exit.successor());
+      }
     }
     dropLaterPayloadOf(job);
-    if (exit.ending() == null) {
+    if (exit.ending() == null && owed == null) {
       proposals.finish(job);
     } else {
-      proposals.setState(job, exit.ending());
+      proposals.setState(
+          job, exit.ending() != null ? exit.ending() : new Owing(), BatchFacts.NONE.owing(owed));
     }
   }
 

@@ -5,6 +5,7 @@ import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.batch.PartEnd;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,20 @@ public record Decision(boolean accepted, Change change, Count count, @Nullable L
 
   Decision replying(boolean accepts) {
     return new Decision(accepts, change, count, leaseEnd);
+  }
+
+  /** What its batch is to hear, if the job is a part and was in this state. Mostly nothing. */
+  public @Nullable PartEnd endOfPart(JobState before) {
+    return switch (change) {
+      case Become(JobState.Dead _) -> before instanceof JobState.Unfinished ? PartEnd.DEAD : null;
+      // An SQS redrive policy moves the messages that keep failing.
+      case Exit exit when count == Count.COMPLETED ->
+          exit.successor() == null ? PartEnd.COMPLETED : PartEnd.DEAD;
+      case Exit exit when exit.successor() != null -> PartEnd.PENDING;
+      case Exit _ when count == Count.REMOVED && before instanceof JobState.Unfinished ->
+          PartEnd.CANCELLED;
+      default -> null;
+    };
   }
 
   /** If so, proposing it takes the job's ID, which only its record has. */

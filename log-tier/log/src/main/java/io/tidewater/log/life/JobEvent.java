@@ -5,6 +5,8 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Revision;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.Progress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +95,14 @@ public sealed interface JobEvent {
   record Unblock() implements JobEvent {}
 
   /** An enqueue brings a later payload, whose record is to have this number. */
-  record Replace(Job payload, long sequence) implements JobEvent {}
+  record Replace(Job payload, long sequence, @Nullable Edits edits) implements JobEvent {
+    public Replace(Job payload, long sequence) {
+      this(payload, sequence, null);
+    }
+  }
+
+  /** Every part of a final job has ended. */
+  record PartsEnded(Progress progress, Awaits.After after) implements JobEvent {}
 
   /** Ends a backoff, but not the delay of the job's payload. */
   record RetryNow(long payloadDueAtMillis) implements JobEvent {}

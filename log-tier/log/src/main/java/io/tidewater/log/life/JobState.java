@@ -3,6 +3,7 @@ package io.tidewater.log.life;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
+import io.tidewater.protocol.batch.Awaits;
 import org.jspecify.annotations.Nullable;
 
 /** Where one of a shard's records stands. docs/internals/lifecycle.md has the diagram. */
@@ -123,6 +124,31 @@ public sealed interface JobState {
   }
 
   /**
+   * It is a final job, and some of its parts have not ended. It is in no lane.
+   *
+   * @param dueAtMillis it does not start before then, however soon they end
+   */
+  record Awaiting(long dueAtMillis, long timesOutAtMillis, Payload payload) implements Unfinished {
+    /** How a final job begins. */
+    public static Awaiting of(Job job, Awaits awaits) {
+      return new Awaiting(
+          job.dueAtMillis(),
+          job.enqueuedAtMillis() + awaits.timeoutMillis() + 1,
+          Payload.first(job.expiresInMillis()));
+    }
+
+    @Override
+    public Past past() {
+      return Past.NONE;
+    }
+
+    @Override
+    public Awaiting with(Payload changed) {
+      return new Awaiting(dueAtMillis, timesOutAtMillis, changed);
+    }
+  }
+
+  /**
    * A worker has it, under a lease that is on record.
    *
    * @param rerunAtMillis set if the lease runs an older payload: when the newest is due
@@ -183,6 +209,7 @@ public sealed interface JobState {
       return switch (job) {
         case Waiting waiting -> Long.valueOf(waiting.dueAtMillis());
         case Blocked blocked -> Long.valueOf(blocked.next().dueAtMillis());
+        case Awaiting awaiting -> Long.valueOf(awaiting.dueAtMillis());
         case Leased leased -> leased.rerunAtMillis();
         case Dead dead -> dead.dueAtMillis();
       };
@@ -227,6 +254,11 @@ public sealed interface JobState {
     }
   }
 
+  /**
+   * It was a part, and has gone for all that users can tell. Its batch has yet to confirm its end.
+   */
+  record Owing() implements JobState {}
+
   /** It holds the ID, so that an enqueue is a duplicate. */
   record Remembered(long untilMillis, After after) implements StandIn {
     /** What became of the job. Cluster format 4 and backups do not say. */
@@ -240,7 +272,10 @@ public sealed interface JobState {
   /** A cancellation has freed the ID, which older dead letters would otherwise hold. */
   record Freed(long untilMillis) implements StandIn {}
 
-  /** No job, but the {@linkplain Payload#version newest payload} of one, with which it goes. */
+  /**
+   * No job, but the {@linkplain Payload#version newest payload} of one, with which it goes. A block
+   * of a large batch is stored likewise.
+   */
   record LaterPayload() implements JobState {}
 
   /** How it waits, or will once it has its turn. */

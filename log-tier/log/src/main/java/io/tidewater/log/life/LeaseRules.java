@@ -19,6 +19,7 @@ import io.tidewater.log.life.JobEvent.Move;
 import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
 import io.tidewater.log.life.JobEvent.Release;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
@@ -75,11 +76,13 @@ final class LeaseRules {
         && leased.lease().endsAtMillis() > nowMillis + EXPIRY_SLACK_MILLIS;
   }
 
-  private Decision accept(Unfinished job, OfRun report) {
+  private Decision accept(Unfinished found, OfRun report) {
     Run run = report.run();
     long id = run.lease().leaseId();
     // However the run of an older payload ends, the newest one is next.
-    boolean outdated = run.isOutdated(job);
+    boolean outdated = run.isOutdated(found);
+    boolean hasStarted = !(report instanceof Release release && release.unseen());
+    Unfinished job = outdated && hasStarted ? Edits.afterOlderStart(found) : found;
     return switch (report) {
       case Extend extend -> become(extended(job, extend));
       case Fail fail ->
@@ -115,7 +118,7 @@ final class LeaseRules {
         switch (job) {
           case Leased leased -> leased.rerunAtMillis();
           case Waiting waiting -> run.isOutdated(job) ? waiting.dueAtMillis() : null;
-          case Blocked _ -> throw noLeaseIsOpen(job);
+          case Blocked _, Awaiting _ -> throw noLeaseIsOpen(job);
         };
     Renewals before = job instanceof Leased leased ? leased.renewals() : Renewals.NONE;
     Lease lease = leaseAfter(job.lease(), extend);
@@ -185,12 +188,12 @@ final class LeaseRules {
       // The log never knew of the lease, so the job has kept its place in line.
       case Waiting waiting ->
           payload.begun() && !waiting.payload().begun() ? become(waiting.with(payload)) : UNCHANGED;
-      case Blocked _ -> throw noLeaseIsOpen(job);
+      case Blocked _, Awaiting _ -> throw noLeaseIsOpen(job);
     };
   }
 
   private static IllegalStateException noLeaseIsOpen(Unfinished job) {
-    return new IllegalStateException("a blocked job has no open lease: " + job);
+    return new IllegalStateException("a blocked or awaiting job has no open lease: " + job);
   }
 
   /** A job whose worker lived to report its failure is no longer suspected of crashing workers. */

@@ -20,6 +20,7 @@ import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Move;
 import io.tidewater.log.life.JobEvent.OfLease;
 import io.tidewater.log.life.JobEvent.OfRun;
+import io.tidewater.log.life.JobEvent.PartsEnded;
 import io.tidewater.log.life.JobEvent.Redelay;
 import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobEvent.Replace;
@@ -27,12 +28,14 @@ import io.tidewater.log.life.JobEvent.RetryNow;
 import io.tidewater.log.life.JobEvent.Supersede;
 import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.life.JobEvent.Unblock;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Remembered.After;
 import io.tidewater.log.life.JobState.StandIn;
@@ -44,6 +47,8 @@ import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.Progress;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +77,14 @@ public final class Lifecycle {
         switch (job) {
           case Waiting waiting -> life.whenWaiting(waiting, event);
           case Blocked blocked -> life.whenBlocked(blocked, event);
+          case Awaiting awaiting -> life.whenAwaiting(awaiting, event);
           case Leased leased -> life.whenLeased(leased, event);
           case Dead dead -> life.whenDead(dead, event);
           case Ending ending -> life.whenEnding(ending, event);
+          case Owing _ ->
+              event instanceof Complete
+                  ? Decision.UNCHANGED
+                  : whenNoJob(event, /* isOver= */ false);
           case StandIn standIn -> whenNoJob(event, standIn.untilMillis() <= nowMillis);
           case LaterPayload _ -> whenNoJob(event, /* isOver= */ false);
         };
@@ -101,7 +111,7 @@ public final class Lifecycle {
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
       case Block(var isOvertaken) -> become(new Blocked(job, isOvertaken));
-      case Delete _, Redrive _, Follow _, Unblock _ -> REFUSED;
+      case Delete _, Redrive _, Follow _, Unblock _, PartsEnded _ -> REFUSED;
     };
   }
 
@@ -128,8 +138,50 @@ public final class Lifecycle {
       case Supersede _ -> exit(null, null, null);
       case Discard _ -> GONE;
       // A job with an order key has no later payloads.
-      case Replace _, Mend _, Delete _, Redrive _, Follow _ -> REFUSED;
+      case Replace _, Mend _, Delete _, Redrive _, Follow _, PartsEnded _ -> REFUSED;
     };
+  }
+
+  /** It has never been leased under its number, and takes no later payloads. */
+  private Decision whenAwaiting(Awaiting job, JobEvent event) {
+    return switch (event) {
+      case PartsEnded(var progress, var after) ->
+          progress.failed() == 0 || after == Awaits.After.FINISHED
+              ? become(
+                  new Waiting(
+                      Math.max(nowMillis, job.dueAtMillis()), null, Past.NONE, job.payload()))
+              : die(job, Cause.PARTS, errorOf(progress));
+      case TimeUp _ ->
+          job.timesOutAtMillis() <= nowMillis
+              ? die(job, Cause.PARTS, "parts_timeout_ms passed before all its parts had ended")
+              : REFUSED;
+      case Cancel cancel -> cancel(job, cancel);
+      case Displace(var error) -> die(job, Cause.DISPLACED, error);
+      case Supersede _ -> exit(null, null, null);
+      case Discard _ -> GONE;
+      case OfRun _,
+          Replace _,
+          Mend _,
+          RetryNow _,
+          Redelay _,
+          Delete _,
+          Redrive _,
+          Follow _,
+          Block _,
+          Unblock _ ->
+          REFUSED;
+    };
+  }
+
+  private static String errorOf(Progress parts) {
+    return parts.failed()
+        + " of "
+        + parts.parts()
+        + " parts failed: "
+        + parts.dead()
+        + " dead, "
+        + parts.cancelled()
+        + " cancelled";
   }
 
   private Decision whenLeased(Leased job, JobEvent event) {
@@ -147,7 +199,8 @@ public final class Lifecycle {
       case Supersede(var dispatched) -> exit(endingOf(job, dispatched), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case RetryNow _, Redelay _, Delete _, Redrive _, Follow _, Block _, Unblock _ -> REFUSED;
+      case RetryNow _, Redelay _, Delete _, Redrive _, Follow _, Block _, Unblock _, PartsEnded _ ->
+          REFUSED;
     };
   }
 
@@ -179,7 +232,15 @@ public final class Lifecycle {
       case Supersede _ -> exit(endingOf(job), null, null);
       case Mend mend -> PayloadRules.mend(mend);
       case Discard _ -> GONE;
-      case Replace _, RetryNow _, Redelay _, Cancel _, Displace _, Block _, Unblock _ -> REFUSED;
+      case Replace _,
+          RetryNow _,
+          Redelay _,
+          Cancel _,
+          Displace _,
+          Block _,
+          Unblock _,
+          PartsEnded _ ->
+          REFUSED;
     };
   }
 

@@ -9,14 +9,24 @@ import org.jspecify.annotations.Nullable;
  * @param expiresInMillis a copy of the record's, so that finding it takes no read
  * @param fellDueAtMillis what its expiry counts from, where the job's due time does not say
  * @param begun a worker has begun it. It may be half done, so it no longer expires
+ * @param edits set if a {@code max_delay_ms} bounds its delay
  */
 public record Payload(
     @Nullable Long version,
     @Nullable Long expiresInMillis,
     @Nullable Long fellDueAtMillis,
-    boolean begun) {
+    boolean begun,
+    @Nullable Edits edits) {
   public Payload {
     fellDueAtMillis = begun ? null : fellDueAtMillis;
+  }
+
+  public Payload(
+      @Nullable Long version,
+      @Nullable Long expiresInMillis,
+      @Nullable Long fellDueAtMillis,
+      boolean begun) {
+    this(version, expiresInMillis, fellDueAtMillis, begun, null);
   }
 
   public static Payload first(@Nullable Long expiresInMillis) {
@@ -24,11 +34,11 @@ public record Payload(
   }
 
   public Payload inRecord(long sequence) {
-    return new Payload(sequence, expiresInMillis, fellDueAtMillis, begun);
+    return new Payload(sequence, expiresInMillis, fellDueAtMillis, begun, edits);
   }
 
   public Payload expiringFrom(long millis) {
-    return new Payload(version, expiresInMillis, millis, begun);
+    return new Payload(version, expiresInMillis, millis, begun, edits);
   }
 
   Payload asBegun() {

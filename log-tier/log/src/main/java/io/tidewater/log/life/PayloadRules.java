@@ -7,6 +7,7 @@ import io.tidewater.log.life.Decision.TakePayload;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobEvent.RetryNow;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Leased;
 import io.tidewater.log.life.JobState.Unfinished;
@@ -53,7 +54,8 @@ public final class PayloadRules {
 
   private static Payload payloadOf(Replace replace, @Nullable Long fellDueAtMillis) {
     Long expiresIn = replace.payload().expiresInMillis();
-    return new Payload(replace.sequence(), expiresIn, fellDueAtMillis, /* begun= */ false);
+    return new Payload(
+        replace.sequence(), expiresIn, fellDueAtMillis, /* begun= */ false, replace.edits());
   }
 
   static Decision mend(Mend mend) {
@@ -108,6 +110,7 @@ public final class PayloadRules {
     return switch (job) {
       case Waiting waiting -> waiting.dueAtMillis();
       case Blocked blocked -> blocked.next().dueAtMillis();
+      case Awaiting awaiting -> awaiting.dueAtMillis();
       case Leased leased -> Objects.requireNonNullElse(leased.rerunAtMillis(), 0L);
     };
   }

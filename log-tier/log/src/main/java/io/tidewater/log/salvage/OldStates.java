@@ -162,7 +162,7 @@ final class OldStates {
     for (SpillFile file : filesByFirst.values()) {
       for (int bit : RoaringBitmap.and(file.withStatus(), file.remembered())) {
         Rows.Stored row = statusRowOf(file.first() + bit);
-        if (row != null && row.status() != null && row.status().state() instanceof Ending) {
+        if (row != null && row.status() != null && row.status().kind() == Status.Kind.ENDING) {
           found.addLong(file.first() + bit);
         }
       }
@@ -249,7 +249,9 @@ final class OldStates {
       return null;
     }
     Long version = status.versionSequence();
-    if (status.state() instanceof Ending || (version != null && takenPayloads.contains(version))) {
+    boolean isNoJob = status.isNoJob() && !status.owes();
+    if ((isNoJob && (status.state() instanceof Ending || !status.facts().blocks().isEmpty()))
+        || (version != null && takenPayloads.contains(version))) {
       return null;
     }
     if (!(status.state() instanceof LaterPayload)) {

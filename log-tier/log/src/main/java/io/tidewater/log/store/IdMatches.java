@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -255,6 +256,13 @@ public final class IdMatches {
   /** IDs are compared whole. */
   public List<JobRef> of(ScopedId id) {
     return withCold(store.hot().withId(id), id.id(), id.hash(), id.queue()::equals);
+  }
+
+  /** The IDs that have this hash, and perhaps others, after a search by {@link ScopedId#ofHash}. */
+  public Set<String> idsWithHashOf(ScopedId probe) {
+    Set<String> ids = new TreeSet<>(store.hot().idsWithHashOf(probe));
+    coldByHash.getOrDefault(probe.hash(), List.of()).forEach(match -> ids.add(match.id()));
+    return ids;
   }
 
   /** Like {@link #of}, after a search in every queue. */

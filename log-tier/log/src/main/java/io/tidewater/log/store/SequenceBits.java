@@ -52,8 +52,15 @@ public final class SequenceBits {
     return rest;
   }
 
+  /** Removes and returns the lowest, or so many of them. */
+  public long[] take(int count) {
+    long[] taken = bits.stream().limit(count).toArray();
+    LongStream.of(taken).forEach(bits::removeLong);
+    return taken;
+  }
+
   /** Goes on from about where the last call left off, and round. */
-  long[] nextInTurn(int count) {
+  public long[] nextInTurn(int count) {
     long size = size();
     long from = turn;
     turn += Math.min(count, size);

@@ -25,6 +25,8 @@ public final class Sequences {
     ENDING,
     /** Those that {@linkplain Status#hasOwnDeadline have a deadline of their own}. */
     EXPIRING,
+    /** Those that {@linkplain Status#owes owe their batch an end}, and some that are ending. */
+    OWING,
     BLOCKED,
     DEAD,
     REMEMBERED;
@@ -37,7 +39,7 @@ public final class Sequences {
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus(), file.live());
         case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead());
         case MAYBE_LEASED -> file.maybeLeased();
-        case ENDING -> file.ending();
+        case ENDING, OWING -> file.ending();
         case EXPIRING -> file.expiring();
         case BLOCKED -> file.blocked();
         case DEAD -> file.dead();
@@ -55,6 +57,7 @@ public final class Sequences {
             status != null && (status.kind() == Status.Kind.LEASED || ENDING.matches(status));
         case ENDING -> status != null && status.mayRunOn();
         case EXPIRING -> status != null && status.hasOwnDeadline();
+        case OWING -> status != null && status.owes();
         case BLOCKED -> status != null && status.isBlocked();
         case DEAD -> status != null && status.kind() == Status.Kind.DEAD;
         case REMEMBERED -> status != null && status.isNoJob();

@@ -43,7 +43,15 @@ class LifecycleTest {
   @Test
   void theManualsDiagramHasEveryTransitionAndNoOther() throws IOException {
     Map<String, Set<String>> eventsByArrow = new TreeMap<>();
-    Set<String> lines = new TreeSet<>(Set.of("[*] --> Waiting", "[*] --> Blocked"));
+    Set<String> lines =
+        new TreeSet<>(
+            Set.of(
+                "[*] --> Waiting",
+                "[*] --> Blocked",
+                "[*] --> Awaiting",
+                "exit --> Owing",
+                "Ending --> Owing",
+                "Owing --> [*]"));
     for (Step step : steps(step -> !(step.event() instanceof Discard))) {
       Change change = step.decision().change();
       String target = step.after().isEmpty() ? "[*]" : nameOf(step.after().getFirst());
@@ -211,7 +219,10 @@ class LifecycleTest {
   @Test
   void soIsEveryJobsInClusterFormatFourButForADeadLettersLeaseAndAPlaceInLine() {
     for (Step step :
-        steps(step -> step.before() instanceof Whole && !(step.before() instanceof Blocked))) {
+        steps(step ->
+            step.before() instanceof Whole
+                && !(step.before() instanceof Blocked)
+                && !(step.before() instanceof Dead letter && letter.cause() == Cause.PARTS))) {
       JobState kept =
           switch (step.before()) {
             case Dead job -> job.under(null);
@@ -249,7 +260,9 @@ class LifecycleTest {
         null,
         null,
         status.sequel(),
-        status.renewals());
+        status.renewals(),
+        status.edits(),
+        status.batchFacts());
   }
 
   private static List<Step> steps(Predicate<Step> test) {

@@ -16,6 +16,7 @@ import io.tidewater.log.life.JobEvent.Follow;
 import io.tidewater.log.life.JobEvent.Lose;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Move;
+import io.tidewater.log.life.JobEvent.PartsEnded;
 import io.tidewater.log.life.JobEvent.Redelay;
 import io.tidewater.log.life.JobEvent.Redrive;
 import io.tidewater.log.life.JobEvent.Release;
@@ -24,10 +25,12 @@ import io.tidewater.log.life.JobEvent.RetryNow;
 import io.tidewater.log.life.JobEvent.Supersede;
 import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.life.JobEvent.Unblock;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.protocol.Epoch;
@@ -38,6 +41,8 @@ import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Revision;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.Progress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +101,8 @@ final class Lives {
       case 0 -> Dead.of(enqueued, Cause.SALVAGED, "any text", nowMillis);
       case 1 -> new LaterPayload();
       case 2, 3 -> new Blocked(enqueued, false);
+      case 4 -> Awaiting.of(job(), new Awaits(2, Awaits.After.COMPLETED, 2_000));
+      case 5 -> new Owing();
       default -> enqueued;
     };
   }
@@ -123,7 +130,7 @@ final class Lives {
         state instanceof Leased job && mostly()
             ? job.renewals().revision()
             : oneOf(Revision.FIRST, new Revision(2, 1_000));
-    return switch (random.nextInt(random.nextInt(4) == 0 ? 21 : 8)) {
+    return switch (random.nextInt(random.nextInt(4) == 0 ? 22 : 8)) {
       case 0, 1 ->
           new Extend(
               run,
@@ -139,7 +146,11 @@ final class Lives {
       case 3 -> new Release(run, oneOf(0L, 3_000L), either);
       case 4 -> new Lose(run, either, perhaps(oneOf(2, 8)));
       case 5 -> new TimeUp();
-      case 6 -> new Replace(job(), ++lastNumber);
+      case 6 ->
+          new Replace(
+              job(),
+              ++lastNumber,
+              perhaps(Edits.after(state, nowMillis, either, soonOrNow(), 1_000, nowMillis)));
       case 7 -> new RetryNow(soonOrNow());
       case 8 -> new Complete(run, either);
       case 9 -> new Move(run, either, job());
@@ -154,6 +165,10 @@ final class Lives {
       case 17 -> new Unblock();
       case 18 -> new Follow(either ? Sequel.ANOTHER_JOB : Sequel.REPLACEMENT);
       case 19 -> new Redelay(soonOrNow());
+      case 20 ->
+          new PartsEnded(
+              oneOf(new Progress(2, 2, 0, 0), new Progress(2, 1, 1, 0)),
+              oneOf(Awaits.After.values()));
       default -> new Discard();
     };
   }

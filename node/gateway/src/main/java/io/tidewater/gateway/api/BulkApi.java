@@ -13,6 +13,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.batch.BatchHandle;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +142,7 @@ enum BulkApi {
     String queue = "";
     String type = "";
     String tenant = null;
+    BatchHandle batch = null;
     List<JobKey> keys = null;
     boolean all = false;
     boolean salvaged = false;
@@ -158,6 +160,7 @@ enum BulkApi {
           tenant = in.string();
           Call.require(Limits.checkTenant(tenant));
         }
+        case "batch" -> batch = BatchesApi.handleOf(in.string());
         case "keys" -> keys = in.list(KEYS_MAX, BulkApi::readKey);
         case "all" -> all = in.bool();
         case "salvaged" -> salvaged = in.bool();
@@ -174,14 +177,15 @@ enum BulkApi {
     if (keys != null && (!type.isEmpty() || all)) {
       throw HttpError.invalid("keys must not be combined with type or all");
     }
-    if (keys == null && !all && (removes ? queue.isEmpty() : !named)) {
+    if (keys == null && !all && batch == null && (removes ? queue.isEmpty() : !named)) {
       throw HttpError.invalid("queue or keys is required, or \"all\": true for every queue");
     }
     Selection selection =
         keys != null && keys.isEmpty()
             ? null
             : new Selection(queue, type, fromMillis, toMillis, requireNonNullElse(keys, List.of()))
-                .ofTenant(tenant);
+                .ofTenant(tenant)
+                .ofBatch(batch);
     if (salvaged && selection != null) {
       selection = selection.onlySalvaged();
     }

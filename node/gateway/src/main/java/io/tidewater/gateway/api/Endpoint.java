@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(String method, String path, Set<String> parameters, Handler handler) {
   private static final Set<String> PATHS_OF_A_JOB =
-      Set.of("/v1/jobs", "/v1/leases", "/v1/leases/end", "/v1/outcomes");
+      Set.of("/v1/jobs", "/v1/leases", "/v1/leases/end", "/v1/outcomes", "/v1/batches/{batch}");
 
   /** Must not block. */
   public interface Handler {
@@ -45,6 +45,8 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
             "GET", "/v1/jobs/{id}", Set.of("queue", "order_key", "key", "wait_ms"), JobsApi::get),
         new Endpoint(
             "DELETE", "/v1/jobs/{id}", Set.of("queue", "order_key", "key"), JobsApi::cancel),
+        new Endpoint("GET", "/v1/batches/{batch}", BatchesApi::get),
+        new Endpoint("PUT", "/v1/batches/{batch}", BatchesApi::close),
         new Endpoint("GET", "/v1/policies", PoliciesApi::list),
         new Endpoint("GET", "/v1/policies/{queue}/{type}", PoliciesApi::get),
         new Endpoint("PUT", "/v1/policies/{queue}/{type}", PoliciesApi::merge),
@@ -60,12 +62,21 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint(
             "GET",
             "/v1/dead",
-            Set.of("queue", "type", "tenant", "from_ms", "to_ms", "salvaged", "limit", "cursor"),
+            Set.of(
+                "queue",
+                "type",
+                "tenant",
+                "batch",
+                "from_ms",
+                "to_ms",
+                "salvaged",
+                "limit",
+                "cursor"),
             ListsApi::dead),
         new Endpoint(
             "GET",
             "/v1/waiting",
-            Set.of("queue", "type", "tenant", "from_ms", "to_ms", "limit", "cursor"),
+            Set.of("queue", "type", "tenant", "batch", "from_ms", "to_ms", "limit", "cursor"),
             ListsApi::waiting),
         new Endpoint("GET", "/v1/workers", Set.of("queue", "limit", "cursor"), ListsApi::workers),
         new Endpoint("POST", "/v1/dead/redrive", BulkApi.REDRIVE::run),

@@ -45,6 +45,9 @@ final class ListsApi {
       Call.require(Limits.checkTenant(call.text("tenant")));
       selection = selection.ofTenant(call.text("tenant"));
     }
+    if (call.parameters().containsKey("batch")) {
+      selection = selection.ofBatch(BatchesApi.handleOf(call.text("batch")));
+    }
     if (call.flag("salvaged")) {
       selection = selection.onlySalvaged();
     }

@@ -2,8 +2,11 @@ package io.tidewater.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.client.Leases;
+import io.tidewater.client.core.Completed;
 import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.cluster.Tracing;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
@@ -12,42 +15,103 @@ import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes workers' outcomes. */
 final class OutcomesApi {
   /** An outcome, or else why the item is not one. */
-  private record Item(@Nullable Outcome outcome, String problem) {}
+  private record Item(@Nullable Outcome outcome, List<NewJob> followUps, String problem) {
+    Item(@Nullable Outcome outcome, String problem) {
+      this(outcome, List.of(), problem);
+    }
+  }
 
-  private record Result(String status, @Nullable HttpError error) {}
+  private record Result(String status, @Nullable HttpError error, @Nullable Completed made) {}
 
   private OutcomesApi() {}
 
   static CompletableFuture<Response> report(Call call) {
-    List<Item> items = BatchForms.read(call.request(), "outcomes", OutcomesApi::read);
+    var jobs = new JobReader(JobReader.DEFAULT_QUEUE, null, Tracing.headersOf(call.request()));
+    List<Item> items = BatchForms.read(call.request(), "outcomes", in -> read(in, jobs));
     return Batches.<Item, Result>apply(
             items,
             item ->
                 item.outcome() == null
-                    ? new Result("invalid", HttpError.invalid(item.problem()))
+                    ? new Result("invalid", HttpError.invalid(item.problem()), null)
                     : null,
-            valid ->
-                call.cluster()
-                    .leases()
-                    .reportWithPromptExtensions(
-                        Batches.map(valid, item -> requireNonNull(item.outcome())))
-                    .thenApply(statuses -> Batches.map(statuses, OutcomesApi::resultOf)))
+            valid -> send(call.cluster().leases(), valid))
         .thenApply(
             results -> BatchForms.reply("outcomes", results, OutcomesApi::formOf, Result::error));
   }
 
-  private static Result resultOf(Outcome.Status status) {
+  /** Completions with follow-ups go straight to their shards, and the others together. */
+  private static CompletableFuture<List<Result>> send(Leases leases, List<Item> items) {
+    List<Item> chained = items.stream().filter(item -> !item.followUps().isEmpty()).toList();
+    if (chained.isEmpty()) {
+      return leases
+          .reportWithPromptExtensions(Batches.map(items, item -> requireNonNull(item.outcome())))
+          .thenApply(statuses -> Batches.map(statuses, status -> resultOf(status, null)));
+    }
+    // They apply in order as far as one lease goes, since those are decided in different places.
+    Set<LeaseToken> leased = new HashSet<>();
+    int count = 0;
+    while (count < items.size() && leased.add(requireNonNull(items.get(count).outcome()).lease())) {
+      count++;
+    }
+    List<Item> rest = items.subList(count, items.size());
+    CompletableFuture<List<Result>> first = sendSideBySide(leases, items.subList(0, count));
+    return rest.isEmpty()
+        ? first
+        : first.thenCompose(done ->
+            send(leases, rest)
+                .thenApply(later -> Stream.concat(done.stream(), later.stream()).toList()));
+  }
+
+  private static CompletableFuture<List<Result>> sendSideBySide(Leases leases, List<Item> items) {
+    List<Item> plain = items.stream().filter(item -> item.followUps().isEmpty()).toList();
+    CompletableFuture<List<Result>> ofPlain =
+        plain.isEmpty() ? CompletableFuture.completedFuture(List.of()) : send(leases, plain);
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+    int plainSoFar = 0;
+    for (Item item : items) {
+      if (item.followUps().isEmpty()) {
+        int place = plainSoFar++;
+        results.add(ofPlain.thenApply(all -> all.get(place)).exceptionally(OutcomesApi::resultOf));
+      } else {
+        results.add(
+            leases
+                .complete(requireNonNull(item.outcome()), item.followUps())
+                .thenApply(done -> resultOf(done.status(), done))
+                .exceptionally(OutcomesApi::resultOf));
+      }
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> Batches.map(results, CompletableFuture::join));
+  }
+
+  private static Result resultOf(Outcome.Status status, @Nullable Completed made) {
     HttpError error = Failures.of(status);
-    return new Result(error == null ? JobForms.wordFor(status) : "unknown", error);
+    return new Result(error == null ? JobForms.wordFor(status) : "unknown", error, made);
+  }
+
+  private static Result resultOf(Throwable failure) {
+    HttpError error = Failures.explain(failure);
+    String status =
+        switch (error.status()) {
+          case 507 -> "quota_exhausted";
+          case 400, 401, 403 -> "invalid";
+          default -> "unknown";
+        };
+    return new Result(status, error, null);
   }
 
   private static JsonObject formOf(Result result) {
@@ -55,11 +119,35 @@ final class OutcomesApi {
       out.writeStringProperty("status", result.status());
       if (result.error() != null) {
         out.writeStringProperty("message", result.error().message());
+        if (result.status().equals("invalid") && !result.error().code().equals("invalid")) {
+          out.writeStringProperty("code", result.error().code());
+        }
+      }
+      Completed made = result.made();
+      if (made != null && !made.enqueued().isEmpty()) {
+        out.writeArrayPropertyStart("enqueued");
+        made.enqueued().forEach(out::writeString);
+        out.writeEndArray();
+        if (made.batches().stream().anyMatch(handle -> !handle.isEmpty())) {
+          out.writeArrayPropertyStart("batches");
+          made.batches().forEach(handle -> out.writeString(handle.isEmpty() ? null : handle));
+          out.writeEndArray();
+        }
       }
     };
   }
 
-  private static Item read(JsonInput in) {
+  /** What is wrong with a completion's follow-ups, or null. */
+  private static @Nullable String problemOf(List<JobReader.Item> followUps) {
+    for (int i = 0; i < followUps.size(); i++) {
+      if (followUps.get(i).problem() != null) {
+        return "enqueue[" + i + "]: " + followUps.get(i).problem();
+      }
+    }
+    return Limits.checkFollowUps(Batches.map(followUps, JobReader.Item::job));
+  }
+
+  private static Item read(JsonInput in, JobReader jobs) {
     String lease = null;
     String action = "";
     String error = "";
@@ -69,6 +157,7 @@ final class OutcomesApi {
     byte[] result = null;
     String badResult = null;
     Boolean precedesStart = null;
+    List<JobReader.Item> followUps = List.of();
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
         case "lease" -> lease = in.string();
@@ -76,6 +165,7 @@ final class OutcomesApi {
         case "error" -> error = in.string();
         case "retry_in_ms" -> retryMillis = in.integer(0, Limits.DELAY_MILLIS_MAX);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
+        case "enqueue" -> followUps = in.list(BatchForms.ITEMS_MAX, jobs::read);
         case "permanent" -> permanent = in.bool();
         case "precedes_start" -> precedesStart = in.bool() ? true : null;
         case "result", "result_base64" -> {
@@ -102,6 +192,13 @@ final class OutcomesApi {
     }
     if (badResult != null) {
       return new Item(null, badResult);
+    }
+    if (!followUps.isEmpty()) {
+      String problem =
+          action.equals("complete") ? problemOf(followUps) : "enqueue goes only with complete";
+      if (problem != null) {
+        return new Item(null, problem);
+      }
     }
     boolean fails = action.equals("fail");
     if (retryMillis != Outcome.BY_POLICY && (permanent || !(fails || action.equals("release")))) {
@@ -134,7 +231,9 @@ final class OutcomesApi {
           outcome == null
               ? "action must be complete, fail, extend or release"
               : Limits.check(outcome);
-      return problem == null ? new Item(outcome, "") : new Item(null, problem);
+      return problem == null
+          ? new Item(outcome, Batches.map(followUps, JobReader.Item::job), "")
+          : new Item(null, problem);
     } catch (IllegalArgumentException e) {
       return new Item(null, String.valueOf(e.getMessage()));
     }

@@ -132,6 +132,9 @@ public final class JobForms {
         out.writeStringProperty("queue", result.queue());
         out.writeStringProperty("type", result.type());
       }
+      if (result.batch() != null) {
+        out.writeStringProperty("batch", result.batch());
+      }
       if (!result.message().isEmpty()) {
         out.writeStringProperty("message", result.message());
       }
@@ -157,6 +160,7 @@ public final class JobForms {
     return switch (state) {
       case WAITING, DELAYED, DISPATCHED -> "next_attempt_at_ms";
       case LEASED -> "lease_ends_at_ms";
+      case AWAITING -> "times_out_at_ms";
       case DEAD -> "died_at_ms";
       case COMPLETED, CANCELLED -> "finished_at_ms";
       case REMEMBERED -> "forgotten_at_ms";
@@ -179,6 +183,7 @@ public final class JobForms {
     out.writeStringProperty("queue", job.queue());
     out.writeStringProperty("type", job.type());
     writeStanding(out, job.tenant(), job.priority());
+    BatchFields.write(out, job);
   }
 
   private static void writeTimes(JsonGenerator out, Job job) {

@@ -106,6 +106,8 @@ public final class JobReader {
     Map<String, String> headers = Map.of();
     byte[] payload = NO_PAYLOAD;
     String payloadField = null;
+    Long maxDelayMillis = null;
+    var batch = new BatchFields();
     String problem = null;
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
@@ -115,6 +117,7 @@ public final class JobReader {
         case "type" -> type = in.string();
         case "delay_ms" -> delayMillis = in.integer();
         case "due_at_ms" -> dueAtMillis = in.integer();
+        case "max_delay_ms" -> maxDelayMillis = in.integer();
         case "expires_in_ms" -> {
           expiresInMillis = in.integer();
           problem = expiresInMillis == 0 ? "expires_in_ms must be at least 1" : problem;
@@ -148,7 +151,11 @@ public final class JobReader {
           }
           payloadField = field;
         }
-        default -> throw in.unknownField();
+        default -> {
+          if (!batch.read(field, in)) {
+            throw in.unknownField();
+          }
+        }
       }
     }
     String given = requireNonNullElse(id, "");
@@ -166,9 +173,17 @@ public final class JobReader {
             0,
             expiresInMillis,
             runsAgain,
-            Standing.of(tenant, priority));
+            Standing.of(tenant, priority),
+            null,
+            null,
+            maxDelayMillis);
+    problem = problem != null ? problem : batch.check(id != null || orderKey != null);
     if (problem == null) {
-      problem = type == null ? "type is required" : check(job, id != null);
+      job = batch.addTo(job);
+      problem =
+          type == null
+              ? "type is required"
+              : check(job, id != null || !OrderedId.isUnnamed(job.id()));
     }
     return new Item(job, problem);
   }

@@ -1,9 +1,10 @@
 import { call, targetOf } from './api.js';
 import { $, el, link, pill } from './dom.js';
-import { dateAndTime } from './format.js';
+import { count, dateAndTime } from './format.js';
 
 const PAYLOAD_CHARS_SHOWN = 20_000;
-const STATE_TONES = { completed: 'good', dead: 'bad', blocked: 'second' };
+const REFRESH_MS = 1_000;
+const STATE_TONES = { completed: 'good', dead: 'bad', blocked: 'second', awaiting: 'second' };
 const dialog = $('#job');
 
 /** As its producer gave it. The cluster puts a hash and the order key before that. */
@@ -54,13 +55,42 @@ async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
   onCancelled?.();
 }
 
+function progressOf({ parts, completed, dead, cancelled }) {
+  const failures = [...(dead ? [`${count(dead)} dead`] : []), ...(cancelled ? [`${count(cancelled)} cancelled`] : [])];
+  const done = parts === null ? `${count(completed)} completed, of a count that is not yet given` : `${count(completed)} of ${count(parts)} completed`;
+  const bar = parts ? [el('progress', { max: parts, value: completed, ariaLabel: 'Completed parts' })] : [];
+  return [[done, ...failures].join(', '), ...bar];
+}
+
+/** Keeps up with the batch for as long as its final job is shown and awaits it. */
+function followProgress({ state, progress, own_batch }) {
+  const shown = el('div', {}, ...progressOf(progress));
+  async function refresh() {
+    if (!dialog.open || !shown.isConnected) return;
+    const job = await call('GET', targetOf('batches', { batch: own_batch })).catch((error) => error);
+    if (!dialog.open || !shown.isConnected) return;
+    if (job instanceof Error) shown.replaceChildren(job.message);
+    else if (job.state !== 'awaiting') return showJob(job);
+    else shown.replaceChildren(...progressOf(job.progress));
+    setTimeout(refresh, REFRESH_MS);
+  }
+  if (state === 'awaiting') setTimeout(refresh, REFRESH_MS);
+  return shown;
+}
+
+function showBatch(batch) {
+  call('GET', targetOf('batches', { batch })).then(showJob, ({ message }) => show(message));
+}
+
 export function showJob(job, onCancelled) {
-  const { id, key, state, payload, payload_base64, headers = {}, behind, result, result_base64, ...rest } = job;
+  const { id, key, state, payload, payload_base64, headers = {}, behind, result, result_base64, progress, batch, ...rest } = job;
   // Its turn decides that, and no time.
   if (state === 'blocked') delete rest.next_attempt_at_ms;
   const fields = [
     ['state', pill(state, STATE_TONES[state] ?? 'accent')],
     ...(behind ? [['waits behind', link(behind, () => lookUp(behind, job.queue))]] : []),
+    ...(progress ? [['progress', followProgress(job)]] : []),
+    ...(batch ? [['part of', link('its batch', () => showBatch(batch))]] : []),
     ...Object.entries(rest).map(([name, value]) =>
       /_(at|until)_ms$/.test(name) ? [name.slice(0, -3), dateAndTime(value)] : [name, value],
     ),

@@ -56,6 +56,33 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/StoredJob"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/batches/{batch}:
+    parameters:
+      - {name: batch, in: path, required: true, description: The handle that the final job's enqueue gave, schema: {type: string}}
+    get:
+      operationId: getBatch
+      summary: The batch's final job with its progress, while that is unfinished or dead
+      responses:
+        "200": {$ref: "#/components/responses/StoredJob"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: closeBatch
+      summary: Give an open batch its count. A repeat gets 404 once the final job has finished
+      requestBody:
+        required: true
+        content: &partCount
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [parts]
+              properties:
+                parts: {type: integer, minimum: 0, maximum: 10000000}
+      responses:
+        "200":
+          description: The batch has this count
+          content: *partCount
+        default: {$ref: "#/components/responses/Error"}
   /v1/leases:
     post:
       operationId: lease
@@ -127,6 +154,8 @@ paths:
         "200": {$ref: "#/components/responses/Reported"}
         "400": {$ref: "#/components/responses/Reported"}
         "503": {$ref: "#/components/responses/Reported"}
+        "403": {$ref: "#/components/responses/Reported"}
+        "507": {$ref: "#/components/responses/Reported"}
         default: {$ref: "#/components/responses/Error"}
   /v1/policies:
     get:
@@ -269,6 +298,7 @@ paths:
         - &ofQueue {name: queue, in: query, schema: {type: string}}
         - &ofType {name: type, in: query, schema: {type: string}}
         - &ofTenant {name: tenant, in: query, schema: {type: string}}
+        - &ofBatch {name: batch, in: query, description: Only the parts of the batch with this handle, schema: {type: string}}
         - &from {name: from_ms, in: query, schema: {type: integer, format: int64}}
         - &to {name: to_ms, in: query, schema: {type: integer, format: int64}}
         - {name: salvaged, in: query, description: Only those that a salvage has made, schema: {type: boolean}}
@@ -291,7 +321,7 @@ paths:
     get:
       operationId: listWaiting
       summary: A page of the jobs that wait to run, delayed ones included
-      parameters: [*ofQueue, *ofType, *ofTenant, *from, *to, *pageSize, *pageCursor]
+      parameters: [*ofQueue, *ofType, *ofTenant, *ofBatch, *from, *to, *pageSize, *pageCursor]
       responses: *page
   /v1/workers:
     get:
@@ -458,11 +488,12 @@ components:
           schema:
             type: object
             additionalProperties: false
-            description: Give `queue`, `type`, both, `keys` with or without `queue`, or `all`. Purge and delete do not take `type` alone, and need `keys`, `to_ms` or `dry_run`. Otherwise they get `bound_required`.
+            description: Give `queue`, `type`, both, `keys` or `batch` with or without `queue`, or `all`. Purge and delete do not take `type` alone, and need `keys`, `to_ms` or `dry_run`. Otherwise they get `bound_required`.
             properties:
               queue: {type: string}
               type: {type: string}
               tenant: {type: string, description: Only the jobs of this tenant}
+              batch: {type: string, description: Only the parts of the batch with this handle}
               keys: {type: array, maxItems: 10000, items: {type: string}}
               all: {type: boolean}
               salvaged: {type: boolean, description: Only the dead letters that a salvage has made}
@@ -512,6 +543,7 @@ components:
                     status: {type: string, enum: [saved, duplicate, quota_exhausted, invalid, unknown]}
                     queue: {type: string, description: "The existing job's, for a duplicate"}
                     type: {type: string, description: "The existing job's, for a duplicate"}
+                    batch: {type: string, description: "The handle of a job with parts. A duplicate has the existing job's, if that has parts"}
                     message: {type: string}
                     code: {type: string, description: "`forbidden` or `unauthenticated`, if the job is invalid only for this token"}
     Reported:
@@ -530,8 +562,11 @@ components:
                   additionalProperties: false
                   required: [status]
                   properties:
-                    status: {type: string, enum: [ok, stale, invalid, unknown]}
+                    status: {type: string, enum: [ok, stale, invalid, unknown, quota_exhausted]}
                     message: {type: string}
+                    code: {type: string, description: "`forbidden` or `unauthenticated`, if follow-ups are invalid only for this token"}
+                    enqueued: {type: array, items: {type: string}, description: "The follow-ups' IDs, if this completion or an earlier try of it made them"}
+                    batches: {type: array, items: {type: string, nullable: true}, description: "Beside each of those, its handle. Only if any has parts"}
     StoredJob:
       description: The job
       content:
@@ -582,6 +617,12 @@ components:
         tenant: {type: string, description: "1 to 128 bytes. Within a type, tenants with due jobs take turns"}
         priority: &priority {type: string, enum: [high, normal, low], default: normal}
         if_running: {type: string, enum: [run_again]}
+        max_delay_ms: {type: integer, format: int64, description: With run_again. Edits put the job off no later than so long after the first that has not run}
+        parts: {description: "Makes it the final job of a batch: a number from 1 to 10000000, or the string `open` to give the count later"}
+        after: &after {type: string, enum: [completed, finished], description: "With parts. By default it dies unless all were completed. With finished it runs however they ended"}
+        parts_timeout_ms: {type: integer, format: int64, description: With parts. It dies if it has awaited them so long. The default is seven days}
+        batch: {type: string, description: "With part: the handle of the batch that it belongs to. It then takes no id or order_key"}
+        part: {type: integer, minimum: 0}
         delay_ms: *long
         due_at_ms: *long
         expires_in_ms: *long
@@ -605,6 +646,12 @@ components:
         expires_in_ms: *long
         tenant: {type: string}
         priority: *priority
+        batch: {type: string, description: For a part}
+        part: {type: integer}
+        own_batch: {type: string, description: "For a final job: its handle"}
+        after: *after
+        parts_timeout_ms: *long
+        progress: {$ref: "#/components/schemas/Progress"}
         attempt: {type: integer, minimum: 1}
         lease: {type: string}
         lease_ms: *long
@@ -632,12 +679,19 @@ components:
         expires_in_ms: *long
         tenant: {type: string}
         priority: *priority
-        state: {type: string, enum: [waiting, delayed, blocked, dispatched, leased, dead, completed, cancelled]}
+        batch: {type: string, description: For a part}
+        part: {type: integer}
+        own_batch: {type: string, description: "For a final job: its handle"}
+        after: *after
+        parts_timeout_ms: *long
+        progress: {$ref: "#/components/schemas/Progress"}
+        state: {type: string, enum: [waiting, delayed, blocked, awaiting, dispatched, leased, dead, completed, cancelled]}
         behind: {type: string, description: In the look-up of a blocked job. The ID of the first job that holds its order key}
         attempts: {type: integer}
         error: {type: string, description: The last one}
         next_attempt_at_ms: *long
         lease_ends_at_ms: *long
+        times_out_at_ms: *long
         died_at_ms: *long
         finished_at_ms: *long
         started_at_ms: {type: integer, format: int64, description: When the run that completed it began}
@@ -645,6 +699,15 @@ components:
         result: {type: string}
         result_base64: {type: string, format: byte}
         kept_until_ms: *long
+    Progress:
+      type: object
+      additionalProperties: false
+      required: [parts, completed, dead, cancelled]
+      properties:
+        parts: {type: integer, nullable: true, description: Null while the batch is open}
+        completed: {type: integer}
+        dead: {type: integer}
+        cancelled: {type: integer}
     Outcome:
       type: object
       additionalProperties: false
@@ -656,6 +719,7 @@ components:
         retry_in_ms: *long
         permanent: {type: boolean}
         precedes_start: {type: boolean, description: Only with extend or release. The job has not started and can still expire}
+        enqueue: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/NewJob"}, description: "Only with complete. Jobs that are saved in the same step, with no id, order_key or batch, and up to 1 MiB in all"}
         result: {type: string, description: "Only with complete. Up to 64 KiB, which is kept under keep_finished_ms"}
         result_base64: {type: string, format: byte}
         lease_ms: *long

@@ -86,9 +86,13 @@ final class ClientLink implements Link {
     this.guard = pass == null ? null : new Guard(pass, this, this::admit);
   }
 
-  /** About the heap that an enqueue takes until it is answered; zero for any other message. */
+  /** About the heap that new jobs take until they are answered; zero for any other message. */
   static long chargeOf(Message message) {
-    return message instanceof ShardRequest.Enqueue enqueue ? enqueue.heapBytes() : 0;
+    return switch (message) {
+      case ShardRequest.Enqueue enqueue -> enqueue.heapBytes();
+      case ShardRequest.FollowUp next -> next.heapBytes();
+      default -> 0;
+    };
   }
 
   void receive(Message message) {
@@ -131,7 +135,11 @@ final class ClientLink implements Link {
   /** A few bytes of these can ask for megabytes, so only a few run at a time. */
   private static boolean hasLargeReply(Request request) {
     return switch (request) {
-      case ShardRequest.Lookup _, ShardRequest.Cancel _, ShardRequest.Sweep _ -> true;
+      case ShardRequest.Lookup _,
+          ShardRequest.FindBatch _,
+          ShardRequest.Cancel _,
+          ShardRequest.Sweep _ ->
+          true;
       case ControlRequest.GetHistory _ -> true;
       case ControlRequest.GetStats stats -> stats.withTypes();
       default -> false;

@@ -33,12 +33,13 @@ final class Seats {
 
     static Role of(Message message) {
       return switch (message) {
-        case ShardRequest.Enqueue _ -> PRODUCER;
+        case ShardRequest.Enqueue _, ShardRequest.CloseBatch _ -> PRODUCER;
         case WorkerRequest.Subscribe _, WorkerRequest.Poll _ -> WORKER;
         case ControlRequest.FetchMap _,
             ControlRequest.AnnounceWorker _,
             ShardRequest.Settle _,
-            ShardRequest.Move _ ->
+            ShardRequest.Move _,
+            ShardRequest.FollowUp _ ->
             BYSTANDER;
         case ControlRequest _, ShardRequest _ -> OPERATOR;
         default -> BYSTANDER;

@@ -144,6 +144,7 @@ final class DatedMessages {
           });
     }
     return job.delayMillis() > 0
+        || job.awaits() != null
         || job.expiresInMillis() > 0
         || expiringQueues.contains(job.queue())
         || (job.sqs() != null

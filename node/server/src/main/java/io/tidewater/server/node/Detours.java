@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.ControlMessage;
+import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.platform.Network;
@@ -84,6 +85,7 @@ final class Detours implements Network {
         || message instanceof DispatchMessage
         || message instanceof LogMessage
         || message instanceof QuotaMessage
+        || message instanceof BatchMessage
         || message instanceof ControlMessage.Beat
         || message instanceof ControlMessage.Via
         || message instanceof ControlMessage.Forward
@@ -202,6 +204,7 @@ final class Detours implements Network {
     // Jobs wait for these. The rest are not worth the pings, and can wait for the link to break.
     if (message instanceof LimitMessage
         || message instanceof QuotaMessage
+        || message instanceof BatchMessage
         || (message instanceof LogMessage.PageRequest request && request.check() != null)) {
       silence.needsAnswer = true;
     }

@@ -10,6 +10,7 @@ import io.tidewater.control.ControlMessage;
 import io.tidewater.control.TimeMessage;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Salvage;
@@ -58,6 +59,7 @@ public final class Node implements Side {
                   DispatchMessage.class,
                   LimitMessage.class,
                   QuotaMessage.class,
+                  BatchMessage.class,
                   ConsensusMessage.class,
                   LogMessage.class))
           .toList();
@@ -364,6 +366,7 @@ public final class Node implements Side {
         case LimitMessage.ToLeader each -> log.receive(from, each);
         case LogMessage each -> log.receive(from, each);
         case QuotaMessage each -> log.receive(from, each);
+        case BatchMessage each -> log.receive(from, each);
         case ControlMessage each -> control.receive(from, each);
         case RouteMessage.Ask each -> routedCalls.receive(from, each);
         case RouteMessage.Check each -> routedCalls.receive(from, each);

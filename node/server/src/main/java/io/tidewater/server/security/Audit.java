@@ -84,6 +84,7 @@ public final class Audit {
     return (jobs.type().isEmpty() ? "every type" : "type " + jobs.type())
         + (jobs.queue().isEmpty() ? " of every queue" : " of queue " + jobs.queue())
         + (jobs.tenant() != null ? ", tenant " + jobs.tenant() : "")
+        + (jobs.batch() != null ? ", batch " + jobs.batch() : "")
         + (jobs.salvagedFromMillis() != null ? ", only salvaged" : "")
         + (jobs.earliestMillis() > 0 ? ", from " + jobs.earliestMillis() : "")
         + (jobs.toMillis() < Long.MAX_VALUE ? ", until " + jobs.toMillis() : "");

@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -76,6 +77,7 @@ public final class Guard implements Link {
     switch (message) {
       case ShardRequest.Enqueue enqueue -> enqueue(enqueue.ownedBy(owner));
       case ShardRequest.Move move -> move(move);
+      case ShardRequest.FollowUp next -> followUp(next);
       case WorkerRequest.Report report ->
           settle(
               report, report.outcomes(), own -> new WorkerRequest.Report(report.requestId(), own));
@@ -132,13 +134,13 @@ public final class Guard implements Link {
   /** A client batches unrelated jobs, so one that is forbidden must not fail the rest. */
   private void enqueue(ShardRequest.Enqueue request) {
     List<NewJob> jobs = request.jobs();
-    var batch = new Sieved<>(jobs, job -> token.allows(Right.PRODUCE, job.queue()));
+    var batch = new Sieved<>(jobs, job -> Rules.needToEnqueue(token, job) == null);
     if (batch.isWhole()) {
       node.accept(this, request);
       return;
     }
     if (batch.kept().isEmpty()) {
-      refuse(request, String.valueOf(Rules.need(token, Right.PRODUCE, jobs.getFirst().queue())));
+      refuse(request, String.valueOf(Rules.needToEnqueue(token, jobs.getFirst())));
       return;
     }
     long id = request.requestId();
@@ -165,8 +167,7 @@ public final class Guard implements Link {
 
   private EnqueueResult forbidden(NewJob job) {
     return EnqueueResult.failed(
-        EnqueueResult.Status.FORBIDDEN,
-        String.valueOf(Rules.need(token, Right.PRODUCE, job.queue())));
+        EnqueueResult.Status.FORBIDDEN, String.valueOf(Rules.needToEnqueue(token, job)));
   }
 
   private void settle(
@@ -218,6 +219,26 @@ public final class Guard implements Link {
             move.queue(),
             move.headers(),
             move.redrivePolicy()));
+  }
+
+  private void followUp(ShardRequest.FollowUp request) {
+    LeaseToken lease = request.completion().lease();
+    String objection =
+        owns(lease)
+            ? request.jobs().stream()
+                .map(job -> Rules.needToEnqueue(token, job))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null)
+            : token + NOT_ITS_LEASE;
+    if (objection != null) {
+      refuse(request, objection);
+      return;
+    }
+    Outcome unsealed = request.completion().with(lease.withSeal(0));
+    node.accept(
+        this,
+        new ShardRequest.FollowUp(request.requestId(), request.shard(), unsealed, request.jobs()));
   }
 
   private boolean owns(LeaseToken lease) {

@@ -1,10 +1,12 @@
 package io.tidewater.server.security;
 
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UseMarks;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Routing;
@@ -44,6 +46,8 @@ final class Rules {
                   .findFirst()
                   .orElse(null);
       case ShardRequest.AwaitEnd wait -> needToSee(token, wait.queue());
+      case ShardRequest.FindBatch find -> needToSee(token, find.batch().queue());
+      case ShardRequest.CloseBatch close -> need(token, Right.PRODUCE, close.batch().queue());
       case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
       case ShardRequest.Sweep sweep
           when sweep.operation() == Operation.LIST_DEAD
@@ -92,6 +96,13 @@ final class Rules {
   private static boolean isBeyondAQueue(ControlRequest.ChangePolicy request) {
     return Boolean.TRUE.equals(request.change().restored())
         || (request.name().type().equals(TypeName.ANY) && request.change().changesQuota());
+  }
+
+  /** A part can make its final job due, so it needs the right on that one's queue too. */
+  static @Nullable String needToEnqueue(Token token, NewJob job) {
+    String objection = need(token, Right.PRODUCE, job.queue());
+    PartId part = objection == null ? PartId.parse(job.id()) : null;
+    return part == null ? objection : need(token, Right.PRODUCE, part.batch().queue());
   }
 
   static @Nullable String need(Token token, Right right, String queue) {

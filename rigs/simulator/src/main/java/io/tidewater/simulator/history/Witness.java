@@ -119,6 +119,7 @@ public final class Witness {
       case ShardRequest.Enqueue enqueue ->
           enqueue.jobs().stream().anyMatch(job -> History.isScripted(job.queue()));
       case ShardRequest.Lookup lookup -> lookup.queues().stream().anyMatch(History::isScripted);
+      case ShardRequest.FollowUp _, ShardRequest.FindBatch _, ShardRequest.CloseBatch _ -> true;
       case ShardRequest.AwaitEnd wait -> History.isScripted(wait.queue());
       case ShardRequest.Cancel cancel -> History.isScripted(cancel.queue());
       case ShardRequest.Sweep sweep ->

@@ -43,6 +43,7 @@ public final class Load {
   private final Mix mix;
   private final LimitAudit limits;
   private final Scripts scripts;
+  private final Workflows workflows;
   private final boolean stormy;
   private final List<Host<Client>> hosts = new ArrayList<>();
   private final List<Producer> producers = new ArrayList<>();
@@ -57,6 +58,7 @@ public final class Load {
     mix = new Mix(world, cluster.audits().history(), scenario);
     limits = new LimitAudit(cluster.audits().history());
     scripts = new Scripts(world, cluster, scenario);
+    workflows = new Workflows(world, cluster, scenario);
     stormy = scenario.weather().isStormy();
   }
 
@@ -72,6 +74,13 @@ public final class Load {
             new ControlRequest.ChangePolicy(
                 1, new TypeName(queue, kind.name()), PolicyChange.restoring(policy)));
       }
+    }
+    for (String queue : List.of(Workflows.FINALS, Workflows.PARTS)) {
+      console.call(
+          new ControlRequest.ChangePolicy(
+              1,
+              new TypeName(queue, TypeName.ANY),
+              new PolicyChange(Workflows.policy(), List.of())));
     }
     console.call(change(Mix.UNSERVED, Kind.PERISHABLE, Kind.PERISHABLE.policy()));
     for (String queue : mix.minorQueues()) {
@@ -102,6 +111,7 @@ public final class Load {
       new PollWorker(world, client, limits).poll();
     });
     addHost(scripts::begin);
+    addHost(workflows::begin);
     addHost(client -> {
       operator = new Operator(world, cluster.audits().history(), client, mix, () -> active);
       operator.act();
@@ -119,6 +129,15 @@ public final class Load {
   public void stop() {
     active = false;
     scripts.stop();
+    workflows.stop();
+  }
+
+  public boolean workflowsHaveEnded() {
+    return workflows.hasEnded();
+  }
+
+  public String describeWorkflows() {
+    return workflows.describe();
   }
 
   public void judgeScripts() {

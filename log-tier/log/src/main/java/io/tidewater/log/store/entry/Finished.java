@@ -7,6 +7,7 @@ import io.tidewater.protocol.JobView.State;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.Standing;
+import io.tidewater.protocol.batch.Batch;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
@@ -41,7 +42,8 @@ public record Finished(
       String lastError,
       @Nullable LastRun run,
       byte @Nullable [] result,
-      @Extension(2112) @Nullable Lineage lineage) {}
+      @Extension(2112) @Nullable Lineage lineage,
+      @Extension(5618) @Nullable Batch batch) {}
 
   public static Finished of(long number, long sequence, JobView view) {
     Job job = view.job();
@@ -59,7 +61,8 @@ public record Finished(
             view.lastError(),
             end.run(),
             end.result(),
-            null);
+            null,
+            job.batch());
     return new Finished(
         number,
         view.atMillis(),
@@ -88,7 +91,8 @@ public record Finished(
             null,
             all.standing,
             all.orderSequence,
-            null);
+            null,
+            all.batch);
     return JobView.finished(
         new JobKey(JobKey.hashOf(id), all.sequence),
         job,

@@ -5,10 +5,13 @@ import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.Lease;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.batch.BatchFacts;
+import io.tidewater.protocol.batch.BatchState;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,16 @@ public record JobRef(
 
   public Status statusOrInitial() {
     return status != null ? status : Status.of(state());
+  }
+
+  public BatchFacts facts() {
+    return status == null ? BatchFacts.NONE : status.facts();
+  }
+
+  /** Its record as users get it, which for a final job has the progress of its batch. */
+  public Job shown(Job record) {
+    BatchState state = facts().state();
+    return state == null ? record : record.withBatch(state.batch());
   }
 
   public JobState state() {

@@ -1,12 +1,15 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.StandIn;
+import io.tidewater.log.life.JobState.Unfinished;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Waiting.Hold;
 import io.tidewater.log.life.JobState.Whole;
@@ -21,6 +24,7 @@ import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.State;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.SqsMessage;
+import java.util.Map;
 import java.util.Objects;
 
 /** A job's state outside its shard: as users see it, and as a backup or a salvage carries it. */
@@ -29,18 +33,21 @@ public final class JobViews {
 
   private JobViews() {}
 
-  public static JobView shown(JobRef job, Job record) {
+  public static JobView shown(JobRef job, Job stored) {
+    Job record = job.shown(stored);
     return switch (job.state()) {
       case Waiting waiting ->
           view(job.key(), record, State.WAITING, waiting, waiting.dueAtMillis());
       case Blocked blocked ->
           view(job.key(), record, State.WAITING, blocked, blocked.next().dueAtMillis())
               .blockedBehind("");
+      case Awaiting awaiting ->
+          view(job.key(), record, State.AWAITING, awaiting, awaiting.timesOutAtMillis());
       case Leased leased ->
           view(job.key(), record, State.LEASED, leased, leased.lease().endsAtMillis());
       case Dead dead ->
           view(job.key(), record, State.DEAD, dead, dead.diedAtMillis()).withCause(dead.cause());
-      case Ending _, StandIn _, LaterPayload _ ->
+      case Ending _, Owing _, StandIn _, LaterPayload _ ->
           throw new IllegalArgumentException("users see only jobs, and not " + job);
     };
   }
@@ -50,35 +57,46 @@ public final class JobViews {
   }
 
   /** Whether a record is {@link #exported} by itself. A later payload goes as its job. */
-  public static boolean travels(JobState state) {
-    return state instanceof Whole || state instanceof StandIn;
+  public static boolean travels(JobRef record) {
+    JobState state = record.state();
+    return state instanceof Whole || state instanceof StandIn || record.facts().owed() != null;
   }
 
   /** What goes with a job's newest payload into another shard, where no older one runs. */
   public static JobView exported(JobKey key, Job record, Status status) {
+    if (status.kind() == Status.Kind.ENDING) {
+      // A part that has gone, of which only the end is of any use.
+      long at = record.enqueuedAtMillis();
+      Job name = new Job(record.id(), record.queue(), record.type(), at, at, Map.of(), new byte[0]);
+      return new JobView(key, name, State.REMEMBERED, 0, 0, "").with(status.facts());
+    }
     return status.state() instanceof Leased job && job.rerunAtMillis() != null
-        ? Status.of(PayloadRules.rerunElsewhere(job)).toView(key, record)
+        ? Status.of(PayloadRules.rerunElsewhere(job)).with(status.facts()).toView(key, record)
         : status.toView(key, record);
   }
 
   /** An exported job that may have finished elsewhere, so that it must not run unasked. */
   public static JobView inDoubt(JobView view, long nowMillis) {
-    if (!(imported(view, nowMillis) instanceof Waiting job)) {
+    if (!(imported(view, nowMillis) instanceof Unfinished job)) {
       return view;
     }
     String error = SALVAGED + (view.lastError().isEmpty() ? "" : "; " + view.lastError());
     Dead letter =
         Dead.of(job, Cause.SALVAGED, Excerpt.of(error, Limits.ERROR_CHARS_MAX), nowMillis);
-    return exported(view.key(), view.job(), Status.of(letter));
+    return exported(view.key(), view.job(), Status.of(letter)).with(view.facts());
   }
 
   /** The state in which an exported job arrives. */
   public static JobState imported(JobView view, long nowMillis) {
     Payload payload = Payload.first(view.job().expiresInMillis());
+    if (view.state() == State.REMEMBERED && view.facts() != null && view.facts().owed() != null) {
+      return new Owing();
+    }
     return switch (Status.ofView(view).state()) {
+      case Awaiting sent -> new Awaiting(ownDueAtMillis(view), sent.timesOutAtMillis(), payload);
       case Waiting sent -> imported(sent, view, nowMillis);
       case Dead sent -> {
-        Long dueAt = sent.cause() == Cause.SALVAGED ? dueAtMillisOfSalvaged(view) : null;
+        Long dueAt = sent.cause() == Cause.SALVAGED ? ownDueAtMillis(view) : null;
         yield new Dead(
             sent.cause(), sent.diedAtMillis(), dueAt, null, sent.past(), payload, view.sequel());
       }
@@ -86,7 +104,7 @@ public final class JobViews {
     };
   }
 
-  private static long dueAtMillisOfSalvaged(JobView view) {
+  private static long ownDueAtMillis(JobView view) {
     Long dueAt = view.heldUntilMillis();
     return dueAt == null ? view.job().dueAtMillis() : Math.clamp(dueAt, 0, Status.MILLIS_MAX);
   }

@@ -28,6 +28,7 @@ public sealed interface Note
         Note.RestoredPart,
         Note.TurnsShared,
         Note.Used,
+        Note.EndsHeld,
         Note.Numbered {
   /**
    * How far the tries under one name of a bulk call have got.
@@ -57,6 +58,17 @@ public sealed interface Note
   @Tag(1603)
   record Used(String queue, long atMillis) implements Note {}
 
+  /**
+   * A backup is being taken, for which the ends of the parts below this number stay. A time of 0
+   * withdraws it.
+   */
+  @Tag(5604)
+  record EndsHeld(long backup, long belowSequence, long untilMillis) implements Note {
+    public static EndsHeld none(long backup) {
+      return new EndsHeld(backup, 0, 0);
+    }
+  }
+
   /** A bulk change counts on no job getting an earlier time from now on. */
   @Tag(473)
   record TimePassed(long millis) implements Note {}
@@ -83,7 +95,7 @@ public sealed interface Note
 
   /**
    * This record of the entry carries on for a job that the entry ends, as after a redrive or a
-   * move. So {@link EntryBuilder#abridge} must keep it.
+   * move. So {@link LogEntry#abridge} must keep it.
    */
   @Tag(4000)
   record Successor(long sequence) implements Note {}

@@ -33,6 +33,11 @@ public record ScopedId(String queue, String id, long hash, long ownHash) {
     return new ScopedId(queue, id, JobKey.hashOf(id));
   }
 
+  /** For a search for whichever IDs have the hash. */
+  public static ScopedId ofHash(String queue, long hash) {
+    return new ScopedId(queue, "", hash, hash);
+  }
+
   /** A shard's hashes share their top bits, so a key starts with the others. */
   public static long keyOf(long hash) {
     return Long.reverse(hash);

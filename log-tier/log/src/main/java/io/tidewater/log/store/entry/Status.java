@@ -1,13 +1,16 @@
 package io.tidewater.log.store.entry;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tidewater.log.life.Edits;
 import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.Dead;
 import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.Freed;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Remembered.After;
 import io.tidewater.log.life.JobState.StandIn;
@@ -24,6 +27,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Lineage;
+import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +58,12 @@ public record Status(
     @Extension(424) @Nullable Lease leaseOfDead,
     @Extension(830) @Nullable Place place,
     @Extension(1301) @Nullable Sequel sequel,
-    @Extension(4203) @Nullable Renewals renewals) {
+    @Extension(4203) @Nullable Renewals renewals,
+    @Extension(5616) @Nullable Edits edits,
+    @Extension(5617) @Nullable BatchFacts batchFacts) {
   /**
-   * {@code REMEMBERED} is a stand-in or a later payload. A job that is {@code BLOCKED_AGAIN} is
-   * {@linkplain Blocked#isOvertaken overtaken}.
+   * {@code REMEMBERED} is a stand-in or a later payload, and {@code ENDING} may be {@link Owing}. A
+   * job that is {@code BLOCKED_AGAIN} is {@linkplain Blocked#isOvertaken overtaken}.
    */
   public enum Kind {
     WAITING,
@@ -66,7 +72,8 @@ public record Status(
     REMEMBERED,
     ENDING,
     BLOCKED,
-    BLOCKED_AGAIN
+    BLOCKED_AGAIN,
+    AWAITING
   }
 
   /** {@code freesFirst} takes the job's own record out of its queue's quota. */
@@ -86,6 +93,7 @@ public record Status(
   private static final long NO_LEASE = 0;
   private static final long SNOOZED = -1;
   private static final long SALVAGED = -2;
+  private static final long NO_RUN = -3;
   private static final long TALLIED_APART = 1;
 
   // In place of a time.
@@ -96,6 +104,28 @@ public record Status(
   private static final String FREED = "cancelled";
   private static final String FREES_KEY = "purged";
 
+  private static final Status OWING =
+      new Status(
+          Kind.ENDING,
+          0,
+          0,
+          NO_RUN,
+          "",
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null);
+
   public static Status of(JobState state) {
     return switch (state) {
       case Waiting job -> of(job, Kind.WAITING);
@@ -103,6 +133,8 @@ public record Status(
       case Leased job -> of(job, Kind.LEASED, job.lease().overAtMillis(), null);
       case Dead job -> of(job, Kind.DEAD, job.diedAtMillis(), job.dueAtMillis());
       case Ending job -> ofEnding(job);
+      case Awaiting job -> of(job, Kind.AWAITING, job.timesOutAtMillis(), job.dueAtMillis());
+      case Owing _ -> OWING;
       case StandIn standIn -> ofStandIn(standIn, null);
       case LaterPayload _ -> bare(Kind.REMEMBERED, 0, FOR_EVER, "", null, null);
     };
@@ -145,7 +177,9 @@ public record Status(
         job instanceof Dead dead ? dead.sequel() : null,
         job instanceof Leased leased && !leased.renewals().equals(Renewals.NONE)
             ? leased.renewals()
-            : null);
+            : null,
+        payload.edits(),
+        null);
   }
 
   private static long leaseIdOf(Whole job) {
@@ -153,7 +187,7 @@ public record Status(
       case Leased leased -> leased.lease().id();
       case Waiting waiting when waiting.hold() != null && waiting.hold().isSnooze() -> SNOOZED;
       case Dead dead when dead.cause() == Cause.SALVAGED -> SALVAGED;
-      case Waiting _, Blocked _, Dead _ -> orZero(job.past().failedLeaseId());
+      case Waiting _, Blocked _, Awaiting _, Dead _ -> orZero(job.past().failedLeaseId());
     };
   }
 
@@ -174,6 +208,8 @@ public record Status(
         null,
         null,
         length,
+        null,
+        null,
         null,
         null,
         null,
@@ -200,6 +236,8 @@ public record Status(
         null,
         null,
         null,
+        null,
+        null,
         null);
   }
 
@@ -207,7 +245,7 @@ public record Status(
       Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
     return new Status(
         kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null, null,
-        null, null, null);
+        null, null, null, null, null);
   }
 
   /** That of a new job which is due after it was enqueued. Any other starts with none. */
@@ -243,7 +281,43 @@ public record Status(
             leaseOfDead,
             place,
             sequel,
-            renewals);
+            renewals,
+            edits,
+            batchFacts);
+  }
+
+  public BatchFacts facts() {
+    return batchFacts != null ? batchFacts : BatchFacts.NONE;
+  }
+
+  public Status with(BatchFacts facts) {
+    return facts.equals(facts())
+        ? this
+        : new Status(
+            kind,
+            attempts,
+            atMillis,
+            leaseId,
+            error,
+            sharedLosses,
+            expiresInMillis,
+            version,
+            fellDueAtMillis,
+            heldUntilMillis,
+            leaseMillis,
+            cause,
+            after,
+            leaseOfDead,
+            place,
+            sequel,
+            renewals,
+            edits,
+            facts.equals(BatchFacts.NONE) ? null : facts);
+  }
+
+  /** Whether a part's batch has yet to confirm its end. */
+  public boolean owes() {
+    return batchFacts != null && batchFacts.owed() != null;
   }
 
   public JobState state() {
@@ -268,7 +342,11 @@ public record Status(
               past(),
               payload(),
               sequel);
-      case ENDING -> new Ending(leaseId == NO_LEASE ? null : lease(), error.equals(FREES_KEY));
+      case AWAITING -> new Awaiting(orZero(heldUntilMillis), atMillis, payload());
+      case ENDING ->
+          leaseId == NO_RUN
+              ? new Owing()
+              : new Ending(leaseId == NO_LEASE ? null : lease(), error.equals(FREES_KEY));
       case REMEMBERED -> {
         if (atMillis == FOR_EVER) {
           yield new LaterPayload();
@@ -316,7 +394,7 @@ public record Status(
 
   private Payload payload() {
     boolean begun = fellDueAtMillis != null && fellDueAtMillis == BEGUN;
-    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun);
+    return new Payload(versionSequence(), expiresInMillis, fellDueAtMillis, begun, edits);
   }
 
   /** A worker's error comes with its lease, and any other is the shard's own. */
@@ -354,7 +432,8 @@ public record Status(
         null,
         null,
         sequel,
-        place == null ? null : place.millis());
+        place == null ? null : place.millis(),
+        batchFacts);
   }
 
   /** Without its hold. Its lease is void, but it waits for that to end. */
@@ -362,6 +441,7 @@ public record Status(
     Kind kind =
         switch (view.state()) {
           case WAITING, DELAYED, DISPATCHED, LEASED -> Kind.WAITING;
+          case AWAITING -> Kind.AWAITING;
           case DEAD -> Kind.DEAD;
           case REMEMBERED -> Kind.REMEMBERED;
           case COMPLETED, CANCELLED ->
@@ -375,7 +455,7 @@ public record Status(
   }
 
   public boolean isUnfinished() {
-    return isInLane() || isBlocked();
+    return isInLane() || isBlocked() || kind == Kind.AWAITING;
   }
 
   /** Whether the relay is to find it by its time. */
@@ -394,7 +474,7 @@ public record Status(
   public boolean keepsPlace() {
     return isUnfinished()
         || leaseOfDead != null
-        || (kind == Kind.ENDING && leaseId != NO_LEASE && !error.equals(FREES_KEY));
+        || (kind == Kind.ENDING && mayRunOn() && leaseId != NO_LEASE && !error.equals(FREES_KEY));
   }
 
   /** Whether it is neither unfinished nor dead. The index files all such as remembered. */
@@ -404,12 +484,14 @@ public record Status(
 
   /** Whether the job has ended, and its handler may not have. */
   public boolean mayRunOn() {
-    return kind == Kind.ENDING || leaseOfDead != null;
+    return (kind == Kind.ENDING && leaseId != NO_RUN) || leaseOfDead != null;
   }
 
   /** Whether a new leader must find it in order to change it in time, whatever the policies say. */
   public boolean hasOwnDeadline() {
     return mayRunOn()
+        || owes()
+        || kind == Kind.AWAITING
         || (kind == Kind.WAITING && place != null && !isBackInPlace())
         || ((kind == Kind.WAITING || isBlocked()) && attempts == 0 && expiresInMillis != null);
   }
@@ -439,9 +521,12 @@ public record Status(
     return kind == Kind.REMEMBERED ? fellDueAtMillis : null;
   }
 
-  /** In UTF-8. */
+  /** What it has besides a fixed size: its error in UTF-8, and its batch's bitmaps. */
   public static int errorBytesOf(@Nullable Status status) {
-    return status == null ? 0 : ByteBufUtil.utf8Bytes(status.error);
+    return status == null
+        ? 0
+        : ByteBufUtil.utf8Bytes(status.error)
+            + (status.batchFacts == null ? 0 : status.batchFacts.bytes());
   }
 
   public int errorChars() {

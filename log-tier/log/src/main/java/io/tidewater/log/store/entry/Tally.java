@@ -4,7 +4,8 @@ import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one.
+ * Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one, or
+ * await their parts.
  *
  * @param standInBytes the part of the bytes that counts against no queue's quota; null for none
  * @param blockedJobs null for none
@@ -28,7 +29,7 @@ public record Tally(
     Status.Kind state = status == null ? null : status.kind();
     return new Tally(
         plain + (state == null ? sign : 0),
-        timed + (state == Status.Kind.WAITING ? sign : 0),
+        timed + (state == Status.Kind.WAITING || state == Status.Kind.AWAITING ? sign : 0),
         leased + (state == Status.Kind.LEASED ? sign : 0),
         dead + (state == Status.Kind.DEAD ? sign : 0),
         remembered + (status != null && status.isNoJob() ? sign : 0),

@@ -418,6 +418,17 @@ public final class HotJobs {
         .toList();
   }
 
+  /** See {@link ScopedId#ofHash}. */
+  public List<String> idsWithHashOf(ScopedId probe) {
+    return Arrays.stream(
+            byHash == null
+                ? HashChains.NONE
+                : byHash.get(ScopedId.keyOf(probe.queue(), probe.hash())))
+        .filter(this::contains)
+        .mapToObj(sequence -> new String(get(sequence).id(), StandardCharsets.UTF_8))
+        .toList();
+  }
+
   /** Visits the type of each job that waits with a status, and is due. */
   public void forEachDue(long nowMillis, Consumer<TypeName> visitor) {
     statuses.forEachLong(

@@ -55,6 +55,15 @@ public final class RecentOutcomes implements ShardTable<OutcomeBlock> {
     return covers(action) ? recordOf(leaseId, ACTIONS.indexOf(action) + 1) : recordOf(~leaseId, 1);
   }
 
+  /** The lease's completion has made its follow-ups. That takes the other bit of the complement. */
+  public static OutcomeBlock recordOfFollowUps(long leaseId) {
+    return recordOf(~leaseId, 2);
+  }
+
+  public boolean hasMadeFollowUps(LeaseToken lease) {
+    return (bitsOf(~lease.leaseId()) & 2) != 0;
+  }
+
   private static OutcomeBlock recordOf(long id, int bits) {
     return new OutcomeBlock(blockOf(id), false, new long[] {pack(wordOf(id), bits << shiftOf(id))});
   }

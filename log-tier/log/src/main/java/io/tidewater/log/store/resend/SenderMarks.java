@@ -99,6 +99,7 @@ public final class SenderMarks {
 
     static long bytesOf(EnqueueResult answer) {
       return ANSWER_BYTES
+          + (answer.batch() == null ? 0 : answer.batch().length())
           + 2L * (answer.queue().length() + answer.type().length() + answer.message().length());
     }
 

@@ -8,14 +8,14 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** A table with the latest row for each queue. A tombstone removes that. */
-final class KeyedTable<R extends Note> implements ShardTable<R> {
-  private final Map<String, R> byKey = new TreeMap<>();
-  private final Function<R, String> keyOf;
+/** A table with the latest row for each key. A tombstone removes that. */
+final class KeyedTable<K extends Comparable<K>, R extends Note> implements ShardTable<R> {
+  private final Map<K, R> byKey = new TreeMap<>();
+  private final Function<R, K> keyOf;
   private final Predicate<R> isTombstone;
-  private final Function<String, R> tombstoneOf;
+  private final Function<K, R> tombstoneOf;
 
-  KeyedTable(Function<R, String> keyOf, Predicate<R> isTombstone, Function<String, R> tombstoneOf) {
+  KeyedTable(Function<R, K> keyOf, Predicate<R> isTombstone, Function<K, R> tombstoneOf) {
     this.keyOf = keyOf;
     this.isTombstone = isTombstone;
     this.tombstoneOf = tombstoneOf;
@@ -27,7 +27,7 @@ final class KeyedTable<R extends Note> implements ShardTable<R> {
   }
 
   /** A tombstone if there is none. */
-  R get(String key) {
+  R get(K key) {
     R row = byKey.get(key);
     return row != null ? row : tombstoneOf.apply(key);
   }

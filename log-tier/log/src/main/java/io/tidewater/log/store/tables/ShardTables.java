@@ -10,6 +10,7 @@ import io.tidewater.log.store.entry.Changes.OutcomeBlock;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.entry.Note.EndsHeld;
 import io.tidewater.log.store.entry.Note.Numbered;
 import io.tidewater.log.store.entry.Note.TimePassed;
 import io.tidewater.log.store.entry.Note.TurnsShared;
@@ -50,13 +51,15 @@ public final class ShardTables {
   private final RecentBulkCalls bulkCalls = new RecentBulkCalls(formatFour);
   private final CancelTable cancels = new CancelTable();
   private final ReachTable reaches = new ReachTable();
-  private final KeyedTable<Holders> holders =
+  private final KeyedTable<String, Holders> holders =
       new KeyedTable<>(
           Holders::queue, row -> row.holders().isEmpty(), queue -> new Holders(queue, List.of()));
-  private final KeyedTable<Allowance> allowances =
+  private final KeyedTable<String, Allowance> allowances =
       new KeyedTable<>(Allowance::queue, Allowance::isNone, Allowance::none);
-  private final KeyedTable<Used> uses =
+  private final KeyedTable<String, Used> uses =
       new KeyedTable<>(Used::queue, row -> row.atMillis() == 0, queue -> new Used(queue, 0));
+  private final KeyedTable<Long, EndsHeld> endsHeld =
+      new KeyedTable<>(EndsHeld::backup, row -> row.untilMillis() == 0, EndsHeld::none);
   private final NumberTable<TimePassed> passed =
       new NumberTable<>(TimePassed::millis, TimePassed::new, (_, later) -> later);
   private final NumberTable<Numbered> numbered =
@@ -86,6 +89,7 @@ public final class ShardTables {
             new Listed<>(Note.Reach.class, reaches, COPY),
             new Listed<>(Allowance.class, allowances, STAY),
             new Listed<>(Used.class, uses, COPY),
+            new Listed<>(EndsHeld.class, endsHeld, COPY),
             new Listed<>(TimePassed.class, passed, COPY),
             new Listed<>(Numbered.class, numbered, COPY),
             new Listed<>(TurnsShared.class, turnsShared, COPY));
@@ -198,6 +202,10 @@ public final class ShardTables {
 
   public List<Used> uses() {
     return uses.rows();
+  }
+
+  public List<EndsHeld> endsHeld() {
+    return endsHeld.rows();
   }
 
   public Allowance allowanceOf(String queue) {

@@ -30,6 +30,7 @@ class ShardTablesTest {
           new Note.Reach(4, 0, 0, 50),
           new Allowance("gone", 100, new Hashes(0, 9), 0, 10, null),
           new Note.Used("gone", 5),
+          new Note.EndsHeld(1, 5, 9),
           new Note.TimePassed(5),
           new Note.Numbered(5),
           new Note.TurnsShared(1),
@@ -46,6 +47,8 @@ class ShardTablesTest {
           new Allowance("q", 100, new Hashes(0, 9), 0, 20, null),
           new Note.Used("gone", 0),
           new Note.Used("q", 6),
+          Note.EndsHeld.none(1),
+          new Note.EndsHeld(2, 5, 9),
           new Note.TimePassed(6),
           new Note.Numbered(6),
           new Note.TurnsShared(2));

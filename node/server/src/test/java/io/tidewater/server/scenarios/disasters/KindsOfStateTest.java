@@ -3,6 +3,7 @@ package io.tidewater.server.scenarios.disasters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.life.Decision;
+import io.tidewater.log.life.Edits;
 import io.tidewater.log.life.JobEvent;
 import io.tidewater.log.life.JobPolicy;
 import io.tidewater.log.life.JobState;
@@ -29,6 +30,10 @@ import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Revision;
 import io.tidewater.protocol.Standing;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.Batch;
+import io.tidewater.protocol.batch.BatchFacts;
+import io.tidewater.protocol.batch.PartEnd;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
@@ -81,7 +86,8 @@ class KindsOfStateTest {
           new Lineage(4, 5, 6, Map.of(1L, 5L)),
           new Standing("acme", Priority.HIGH),
           7L,
-          8L);
+          8L,
+          Batch.of(9, Awaits.of(2)));
 
   private final Map<String, List<String>> table = new LinkedHashMap<>();
   private final List<String> operations;
@@ -132,9 +138,12 @@ class KindsOfStateTest {
   void aRestoreKeepsJustWhatItSaysOfAStatus() {
     Map<String, Boolean> kept = new TreeMap<>();
     for (JobState state : states()) {
-      Status before = Status.of(state);
+      Status before =
+          Status.of(state)
+              .with(state instanceof Dead ? BatchFacts.NONE.owing(PartEnd.DEAD) : BatchFacts.NONE);
       JobView view = JobViews.exported(new JobKey(1, 1), JOB, before);
-      compare(before, Status.of(JobViews.imported(view, NOW)), kept);
+      Status after = Status.of(JobViews.imported(view, NOW));
+      compare(before, after.with(Objects.requireNonNullElse(view.facts(), BatchFacts.NONE)), kept);
     }
 
     assertSays("restore", Status.class, kept);
@@ -157,7 +166,7 @@ class KindsOfStateTest {
   private static List<JobState> states() {
     var lease = new Lease(8, 2_000, 30_000L);
     var failed = new Past(2, 1, "broke", 7L, null);
-    Payload edited = Payload.first(JOB.expiresInMillis()).inRecord(3);
+    Payload edited = new Payload(3L, JOB.expiresInMillis(), null, false, new Edits(10, null));
     return List.of(
         new Waiting(3_000, new Waiting.Hold(2_000, false), failed, edited),
         new Waiting(900, null, Past.NONE.withPlace(20L), edited.expiringFrom(20), true),

@@ -1,0 +1,91 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Failure;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.BatchHandle;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Adds a batch's parts, and numbers them. Code that runs again, and adds the same parts in the same
+ * order to a final job with the same ID, fills the same batch. For one thread.
+ */
+public final class BatchWriter {
+  /** So many parts may await their answers, after which {@link #add} waits for the oldest. */
+  private static final int UNANSWERED_MAX = 8_192;
+
+  private final Tidewater client;
+  private final Engine engine;
+  private final Receipt finalJob;
+  private final String handle;
+  private final ArrayDeque<CompletableFuture<Receipt>> unanswered = new ArrayDeque<>();
+  private int parts;
+
+  BatchWriter(Tidewater client, Engine engine, Receipt finalJob) {
+    if (finalJob.batch() == null) {
+      throw new TidewaterException.NotDone(
+          Failure.INVALID, "id is held by a job that has no parts");
+    }
+    this.client = client;
+    this.engine = engine;
+    this.finalJob = finalJob;
+    handle = finalJob.batch();
+  }
+
+  static BatchHandle parse(String handle) {
+    BatchHandle batch = BatchHandle.parse(handle);
+    if (batch == null) {
+      throw new TidewaterException.NotDone(Failure.INVALID, BatchHandle.MALFORMED);
+    }
+    return batch;
+  }
+
+  public String handle() {
+    return handle;
+  }
+
+  public Receipt finalJob() {
+    return finalJob;
+  }
+
+  /** Sends the next part, and returns its number. It throws if an earlier one was not saved. */
+  public int add(JobRequest part) {
+    awaitAllBut(UNANSWERED_MAX);
+    unanswered.add(client.enqueueAsync(part.partOf(handle, parts)));
+    return parts++;
+  }
+
+  /** Adds a part that is the final job of a batch of its own. Waits until that is saved. */
+  public BatchWriter addBatch(JobRequest finalJobOfPart) {
+    BatchWriter inner = client.batch(finalJobOfPart.partOf(handle, parts));
+    parts++;
+    return inner;
+  }
+
+  /**
+   * Waits until every part is saved, and then gives the batch its count if it has none. Without
+   * this an open batch only times out, so code that fails halfway does not start the final job.
+   *
+   * @throws TidewaterException also if the batch has another count
+   */
+  public void finish() {
+    awaitAllBut(0);
+    BatchHandle batch = parse(handle);
+    if (batch.parts() == Awaits.OPEN) {
+      engine.await(() -> engine.call(core -> core.closeBatch(batch, parts)));
+    } else if (batch.parts() != parts) {
+      throw new TidewaterException.NotDone(
+          Failure.INVALID,
+          "the batch has " + batch.parts() + " parts, but " + parts + " were added");
+    }
+  }
+
+  /** One that has failed stays, so that no later call can pass over it. */
+  private void awaitAllBut(int count) {
+    while (unanswered.size() > count) {
+      CompletableFuture<Receipt> oldest = unanswered.element();
+      engine.await(oldest::copy).orThrow();
+      unanswered.remove();
+    }
+  }
+}

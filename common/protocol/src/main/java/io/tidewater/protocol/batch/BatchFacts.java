@@ -1,0 +1,38 @@
+package io.tidewater.protocol.batch;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one record has to do with batches, beside its job's state.
+ *
+ * @param state for a final job, or its stand-in
+ * @param blocks In a status, a final job's first, or the one that the record exists for. In a
+ *     backup, all of them
+ * @param owed for a part, what its batch has yet to confirm
+ */
+public record BatchFacts(
+    @Nullable BatchState state, List<PartBlock> blocks, @Nullable PartEnd owed) {
+  public static final BatchFacts NONE = new BatchFacts(null, List.of(), null);
+
+  public BatchFacts with(@Nullable BatchState changed, List<PartBlock> held) {
+    return new BatchFacts(changed, held, owed);
+  }
+
+  public BatchFacts owing(@Nullable PartEnd end) {
+    return new BatchFacts(state, blocks, end);
+  }
+
+  public List<Long> blockRecords() {
+    return state == null ? List.of() : state.blockRecords();
+  }
+
+  /** About what it takes when encoded, and no less. */
+  public int bytes() {
+    int bytes = state == null ? 8 : 96 + 10 * state.blockRecords().size();
+    for (PartBlock block : blocks) {
+      bytes += 16 + block.bits().length;
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.SequenceBits;
+import io.tidewater.log.store.entry.Note.EndsHeld;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+
+/**
+ * Keeps parts' debts while a backup is taken. It reads shards one after another, so a part could
+ * else end after its final job was read and be gone before its own shard is, and the restored job
+ * would await it in vain. Only parts that were saved before are kept, so the disk need not grow.
+ */
+final class EndHolds {
+  private final Proposals proposals;
+  private final HashRange hashRange;
+  private final Clock clock;
+
+  /** The debts that their batches have confirmed. */
+  private final SequenceBits kept = new SequenceBits();
+
+  EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
+    this.proposals = proposals;
+    this.hashRange = hashRange;
+    this.clock = clock;
+  }
+
+  void serve(Call call, ShardRequest.HoldEnds request) {
+    if (!hashRange.serves(request.firstHash())) {
+      call.redirect();
+      return;
+    }
+    EndsHeld earlier =
+        proposals.notes().endsHeld().stream()
+            .filter(hold -> hold.backup() == request.backup())
+            .findAny()
+            .orElse(null);
+    long millis = Math.clamp(request.millis(), 0, ShardRequest.HoldEnds.MILLIS_MAX);
+    if (millis == 0) {
+      end(request.backup());
+    } else {
+      long below = earlier != null ? earlier.belowSequence() : proposals.nextSequence();
+      proposals.note(new EndsHeld(request.backup(), below, clock.wallMillis() + millis));
+    }
+    var reply =
+        new ShardReply.EndsHeld(
+            call.id(), hashRange.served().last(), request.renews() && earlier == null);
+    proposals.afterCommit(() -> call.reply(reply));
+  }
+
+  /** Whether a confirmed debt must stay, in which case it is {@link #released} later. */
+  boolean keeps(long sequence, boolean isRedriven) {
+    for (EndsHeld hold : proposals.notes().endsHeld()) {
+      if (isRedriven || sequence < hold.belowSequence()) {
+        kept.add(sequence);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Ends the holds that have run out, and gives some of the debts that no hold is left for. */
+  long[] released(int count) {
+    for (EndsHeld hold : proposals.notes().endsHeld()) {
+      if (hold.untilMillis() <= clock.wallMillis()) {
+        end(hold.backup());
+      }
+    }
+    if (kept.isEmpty() || !proposals.notes().endsHeld().isEmpty()) {
+      return new long[0];
+    }
+    return kept.take(count);
+  }
+
+  private void end(long backup) {
+    proposals.note(EndsHeld.none(backup));
+  }
+}
