@@ -28,6 +28,9 @@ public record SetAside(Disk disk, String folder) {
   /** Once this one exists, the next start finishes the work. */
   private static final String DISCARDING = "discarding";
 
+  /** Beside the folders and not in them, so that no copy from another node brings its own along. */
+  private static final String OWN = "own-damaged-";
+
   private static final String WAL = "wal";
   private static final String INDEX = "index";
   private static final String DIVERGED = "diverged-";
@@ -70,7 +73,7 @@ public record SetAside(Disk disk, String folder) {
         touch(disk, COPYING + "/" + CUT + group);
       }
       touch(disk, COPYING + "/" + LOG_ONLY);
-      disk.moveFolder(COPYING, freeName(disk));
+      admit(disk, COPYING);
     } catch (DiskFullException _) {
       moveLog(disk);
       throw new DamagedIndexException(
@@ -186,16 +189,44 @@ public record SetAside(Disk disk, String folder) {
   }
 
   public static void finish(Disk disk) throws IOException {
-    disk.moveFolder(DISCARDING, freeName(disk));
+    if (disk.list("").contains(DISCARDING)) {
+      admit(disk, DISCARDING);
+    }
   }
 
-  private static String freeName(Disk disk) throws IOException {
+  private static void admit(Disk disk, String filled) throws IOException {
     List<String> taken = disk.list(ALL);
     int number = 1;
     while (taken.contains(String.valueOf(number))) {
       number++;
     }
-    return ALL + "/" + number;
+    var aside = new SetAside(disk, ALL + "/" + number);
+    aside.noteOwn();
+    disk.moveFolder(filled, aside.folder);
+  }
+
+  /** Whether this node made the folder, or has seen that it is of its cluster. */
+  public boolean isOwn() throws IOException {
+    return disk.list("").contains(ownMark());
+  }
+
+  public void noteOwn() throws IOException {
+    disk.open(ownMark()).close();
+    disk.syncFolder("");
+  }
+
+  /** A mark that a crash has left would vouch for the next folder with that name. */
+  public static void forgetDeleted(Disk disk) throws IOException {
+    List<String> needed = on(disk).stream().map(SetAside::ownMark).toList();
+    for (String name : disk.list("")) {
+      if (name.startsWith(OWN) && !needed.contains(name)) {
+        disk.deleteDurably(name);
+      }
+    }
+  }
+
+  private String ownMark() {
+    return OWN + folder.substring(ALL.length() + 1);
   }
 
   private static void copyLog(Disk disk, long quotaBytes, Set<String> sealed) throws IOException {
@@ -277,6 +308,7 @@ public record SetAside(Disk disk, String folder) {
 
   public void delete() throws IOException {
     disk.deleteFolder(folder);
+    disk.deleteDurably(ownMark());
   }
 
   private Set<Integer> marked(String prefix) throws IOException {

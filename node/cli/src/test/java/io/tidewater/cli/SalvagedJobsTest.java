@@ -62,7 +62,7 @@ class SalvagedJobsTest {
       Files.move(Path.of(node.data()), folder.resolve("lost" + node.id()));
     }
     Path aside = Files.createDirectories(Path.of(cluster.nodes().getLast().data(), "damaged", "1"));
-    for (String name : List.of("wal", "index", "spill")) {
+    for (String name : List.of("control", "wal", "index", "spill")) {
       if (Files.exists(folder.resolve("lost1", name))) {
         Files.move(folder.resolve("lost1", name), aside.resolve(name));
       }

@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.protocol.ClusterMap;
 import java.io.IOException;
 import java.util.random.RandomGenerator;
 
@@ -27,6 +28,8 @@ record Identity(int node, long clusterId) {
         known != null
             ? known
             : new Identity(wantedId != 0 ? wantedId : random.nextInt(1, 1_000_000_000), 0);
+    AddedFolders.check(
+        disk, identity, cached == null ? ClusterMap.FORMAT_MAX : cached.map().formatVersion());
     if (!identity.equals(stored)) {
       try {
         FILE.write(disk, cached == null ? 1 : cached.map().formatVersion(), identity);

@@ -25,16 +25,27 @@ final class StoredFile<T> {
   private static final String FOLDER = "control";
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+  private final String folder;
   private final String name;
   private final Codec<T> codec;
 
   StoredFile(String name, Class<T> type) {
+    this(FOLDER, name, Codec.of(type));
+  }
+
+  private StoredFile(String folder, String name, Codec<T> codec) {
+    this.folder = folder;
     this.name = name;
-    this.codec = Codec.of(type);
+    this.codec = codec;
+  }
+
+  /** The same file in a copy of a data directory. */
+  StoredFile<T> under(String copy) {
+    return new StoredFile<>(copy + "/" + folder, name, codec);
   }
 
   boolean exists(Disk disk) throws IOException {
-    return disk.list(FOLDER).contains(name);
+    return disk.list(folder).contains(name);
   }
 
   /** Null if the file is missing or damaged. */
@@ -81,7 +92,7 @@ final class StoredFile<T> {
   /** Atomic and durable. Writes of one file must not overlap. */
   void write(Disk disk, int format, T value) throws IOException {
     replace(disk, format, codec.encode(value), /* syncs= */ true);
-    disk.syncFolder(FOLDER);
+    disk.syncFolder(folder);
   }
 
   /** For a file that a power cut may take. Returns false, and leaves none, if it is too large. */
@@ -130,7 +141,7 @@ final class StoredFile<T> {
   }
 
   private String path() {
-    return FOLDER + "/" + name;
+    return folder + "/" + name;
   }
 
   private static int checksum(ByteBuffer bytes) {
