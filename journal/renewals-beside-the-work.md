@@ -30,7 +30,7 @@ It tried some thirty ways for a worker to block, fork, stop or end, on three rea
 |---|---|
 | A worker that called `exec` while a fork of it lived kept its leases, until `max_run_ms`. The fork held the pipe open, and `/proc` showed the new program | The child now ends when it gets a record lock that the worker holds. That replaces both signs |
 | With standard input or output closed, the table took that descriptor's number, and the child failed | Both descriptors are moved above 2 |
-| A handler that calls `os.wait()` until no child is left hangs | An upgrade step. A grandchild would avoid it, but could not be killed safely, and would stay a zombie where nothing reaps orphans |
+| A handler that calls `os.wait()` until no child is left hangs | At first an upgrade step, as a grandchild cannot be killed safely. But it need not be: it ends when the worker frees the record lock. So the standby now forks at once, which delays a worker's start by 11 to 14 ms, and says on its error pipe whether it failed. A worker with process ID 1 inherits it again, and reaps it |
 | Jobs that arrive during a block are not renewed, and go back | Nothing. With four slots, 96 jobs that each blocked for longer than their lease all started once, at attempt 1. They count as lost for another job's sake |
 
 ## Node.js and Python: waiting results must leave room for their renewals

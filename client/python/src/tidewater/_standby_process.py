@@ -1,4 +1,4 @@
-"""The child process of a `Standby`. Its input is a line of settings, and then a line for each certificate to accept."""
+"""The process of a `Standby`. Its input is a line of settings, and then a line for each certificate to accept."""
 
 from __future__ import annotations
 

@@ -124,7 +124,7 @@ class PythonStandbyTest {
       ProcessHandle first = standbyOf(worker);
       first.destroyForcibly();
       Api.eventually(
-          () -> assertThat(worker.process().children()).hasSize(1).doesNotContain(first));
+          () -> assertThat(standbysOf(worker)).hasSize(1).doesNotContain(first));
       block(worker, 600);
       assertThat(attemptsOfferedWithin(7_000)).isEmpty();
     }
@@ -167,12 +167,42 @@ class PythonStandbyTest {
   }
 
   @Test
+  void aProgramThatWaitsForAllItsChildrenWaitsForNoStandbyAndAClosedOneEnds() throws Exception {
+    String script =
+        """
+        import os, signal, sys, time
+        from tidewater._nodes import url_of
+        from tidewater._standby import Standby
+        signals = {signal.SIGUSR1}
+        signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+        standby = Standby([url_of(sys.argv[1], secure=True)], None)
+        standby.start(greet_nodes=lambda: None)
+        try:
+            os.wait()
+        except ChildProcessError:
+            print("no children", flush=True)
+        signal.sigwait(signals)
+        standby.close()
+        time.sleep(600)
+        """;
+    List<String> command = List.of("python3", "-c", script, url());
+    try (Program program = Program.start(ClientPackages.DIRECTORY, Map.of(), command)) {
+      Api.eventually(() -> assertThat(program.text()).contains("no children"));
+      assertThat(standbysOf(program)).hasSize(1);
+      signal("USR1", program.process().pid());
+      Api.eventually(() -> assertThat(standbysOf(program)).isEmpty());
+      assertThat(program.text()).doesNotContain("standby");
+    }
+  }
+
+  @Test
   void aFrozenProgramStartsNoCopyOfItselfAndStillRunsJobs() throws Exception {
     try (Program worker = startWorker(Map.of("TOKEN", token, "FROZEN", "yes"))) {
       block(worker, 0);
       Api.eventually(
           () -> assertThat(api.get("/v1/jobs/j0?queue=" + queue).status()).isEqualTo(404));
       assertThat(worker.process().children()).isEmpty();
+      assertThat(standbysOf(worker)).isEmpty();
       assertThat(worker.text()).contains("leases will not be renewed");
     }
   }
@@ -220,7 +250,14 @@ class PythonStandbyTest {
   }
 
   private static ProcessHandle standbyOf(Program worker) {
-    return worker.process().children().findAny().orElseThrow();
+    return standbysOf(worker).getFirst();
+  }
+
+  private static List<ProcessHandle> standbysOf(Program worker) {
+    String mark = " standby-of-" + worker.process().pid();
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").endsWith(mark))
+        .toList();
   }
 
   private void signal(String name, long process) throws Exception {
