@@ -50,12 +50,25 @@ The minute's wait, the anchor for creeping clocks and the holding back of consen
 | No report waits | Passes | Passes |
 | **Records do not wait, and are made anew when the time jumps** | Passes | Passes |
 
-The dispatcher knows by its own steady clock what remains of each lease, so a record can be mended, which a retry's date cannot. `PausedLeaderLeaseTest` fails without the mending.
-Failures, releases and delayed enqueues still wait. What that costs a workload that is full of them is not measured.
+That left a record short if its dispatcher died before it was mended, and the manual gained a limit for it. The mending is gone again.
+
+**A lease's first record needs no question of its own.** It counts from the lease's start, a second earlier, and the node asks its peers every 800 ms anyway. So the dispatcher gives the lease's end in cluster time if a round that began after that start has been answered.
+The leader takes such a record at once, unless its own clock would end the lease over 250 ms sooner. Renewals, which count from now, wait as failures do.
+
+| A lag beside slow jobs, seed 1 | Records that waited, of 5,000 | Enqueue p99, simulated ms (limit 100) |
+|---|---|---|
+| No report waits | 0 | 54 |
+| Peers are asked every second | 13 | 103. Seeds 2 to 4: 55, 46, 50, against 53, 48, 53 |
+| **Every 800 ms** | 0 | 51. Seeds 2 and 3: 54, 46 |
+
+That test is touchy at this seed. Its slow enqueues all fall in one near-overload, 14 to 16 s in, which every variant has. With no record waiting at all, and only the workers' first subscriptions [held for a round](bugs/paused-dispatcher-starts-cancelled-job.md), it gave 93.
+
+**Why the commit round cannot take the question's place** for failures and delayed enqueues. This was weighed on paper.
+Followers could refuse a leader whose time is behind, and it could resign when it learns so. But the entry is on its own disk by then. If it crashes first and is elected again, the entry commits with its early date, and the sender's resend is told that it was saved.
+To mend that, every new leader would have to date its log's tail anew. One copy has no such round at all. So the date must be right before the entry exists, and only a round trip that begins after the request has arrived shows that.
 
 ## What it leaves
 
-- If a lease's dispatcher dies between a leader's waking and its first word from a peer, a record that was made meanwhile stays short by the pause.
 - A step forward while every node is down looks like a longer outage, [if the machines reboot](what-cannot-be-fixed.md#a-step-while-every-node-is-stopped).
 - A paused machine whose peers stay silent goes on by its own time: after 3 s at most for a client's request, and after 0.4 s for a dispatcher's report, as its session would otherwise end.
 - Completions do not wait for peers, as they are most of all traffic. So one in the moment after a pause is remembered and kept for less time.

@@ -1,10 +1,22 @@
-# A dispatcher that was paused with its clocks starts a cancelled job
+# A dispatcher that was paused with its clocks started a cancelled job
 
-**A limit. Found by** an independent, model-run review: the simulator's `ClockFaults` pauses no dispatcher, and the manual did not say why.
+**Found by** an independent, model-run review: the simulator's `ClockFaults` pauses no dispatcher, and the manual did not say why.
 
-**How it shows.** A hypervisor freezes the dispatcher's machine, with its clocks. Its shard writes it off, and confirms a cancel. The machine wakes, and a poll reaches it before any peer's message. Its [start lease](../start-lease.md) seems to have time left, so it hands out the job.
-This lasts for the rest of that lease, or until a peer is heard. A pause of the process alone does no harm, as the clocks run on.
+**How it showed.** A hypervisor freezes the dispatcher's machine, with its clocks. Its shard writes it off, and confirms a cancel. The machine wakes, and a poll reaches it before any peer's message. Its [start lease](../start-lease.md) seems to have time left, so it hands out the job.
 
-**Why it stays.** Until a peer speaks, the dispatcher has seen just what it would have seen with no pause. Only a round trip before every start would tell the two apart.
+**The wrong guess** was that only a round trip before every start would tell, so it was first made a limit. But a worker's clock ran on. It is enough to have one round trip after each moment at which a worker takes the node's clock on trust.
 
-**Tests.** `PausedDispatcherTest.evenIfThePollReachesItBeforeAnyPeerDoes` is expected to fail. Its other cases pass.
+| Taker | What shows the pause | Cost |
+|---|---|---|
+| A Java worker that was subscribed | Its [tie to the node's clock](../late-deliveries.md) already made such a job seem old, so it checked it. But the next answer tied the clocks anew, and later jobs seemed fresh. It now also keeps an upper bound, and when that is broken it keeps the old tie for a start lease's term (`NodeClock`) | A few comparisons for each reply |
+| A connection's first subscription | It waits until peers have answered a question that was asked after it came (`NewTakers`) | One round trip, once |
+| A poll, so every HTTP and SQS worker | The same. One question at a time serves all that wait. Outcomes overtake them | One round trip between nodes for each poll, which a poll that waits for a job anyway does not notice |
+
+If no answer comes, the request waits 800 ms, by which time every earlier start lease is over. After a pause has been found, nothing is confirmed for as long. So the dispatcher itself needs no rule for a jump of time.
+A poll that was open before the pause can still get the job. To its caller that is a slow reply, which the project's clients check.
+
+**Not taken.** Adding the pause to the dispatcher's own clock would reuse all that handles a paused process, but would cut short a lease that it grants as it wakes. A check with the shard before each start costs a commit for each job.
+
+**What it costs in a fault.** A node that has just been cut off from all its peers no longer gives its buffered jobs to new polls, as it did for up to 800 ms.
+
+**Tests.** `PausedDispatcherTest` and `NodeClockTest`. `RemovedJobTest` and `StartLeaseTest` asked a cut-off dispatcher by a poll, which now outwaits the very lease that they test. They first ask by a connection that had subscribed before.

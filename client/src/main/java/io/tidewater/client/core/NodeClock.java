@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.message.RelayMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,12 @@ final class NodeClock {
   private long tieMillis;
 
   private long tieStamp;
+
+  /** When the node's clock read {@code ceilingStamp}, the client's read at most this. */
+  private long ceilingMillis;
+
+  private long ceilingStamp;
+  private long keepsTieUntilStamp = Long.MIN_VALUE;
   private long lastAnsweredAskMillis = Long.MIN_VALUE;
   private long sentAtMillis;
   private long reviewedAtMillis;
@@ -40,7 +47,8 @@ final class NodeClock {
     long byTie = tieMillis + elapsed - Math.abs(elapsed) / MILLIS_PER_MILLI_OF_DRIFT;
     // A tie that gives a time yet to come is wrong, as after the machine was suspended.
     boolean holds = isTied && byTie <= nowMillis + 1;
-    if (holds && byTie >= askedAtMillis) {
+    watchForPause(askedAtMillis, stamp, nowMillis, holds);
+    if (holds && (byTie >= askedAtMillis || stamp < keepsTieUntilStamp)) {
       sentAtMillis = byTie;
       return;
     }
@@ -51,6 +59,23 @@ final class NodeClock {
     tieMillis = askedAtMillis;
     tieStamp = stamp;
     sentAtMillis = askedAtMillis;
+  }
+
+  /**
+   * A node whose clock has stood still may go on for a term by start leases that are over. The old
+   * tie makes what it sends meanwhile seem as old as the pause, so that those jobs are checked.
+   */
+  private void watchForPause(long askedAtMillis, long stamp, long nowMillis, boolean isTieValid) {
+    long elapsed = stamp - ceilingStamp;
+    long byCeiling = ceilingMillis + elapsed + Math.abs(elapsed) / MILLIS_PER_MILLI_OF_DRIFT;
+    boolean hasStoodStill = isTieValid && askedAtMillis - byCeiling > ERROR_MILLIS_BORNE;
+    if (hasStoodStill) {
+      keepsTieUntilStamp = stamp + RelayMessage.START_LEASE_MILLIS;
+    }
+    if (hasStoodStill || !isTieValid || nowMillis < byCeiling) {
+      ceilingMillis = nowMillis;
+      ceilingStamp = stamp;
+    }
   }
 
   /** The latest reply was sent no earlier. */

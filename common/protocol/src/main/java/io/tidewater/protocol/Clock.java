@@ -19,6 +19,14 @@ public interface Clock {
     return wallMillis();
   }
 
+  /**
+   * A monotonic time at which, or since which, {@link #wallMillis} is known not to have lagged from
+   * a pause of the machine with its clocks.
+   */
+  default long confirmedAtNanos() {
+    return monotonicNanos();
+  }
+
   /** Nanoseconds from an arbitrary origin, for timeouts. It never goes back. */
   long monotonicNanos();
 

@@ -15,8 +15,6 @@ import java.util.TreeMap;
 
 /** The relays of the shards that a node leads. */
 public final class RelayTier implements Component {
-  /** Cluster time is only this exact, so a smaller jump of it shortens no lease. */
-  private static final long TIME_JUMP_MILLIS_MIN = 250;
 
   private final Platform platform;
   private final FailureDetector detector;
@@ -24,7 +22,6 @@ public final class RelayTier implements Component {
   private final Relay.Context context;
   private final Map<Integer, Relay> relays = new TreeMap<>();
   private Topology topology = new Topology(ClusterMap.NONE);
-  private long timeOffsetMillis;
 
   /** {@code laneBytes} is the memory for the types whose waiting jobs are all on disk. */
   public RelayTier(Platform platform, long laneBytes) {
@@ -99,29 +96,12 @@ public final class RelayTier implements Component {
   @Override
   public void tick() {
     detector.tick();
-    redateLeasesIfTimeJumped();
     relays.values().forEach(Relay::tick);
     for (Relay relay : relays.values()) {
       relay.sessions().all().stream()
           .filter(Session::needsHeartbeat)
           .forEach(session -> sendHeartbeat(session.node()));
     }
-  }
-
-  /** A lease's record holds the time at which it ends, and its dispatcher only what remains. */
-  private void redateLeasesIfTimeJumped() {
-    long beforeMillis = timeOffsetMillis;
-    timeOffsetMillis = platform.clock().wallMillis() - platform.clock().monotonicMillis();
-    if (timeOffsetMillis - beforeMillis <= TIME_JUMP_MILLIS_MIN) {
-      return;
-    }
-    relays.forEach((shard, relay) -> {
-      for (Session session : relay.sessions().all()) {
-        platform
-            .network()
-            .send(session.node(), new RelayMessage.RecordLeasesAgain(shard, session.round()));
-      }
-    });
   }
 
   /** One speaks for all of this node's sessions with that one. */

@@ -9,11 +9,14 @@ import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.wire.Extension;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +34,11 @@ public final class ClusterClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final StoredFile<Passed> FILE = new StoredFile<>("time", Passed.class);
 
-  /** Only its peers can show a node that both of its clocks have stood still. */
-  private static final long ASK_MILLIS = 1_000;
+  /**
+   * Only its peers can show a node that both of its clocks have stood still. It asks often enough
+   * to have an answer by the time a lease is a second old, and is recorded.
+   */
+  private static final long ASK_MILLIS = 800;
 
   private static final long URGENT_ASK_MILLIS = 50;
   private static final long START_WAIT_MILLIS = 1_000;
@@ -72,6 +78,7 @@ public final class ClusterClock implements Clock {
   private final long passedOffsetMillis;
   private volatile long offsetMillis;
   private volatile Trust trust = Trust.UNCHECKED;
+  private volatile long confirmedAtMillis;
   private long gapMillis;
   private long resets;
   private long sleptMillis;
@@ -87,6 +94,12 @@ public final class ClusterClock implements Clock {
   private long choseAtMillis;
   private long slewedAtMillis;
   private long storeAtMillis;
+  private long pauseFoundAtMillis;
+
+  /** What the node's dispatcher waits for, and the comparison that will answer it. */
+  private TimeMessage.@Nullable Confirm unconfirmed;
+
+  private long checkForDispatcher;
 
   /** Reads the disk, and so blocks. The platform's clock is the machine's. */
   public ClusterClock(Platform platform) throws IOException {
@@ -104,6 +117,8 @@ public final class ClusterClock implements Clock {
     passedOffsetMillis = passed.millis() - nowMillis;
     choseAtMillis = nowMillis - ASK_MILLIS;
     slewedAtMillis = nowMillis;
+    confirmedAtMillis = nowMillis;
+    pauseFoundAtMillis = nowMillis - RelayMessage.START_LEASE_MILLIS;
     storeAtMillis = nowMillis;
   }
 
@@ -141,6 +156,16 @@ public final class ClusterClock implements Clock {
   @Override
   public long monotonicNanos() {
     return machine.monotonicNanos();
+  }
+
+  @Override
+  public long confirmedAtNanos() {
+    return confirmedAtMillis * 1_000_000;
+  }
+
+  /** Whether another node's time is further ahead than cluster time is inexact. */
+  public boolean isBehind(long clusterMillis) {
+    return clusterMillis - wallMillis() > TOLERANCE_MILLIS;
   }
 
   /** Until this holds, the time is only what the machine says. */
@@ -189,10 +214,35 @@ public final class ClusterClock implements Clock {
    */
   public boolean mayDateAfter(long check) {
     countSleep();
+    return latestVouchedFor(Heard::round, NEVER) >= check;
+  }
+
+  /** The latest question that enough peers have answered to make a majority with this node. */
+  private long latestVouchedFor(ToLongFunction<Heard> question, long ifAlone) {
     List<Heard> keepers = peers.recent().filter(this::keepsTime).toList();
-    long vouching =
-        keepers.stream().filter(each -> each.round() >= check && !isAhead(each.time())).count();
-    return 1 + vouching > (1 + keepers.size()) / 2;
+    if (keepers.isEmpty()) {
+      return ifAlone;
+    }
+    return keepers.stream()
+        .filter(each -> !isAhead(each.time()))
+        .map(question::applyAsLong)
+        .sorted(Comparator.reverseOrder())
+        .skip((keepers.size() - 1) / 2)
+        .findFirst()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private void noteConfirmation() {
+    long nowMillis = monotonicMillis();
+    confirmedAtMillis =
+        Math.max(confirmedAtMillis, latestVouchedFor(Heard::askedAtMillis, nowMillis));
+    // Start leases from before a pause seem to last for up to a term after it.
+    if (unconfirmed != null
+        && nowMillis - pauseFoundAtMillis >= RelayMessage.START_LEASE_MILLIS
+        && mayDateAfter(checkForDispatcher)) {
+      platform.network().send(platform.self(), new TimeMessage.Confirmed(unconfirmed.number()));
+      unconfirmed = null;
+    }
   }
 
   /** A wait is about to count from now, so a better guess at the time must no longer move it. */
@@ -223,7 +273,14 @@ public final class ClusterClock implements Clock {
     switch (message) {
       case TimeMessage.Ask ask -> answer(from, ask);
       case TimeMessage.Answer answer -> hear(from, answer);
+      case TimeMessage.Confirm confirm -> {
+        unconfirmed = confirm;
+        checkForDispatcher = nextCheck();
+        check(checkForDispatcher);
+      }
+      case TimeMessage.Confirmed _ -> {}
     }
+    noteConfirmation();
   }
 
   private void answer(int from, TimeMessage.Ask ask) {
@@ -274,6 +331,10 @@ public final class ClusterClock implements Clock {
     } else if (nowMillis - DISPUTE_WAIT_MILLIS >= disputedAtMillis) {
       review();
     }
+    if (unconfirmed != null) {
+      check(checkForDispatcher);
+    }
+    noteConfirmation();
     // A node that was upgraded by mistake may be put back, and its release could not read the file.
     boolean mayStore = map.hasFormat(ClusterMap.FORMAT_MIN);
     if (mayStore && trust == Trust.KEPT && !storing && nowMillis >= storeAtMillis) {
@@ -312,7 +373,11 @@ public final class ClusterClock implements Clock {
                 Stream.of(current()),
                 kept.stream().map(time -> Reading.exact(time.nearestTo(offsetMillis))))
             .toList();
-    moveTo(TimeVote.amongKept(times).offsetMillis(), "its peers' time");
+    Reading agreed = TimeVote.amongKept(times);
+    if (agreed.offsetMillis() - offsetMillis > TOLERANCE_MILLIS) {
+      pauseFoundAtMillis = monotonicMillis();
+    }
+    moveTo(agreed.offsetMillis(), "its peers' time");
   }
 
   /** Slews toward the machines' clocks less the gap. Whatever is too far for that is a new gap. */
@@ -382,6 +447,7 @@ public final class ClusterClock implements Clock {
     long missedMillis = machine.sleptMillis() - sleptMillis;
     if (missedMillis > TOLERANCE_MILLIS) {
       sleptMillis += missedMillis;
+      pauseFoundAtMillis = monotonicMillis();
       moveBy(missedMillis);
       peers.startOver();
     }

@@ -26,6 +26,7 @@ final class PeerClocks {
   /** See {@link TimeMessage.Clocks}. */
   record Heard(
       long round,
+      long askedAtMillis,
       long atMillis,
       Reading machine,
       Reading time,
@@ -127,6 +128,7 @@ final class PeerClocks {
     var news =
         new Heard(
             question.round(),
+            question.askedAtMillis(),
             nowMillis,
             new Reading(clocks.machineMillis() - readAtMillis, errorMillis),
             new Reading(clocks.clusterMillis() - readAtMillis, errorMillis),

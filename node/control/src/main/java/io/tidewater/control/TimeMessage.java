@@ -28,4 +28,12 @@ public sealed interface TimeMessage extends Message {
 
   @Tag(241)
   record Answer(Question question, Clocks clocks) implements TimeMessage {}
+
+  /** From a node's dispatcher to its own log side: have the machine's clocks just stood still? */
+  @Tag(5700)
+  record Confirm(long number) implements TimeMessage {}
+
+  /** They have not, by the answers to a question that was asked after that one. */
+  @Tag(5701)
+  record Confirmed(long number) implements TimeMessage {}
 }

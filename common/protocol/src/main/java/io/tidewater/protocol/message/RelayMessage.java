@@ -104,13 +104,6 @@ public sealed interface RelayMessage extends Message {
   @Tag(4100)
   record Inquiry(int shard, long round) implements ToRelay {}
 
-  /**
-   * The leader's time has jumped forward, as after a pause of its machine, so the leases that it
-   * has just recorded may end too early. The dispatcher is to report each anew, in whatever round.
-   */
-  @Tag(5100)
-  record RecordLeasesAgain(int shard, long round) implements FromShard {}
-
   /** The dispatcher may forget the conversation, with any jobs and leases that it has from it. */
   @Tag(103)
   record Close(int shard, long round) implements FromShard {}
@@ -373,6 +366,8 @@ public sealed interface RelayMessage extends Message {
    * @param begun its worker has renewed the lease, or was given the job with no expiry
    * @param run of a completion, for {@code keep_finished_ms}
    * @param revision that which an extended lease has reached, if not its first
+   * @param endsAtMillis the lease's end in cluster time, if the dispatcher's peers have confirmed
+   *     its clock since the lease began. A leader whose clock agrees need not ask its own peers
    */
   record Report(
       long id,
@@ -382,7 +377,8 @@ public sealed interface RelayMessage extends Message {
       @Extension(value = 151, advisory = true) @Nullable Long leaseMillis,
       @Extension(value = 211, advisory = true) @Nullable Boolean begun,
       @Extension(value = 854, advisory = true) @Nullable LastRun run,
-      @Extension(4202) @Nullable Revision revision) {
+      @Extension(4202) @Nullable Revision revision,
+      @Extension(5700) @Nullable Long endsAtMillis) {
     public Report(
         long id,
         Outcome outcome,
@@ -390,7 +386,7 @@ public sealed interface RelayMessage extends Message {
         @Nullable Integer losses,
         @Nullable Long leaseMillis,
         @Nullable Boolean begun) {
-      this(id, outcome, sharedLoss, losses, leaseMillis, begun, null, null);
+      this(id, outcome, sharedLoss, losses, leaseMillis, begun, null, null, null);
     }
   }
 

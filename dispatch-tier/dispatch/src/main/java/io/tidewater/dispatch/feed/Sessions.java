@@ -110,11 +110,6 @@ public final class Sessions {
               now);
         }
       }
-      case RelayMessage.RecordLeasesAgain _ -> {
-        if (session != null) {
-          leases.recordAgain(session);
-        }
-      }
       case Close close -> {
         if (session != null && close.round() >= session.round()) {
           if (!session.jobs().isEmpty()) {

@@ -212,7 +212,7 @@ public final class Leases {
   public void tick(long now) {
     while (!young.isEmpty() && now - young.first().startedAt() >= RECORD_AFTER) {
       Lease lease = young.first();
-      extend(lease, lease.deadline());
+      recordOnceOld(lease, now);
       doubtWorker(lease, Worker.Standing.QUIET);
       if (lease.run().isOverdue(now)) {
         faultyWorkers.ran(lease, false, now);
@@ -249,6 +249,13 @@ public final class Leases {
     }
     losses.judge(this::reportLoss, now);
     leaveSurplusToShards(now);
+  }
+
+  private void recordOnceOld(Lease lease, long now) {
+    PendingReport record = extend(lease, lease.deadline());
+    if (clock.monotonicNanos() - clock.confirmedAtNanos() < now - lease.startedAt()) {
+      record.confirmEnd(clock.wallMillis() + (lease.deadline() - now) / Nanos.MILLI);
+    }
   }
 
   /** No slots bound what pollers hold, and it must not take the room of all other jobs. */
@@ -356,17 +363,6 @@ public final class Leases {
   public void recordYoung(Session session, long now) {
     for (HeldJob job : session.jobs().values()) {
       if (job instanceof Lease lease && lease.running() && now - lease.startedAt() < RECORD_AFTER) {
-        record(lease);
-      }
-    }
-  }
-
-  /** Replaces every record of this shard's running leases, made or on its way. */
-  public void recordAgain(Session session) {
-    for (HeldJob job : session.jobs().values()) {
-      if (job instanceof Lease lease
-          && lease.running()
-          && (lease.recorded() || lease.extension() != null)) {
         record(lease);
       }
     }

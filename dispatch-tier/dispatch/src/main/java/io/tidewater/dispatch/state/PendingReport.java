@@ -25,6 +25,7 @@ public final class PendingReport {
   private boolean sharedLoss;
 
   private @Nullable LastRun run;
+  private @Nullable Long endsAtMillis;
   private int timesSent;
   private long firstSentAt;
   private boolean standsInForSent;
@@ -82,6 +83,7 @@ public final class PendingReport {
           null,
           begun,
           run,
+          null,
           null);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
@@ -93,7 +95,8 @@ public final class PendingReport {
         lease.lengthMillis(),
         begun,
         null,
-        lease.revision().equals(Revision.FIRST) ? null : lease.revision());
+        lease.revision().equals(Revision.FIRST) ? null : lease.revision(),
+        endsAtMillis);
   }
 
   public void await(Answer answer, int index) {
@@ -110,6 +113,11 @@ public final class PendingReport {
 
   public void describe(LastRun completed) {
     run = completed;
+  }
+
+  /** See {@link Report#endsAtMillis}. */
+  public void confirmEnd(long clusterMillis) {
+    endsAtMillis = clusterMillis;
   }
 
   public void setSharedLoss(boolean shared) {

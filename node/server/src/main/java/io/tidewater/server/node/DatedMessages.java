@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back a message that a shard will judge by the time, until peers have confirmed this node's.
  * Nothing on a machine shows that it was paused with its clocks, and a wait that it dated by them
- * would be short by the pause. Plain enqueues, completions and records of leases, which are most
- * messages, do not wait.
+ * would be short by the pause. Plain enqueues, completions and a lease's first record, which are
+ * most messages, do not wait.
  */
 final class DatedMessages {
   /** Shorter than the silence that ends a dispatcher's session. */
@@ -121,9 +121,11 @@ final class DatedMessages {
     };
   }
 
-  /** A dispatcher records its leases anew if the time proves wrong, so those need not wait. */
   private boolean isDated(RelayMessage.Report report) {
-    return report.outcome().action() != Outcome.Action.EXTEND && isDated(report.outcome());
+    Long endsAtMillis = report.endsAtMillis();
+    return endsAtMillis == null
+        ? isDated(report.outcome())
+        : clock.isBehind(endsAtMillis - report.outcome().millis());
   }
 
   private boolean isDated(Outcome outcome) {

@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.control.TimeMessage;
 import io.tidewater.dispatch.Dispatcher;
 import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
@@ -30,6 +31,7 @@ public final class DispatchSide implements Side {
   private final Dispatcher dispatcher;
   private final LagTolerance lagTolerance;
   private final Detours detours;
+  private final NewTakers newTakers;
   private final boolean takesWorkers;
   private long mapVersion;
   private boolean retired;
@@ -38,6 +40,7 @@ public final class DispatchSide implements Side {
     this.detours = detours;
     dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
     lagTolerance = new LagTolerance(platform.clock(), dispatcher);
+    newTakers = new NewTakers(platform);
     takesWorkers = settings.dispatch();
   }
 
@@ -46,6 +49,7 @@ public final class DispatchSide implements Side {
     return message instanceof RelayMessage.ToDispatcher
         || message instanceof DispatchMessage
         || message instanceof LimitMessage.PermitsGranted
+        || message instanceof TimeMessage.Confirmed
         || (message instanceof RouteMessage.Detour detour && detour.forDispatcher());
   }
 
@@ -64,6 +68,8 @@ public final class DispatchSide implements Side {
       dispatcher.receive(from, fromDispatcher);
     } else if (message instanceof LimitMessage.PermitsGranted granted) {
       dispatcher.receive(from, granted);
+    } else if (message instanceof TimeMessage.Confirmed confirmed) {
+      newTakers.receive(confirmed);
     } else if (!retired) {
       dispatcher.receive(from, (RelayMessage.ToDispatcher) message);
     }
@@ -71,16 +77,17 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void receive(Link worker, Message message) {
+    WorkerRequest request = (WorkerRequest) message;
     if (takesWorkers) {
-      dispatcher.receive(worker, (WorkerRequest) message);
+      newTakers.pass(worker, request, () -> dispatcher.receive(worker, request));
     } else {
-      turnAway(worker, (WorkerRequest) message);
+      turnAway(worker, request);
     }
   }
 
   @Override
   public synchronized void closed(Link worker) {
-    dispatcher.closed(worker);
+    newTakers.closed(worker, () -> dispatcher.closed(worker));
   }
 
   @Override
@@ -95,12 +102,13 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void flush() {
+    newTakers.flush();
     dispatcher.flush();
   }
 
   @Override
   public synchronized boolean isAtRest() {
-    return censuses.isEmpty() && dispatcher.isAtRest();
+    return censuses.isEmpty() && newTakers.isAtRest() && dispatcher.isAtRest();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.scenarios.SmallCluster;
+import io.tidewater.server.scenarios.SubscribedWorker;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,11 +42,13 @@ class RemovedJobTest {
 
   private final SmallCluster cluster = new SmallCluster(1);
   private int dispatcher;
+  private SubscribedWorker worker;
 
   @BeforeEach
   void settle() {
     cluster.world.runFor(3_000);
     dispatcher = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    worker = new SubscribedWorker(cluster, dispatcher);
   }
 
   @ParameterizedTest(name = "{0}, with the shard's leader cut off too: {1}")
@@ -356,6 +359,10 @@ class RemovedJobTest {
   }
 
   private List<Delivery> poll(int node) {
+    List<Delivery> started = worker.take();
+    if (!started.isEmpty()) {
+      return started;
+    }
     Message reply =
         cluster.ask(node, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
     return reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of();

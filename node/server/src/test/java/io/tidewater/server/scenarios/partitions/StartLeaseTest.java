@@ -13,6 +13,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.scenarios.SmallCluster;
+import io.tidewater.server.scenarios.SubscribedWorker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,10 +41,12 @@ class StartLeaseTest {
   @ValueSource(booleans = {false, true})
   void aDispatcherBehindResetsStartsNoJobThatTheStandbyHasLeased(boolean leads) {
     buffer(idLedByDispatcher(leads, 0));
+    var worker = new SubscribedWorker(cluster, dispatcher);
     others().forEach(node -> cluster.world.network().reset(dispatcher, node));
 
     LeaseToken lease = poll(standby, 8_000).getFirst().lease();
 
+    assertThat(worker.take()).isEmpty();
     assertThat(poll(dispatcher, 0)).isEmpty();
     assertThat(cluster.tellDispatcher(new Outcome(lease, Action.EXTEND, "", 60_000)))
         .isEqualTo(Outcome.Status.OK);

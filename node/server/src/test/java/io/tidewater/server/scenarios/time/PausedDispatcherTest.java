@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hypervisor freezes the dispatcher's machine with its clocks, and a poll waits for it. */
 class PausedDispatcherTest {
@@ -44,9 +43,6 @@ class PausedDispatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "paused-dispatcher-starts-cancelled-job",
-      withExceptions = AssertionError.class)
   void evenIfThePollReachesItBeforeAnyPeerDoes() {
     pauseBeforeAPoll();
     cluster.world.network().partition(List.of(dispatcher), peers);

@@ -11,14 +11,16 @@ import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One of three nodes has a job's only copy and its lease, and is paused together with its clocks.
  */
 class PausedLeaderLeaseTest {
-  @Test
-  void anExtensionThatItRecordsAsItWakesLastsItsWholeLengthAfterARestart() {
+  @ParameterizedTest(name = "it dies {0} ms after the answer")
+  @ValueSource(longs = {0, 2_000})
+  void anExtensionThatItRecordsAsItWakesLastsItsWholeLengthAfterARestart(long livesMillis) {
     var cluster = new SmallCluster(1, 1, HostedNode::on);
     List.of(2, 3).forEach(cluster::start);
     cluster.world.runFor(20_000);
@@ -38,7 +40,7 @@ class PausedLeaderLeaseTest {
     assertThat(cluster.tellDispatcher(extension)).isEqualTo(Outcome.Status.OK);
     long endMillis = cluster.world.nowMillis() + 30_000;
 
-    cluster.world.runFor(2_000);
+    cluster.world.runFor(livesMillis);
     host.crash();
     host.start();
     cluster.world.runFor(endMillis - 4_000 - cluster.world.nowMillis());
