@@ -8,8 +8,12 @@
 
 **Fixed.** The page starts afresh when time goes back. The command and the manual say what it does to saved jobs.
 
-**Narrowed.** The command now refuses to set the time back while any job is due or running, or while the counts are incomplete. `--force` overrides that, as a cluster that started far ahead may never be empty.
-The check is the command's own, since a node accepts the clocks without the control group and so has no cluster's counts. So Java's `acceptClocks` does not make it, and it misses a job that is saved or falls due just after the count.
+**Narrowed.** The client refuses to set the time back while any job is due or running, or while the counts are incomplete. At first only the command did, and `--force` overrode it, as a cluster that started far ahead may never be empty.
+But that is just the cluster whose jobs would then stall for longest, and a gap does no such harm. So the option is gone, and Java's `acceptClocks` makes the check too. A node cannot, as it accepts the clocks without the control group.
+Where a type's oldest due job is dated over 5 s ahead, its age is now said to be unknown.
+
+**What is left.** A job that is saved or falls due between the count and the step, which is a round trip, and that no worker then takes. Its age is too low beside a newer job of its type, and once its time has come round again. It can stall as below.
+Calling every age from before the step's old time unknown would be exact, but would hide the ages of a cluster that was a year ahead for a year.
 
 **An attempt that failed.** [The patch](time-set-back-hides-backlog.patch) makes an undelayed job due when it gets its key's turn, and ages a lane from when its first job was seen to be dated in the future.
 Its 30 lines pass both tests that are expected to fail, but none of five wider ones, which the patch also has:
@@ -34,4 +38,3 @@ The last could be mended in the same way. The others need a stored mark of which
 | Rewrite every job's times | A pass over the whole backlog, which must survive failovers and splits |
 
 **Tests.** Two of `TimeSetBackTest` are expected to fail. `AcceptClocksTest` has the rule for the refusal.
-On three real nodes, in one run, the command refused beside a due job, went on with `--force`, and went on by itself beside only a delayed job.

@@ -248,7 +248,8 @@ public final class Admin {
 
   /**
    * Sets cluster time to the machines' clocks, after those were stepped. If that moves it forward,
-   * every delay, retry and expiry that is under way ends sooner by as much.
+   * every delay, retry and expiry that is under way ends sooner by as much. A move back is refused
+   * as {@code jobs_unfinished} while any job is due or running.
    */
   public void acceptClocks() {
     engine.await(async::acceptClocks);

@@ -269,33 +269,9 @@ final class NodeCommands {
           "If they are ahead, the delays, retries, leases and expiries that are under way end sooner by as much."
               + " If they are behind, they end later, and the command refuses while any job is due or running.")
   static final class AcceptClocks extends ClientCommand {
-    @Option(
-        names = "--force",
-        description =
-            "Set the time back even so. Those jobs then show too low an age, and can wait as long as the gap.")
-    boolean force;
-
-    /** Due jobs would be dated in the future. Counts that are incomplete may hide some. */
-    static boolean mayHideJobs(long gapMillis, ClusterStats stats) {
-      return gapMillis < 0
-          && (!stats.shardsMissing().isEmpty()
-              || Boolean.TRUE.equals(stats.countsLag())
-              || stats.logTypes().stream().anyMatch(type -> type.unfinished() > type.delayed()));
-    }
-
     @Override
     boolean run(Tidewater client) {
-      ClusterStats stats = client.admin().stats(true);
-      long gapMillis = stats.clockGapMillis();
-      if (!force && mayHideJobs(gapMillis, stats)) {
-        output.print(
-            json -> json.writeNumberProperty("moved_ms", 0),
-            ("Cluster time was not set back, as jobs are due or running, or could not all be counted."
-                    + " They would seem %s younger, and could wait that long."
-                    + " Let them finish and try again, or add --force.")
-                .formatted(Units.showMillis(-gapMillis)));
-        return false;
-      }
+      long gapMillis = client.admin().stats(false).clockGapMillis();
       client.admin().acceptClocks();
       output.print(
           json -> json.writeNumberProperty("moved_ms", gapMillis),

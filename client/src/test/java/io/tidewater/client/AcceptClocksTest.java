@@ -1,6 +1,6 @@
-package io.tidewater.cli;
+package io.tidewater.client;
 
-import static io.tidewater.cli.NodeCommands.AcceptClocks.mayHideJobs;
+import static io.tidewater.client.AsyncAdmin.mayHideJobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterStats;
