@@ -61,7 +61,7 @@ The leader takes such a record at once, unless its own clock would end the lease
 | Peers are asked every second | 13 | 103. Seeds 2 to 4: 55, 46, 50, against 53, 48, 53 |
 | **Every 800 ms** | 0 | 51. Seeds 2 and 3: 54, 46 |
 
-That test is touchy at this seed. Its slow enqueues all fall in one near-overload, 14 to 16 s in, which every variant has. With no record waiting at all, and only the workers' first subscriptions [held for a round](bugs/paused-dispatcher-starts-cancelled-job.md), it gave 93.
+That test is touchy at this seed. Its slow enqueues all fall in one near-overload, 14 to 16 s in, which every variant has. With no record waiting at all, and only a trial in which the workers' first subscriptions were [held for a round](bugs/paused-dispatcher-starts-cancelled-job.md), it gave 93.
 
 **Why the commit round cannot take the question's place** for failures and delayed enqueues. This was weighed on paper.
 Followers could refuse a leader whose time is behind, and it could resign when it learns so. But the entry is on its own disk by then. If it crashes first and is elected again, the entry commits with its early date, and the sender's resend is told that it was saved.

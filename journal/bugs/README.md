@@ -360,7 +360,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A pause applied late if a link was cut](pause-late-in-link-cut.md)
 - [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
-- [A dispatcher that was paused with its clocks started a cancelled job](paused-dispatcher-starts-cancelled-job.md)
+- [A dispatcher that was paused with its clocks starts a cancelled job](paused-dispatcher-starts-cancelled-job.md)
 - [A paused machine made delayed jobs run early](paused-machine-runs-jobs-early.md)
 - [A node that had been paused sent SQS messages by old settings](paused-node-sends-by-old-settings.md)
 - [A paused type's job shows as leased after its lease has ended](paused-orphan-lease-never-ends.md)

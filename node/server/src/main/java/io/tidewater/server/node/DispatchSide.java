@@ -31,7 +31,7 @@ public final class DispatchSide implements Side {
   private final Dispatcher dispatcher;
   private final LagTolerance lagTolerance;
   private final Detours detours;
-  private final NewTakers newTakers;
+  private final HeldPolls heldPolls;
   private final boolean takesWorkers;
   private long mapVersion;
   private boolean retired;
@@ -40,7 +40,7 @@ public final class DispatchSide implements Side {
     this.detours = detours;
     dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
     lagTolerance = new LagTolerance(platform.clock(), dispatcher);
-    newTakers = new NewTakers(platform);
+    heldPolls = new HeldPolls(platform);
     takesWorkers = settings.dispatch();
   }
 
@@ -69,7 +69,7 @@ public final class DispatchSide implements Side {
     } else if (message instanceof LimitMessage.PermitsGranted granted) {
       dispatcher.receive(from, granted);
     } else if (message instanceof TimeMessage.Confirmed confirmed) {
-      newTakers.receive(confirmed);
+      heldPolls.receive(confirmed);
     } else if (!retired) {
       dispatcher.receive(from, (RelayMessage.ToDispatcher) message);
     }
@@ -79,7 +79,7 @@ public final class DispatchSide implements Side {
   public synchronized void receive(Link worker, Message message) {
     WorkerRequest request = (WorkerRequest) message;
     if (takesWorkers) {
-      newTakers.pass(worker, request, () -> dispatcher.receive(worker, request));
+      heldPolls.pass(worker, request, () -> dispatcher.receive(worker, request));
     } else {
       turnAway(worker, request);
     }
@@ -87,7 +87,7 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void closed(Link worker) {
-    newTakers.closed(worker, () -> dispatcher.closed(worker));
+    heldPolls.passInTurn(worker, () -> dispatcher.closed(worker));
   }
 
   @Override
@@ -102,13 +102,13 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void flush() {
-    newTakers.flush();
+    heldPolls.flush();
     dispatcher.flush();
   }
 
   @Override
   public synchronized boolean isAtRest() {
-    return censuses.isEmpty() && newTakers.isAtRest() && dispatcher.isAtRest();
+    return censuses.isEmpty() && heldPolls.isAtRest() && dispatcher.isAtRest();
   }
 
   @Override

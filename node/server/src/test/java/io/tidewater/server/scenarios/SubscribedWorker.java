@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A worker whose connection has subscribed before a fault. A new one, or a poll, would wait for a
- * cut-off node's start leases to end, and so could not show whether they end in time.
+ * A worker that checks no job before it starts it. A poll would wait for a cut-off node's start
+ * leases to end, and so could not show whether they end in time.
  */
 public final class SubscribedWorker {
   private static final long WAIT_MILLIS = 50;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hypervisor freezes the dispatcher's machine with its clocks, and a poll waits for it. */
 class PausedDispatcherTest {
@@ -51,6 +52,21 @@ class PausedDispatcherTest {
     assertThat(wake()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "paused-dispatcher-starts-cancelled-job",
+      withExceptions = AssertionError.class)
+  void norForAWorkerThatConnectsAsItWakes() {
+    pauseBefore(new WorkerRequest.Subscribe(1, QUEUE, List.of(), 1, 10_000, List.of()));
+    cluster.world.network().partition(List.of(dispatcher), peers);
+    cancelElsewhere();
+
+    cluster.host(dispatcher).resume();
+    cluster.world.runFor(2_000);
+
+    assertThat(replies).noneMatch(WorkerReply.Deliveries.class::isInstance);
+  }
+
   private void cancelElsewhere() {
     cluster.world.runFor(4_000);
     var shard = Objects.requireNonNull(cluster.node(1).topology().shardOf(JobKey.hashOf("job")));
@@ -62,6 +78,10 @@ class PausedDispatcherTest {
   }
 
   private void pauseBeforeAPoll() {
+    pauseBefore(new WorkerRequest.Poll(1, QUEUE, List.of(), 1, 3_000, 10_000));
+  }
+
+  private void pauseBefore(WorkerRequest request) {
     // A dispatcher fetches jobs ahead only for a queue that has had a worker.
     cluster.enqueue("first");
     assertThat(cluster.lease(600_000)).hasSize(1);
@@ -69,7 +89,7 @@ class PausedDispatcherTest {
     var link = cluster.host(dispatcher).connect(replies::add);
     cluster.world.runFor(300);
     cluster.host(dispatcher).pauseWithClocks();
-    link.send(new WorkerRequest.Poll(1, QUEUE, List.of(), 1, 3_000, 10_000));
+    link.send(request);
   }
 
   private List<String> wake() {

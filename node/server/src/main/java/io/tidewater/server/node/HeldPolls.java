@@ -6,18 +6,16 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 
 /**
- * Holds back a poll, or a connection's first subscription, until peers have shown that this machine
- * was not paused with its clocks. After such a pause its start leases only seem to last, and a new
- * taker could not tell. A worker that was subscribed already can, by its own clock.
+ * Holds back a poll until peers have shown that this machine was not paused with its clocks. After
+ * such a pause its start leases only seem to last, and a poller could not tell. A worker that was
+ * subscribed already can, by its own clock.
  */
-final class NewTakers {
+final class HeldPolls {
   /** It only keeps its place behind an earlier request. */
   private static final long NO_QUESTION = 0;
 
@@ -25,35 +23,28 @@ final class NewTakers {
 
   private final Platform platform;
   private final Map<Link, Queue<Held>> lines = new LinkedHashMap<>();
-  private final Set<Link> subscribed = new HashSet<>();
   private long wanted;
   private long asked;
   private long askedAtMillis;
   private long answered;
 
-  NewTakers(Platform platform) {
+  HeldPolls(Platform platform) {
     this.platform = platform;
   }
 
   void pass(Link worker, WorkerRequest request, Runnable delivery) {
-    if (request instanceof WorkerRequest.Poll
-        || (request instanceof WorkerRequest.Subscribe && subscribed.add(worker))) {
+    if (request instanceof WorkerRequest.Poll) {
       wanted = asked + 1;
       hold(worker, wanted, delivery);
-    } else if (request instanceof WorkerRequest.Report && !subscribed.contains(worker)) {
-      // An outcome frees no slot of a poll, so it may overtake one.
-      delivery.run();
-    } else {
+    } else if (request instanceof WorkerRequest.EndPoll || request instanceof WorkerRequest.Lost) {
       passInTurn(worker, delivery);
+    } else {
+      delivery.run();
     }
   }
 
-  void closed(Link worker, Runnable delivery) {
-    subscribed.remove(worker);
-    passInTurn(worker, delivery);
-  }
-
-  private void passInTurn(Link worker, Runnable delivery) {
+  /** For what must not overtake a poll of this connection. */
+  void passInTurn(Link worker, Runnable delivery) {
     if (lines.containsKey(worker)) {
       hold(worker, NO_QUESTION, delivery);
     } else {
