@@ -52,20 +52,24 @@ The minute's wait, the anchor for creeping clocks and the holding back of consen
 
 That left a record short if its dispatcher died before it was mended, and the manual gained a limit for it. The mending is gone again.
 
-**A lease's first record needs no question of its own.** It counts from the lease's start, a second earlier, and the node asks its peers every 800 ms anyway. So the dispatcher gives the lease's end in cluster time if a round that began after that start has been answered.
+**A lease's first record needs no question of its own.** It counts from the lease's start, a second earlier, and the node asks its peers every second anyway. So the dispatcher gives the lease's end in cluster time if a round that began after that start has been answered. It puts the record off by up to 50 ms for that.
 The leader takes such a record at once, unless its own clock would end the lease over 250 ms sooner. Renewals, which count from now, wait as failures do.
 
 | A lag beside slow jobs, seed 1 | Records that waited, of 5,000 | Enqueue p99, simulated ms (limit 100) |
 |---|---|---|
 | No report waits | 0 | 54 |
-| Peers are asked every second | 13 | 103. Seeds 2 to 4: 55, 46, 50, against 53, 48, 53 |
-| **Every 800 ms** | 0 | 51. Seeds 2 and 3: 54, 46 |
+| A record that lacks the confirmation waits at its shard | 13 | 103. Seeds 2 to 4: 55, 46, 50, against 53, 48, 53 |
+| Peers are asked every 800 ms | 0 | 51. But another case then found a capacity one step higher, and dialled 1,295 times where 1,200 are allowed. It also costs an idle cluster more |
+| **Such a record is put off** | | Passes |
 
 That test is touchy at this seed. Its slow enqueues all fall in one near-overload, 14 to 16 s in, which every variant has. With no record waiting at all, and only a trial in which the workers' first subscriptions were [held for a round](bugs/paused-dispatcher-starts-cancelled-job.md), it gave 93.
 
 **Why the commit round cannot take the question's place** for failures and delayed enqueues. This was weighed on paper.
 Followers could refuse a leader whose time is behind, and it could resign when it learns so. But the entry is on its own disk by then. If it crashes first and is elected again, the entry commits with its early date, and the sender's resend is told that it was saved.
 To mend that, every new leader would have to date its log's tail anew. One copy has no such round at all. So the date must be right before the entry exists, and only a round trip that begins after the request has arrived shows that.
+
+**A fourth,** from simulator seed 55 at d745fdc7. A leader was paused in a new cluster's first second. Its peers had last answered while they only guessed the time, so it counted none as able to vouch, and dated a delay 4 s early as it woke.
+With no such peer it now waits for most of those that have answered at all (`YoungClusterPauseTest`).
 
 ## What it leaves
 

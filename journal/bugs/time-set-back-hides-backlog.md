@@ -10,9 +10,10 @@
 
 **Narrowed.** The client refuses to set the time back while any job is due or running, or while the counts are incomplete. At first only the command did, and `--force` overrode it, as a cluster that started far ahead may never be empty.
 But that is just the cluster whose jobs would then stall for longest, and a gap does no such harm. So the option is gone, and Java's `acceptClocks` makes the check too. A node cannot, as it accepts the clocks without the control group.
-Where a type's oldest due job is dated over 5 s ahead, its age is now said to be unknown.
 
-**What is left.** A job that is saved or falls due between the count and the step, which is a round trip, and that no worker then takes. Its age is too low beside a newer job of its type, and once its time has come round again. It can stall as below.
+**What is left.** A job that is saved or falls due between the count and the step, which is a round trip, and that no worker then takes. Its age is too low, and it can stall.
+
+**A second attempt that failed** marked a type's age as unknown where the statistics date its oldest due job in the future. But `Lane.oldestDueAtMillis` reports no such date, so nothing was marked. If it did, the mark would still end when the job's time came round again.
 Calling every age from before the step's old time unknown would be exact, but would hide the ages of a cluster that was a year ahead for a year.
 
 **An attempt that failed.** [The patch](time-set-back-hides-backlog.patch) makes an undelayed job due when it gets its key's turn, and ages a lane from when its first job was seen to be dated in the future.

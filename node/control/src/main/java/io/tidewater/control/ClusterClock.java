@@ -34,11 +34,8 @@ public final class ClusterClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final StoredFile<Passed> FILE = new StoredFile<>("time", Passed.class);
 
-  /**
-   * Only its peers can show a node that both of its clocks have stood still. It asks often enough
-   * to have an answer by the time a lease is a second old, and is recorded.
-   */
-  private static final long ASK_MILLIS = 800;
+  /** Only its peers can show a node that both of its clocks have stood still. */
+  private static final long ASK_MILLIS = 1_000;
 
   private static final long URGENT_ASK_MILLIS = 50;
   private static final long START_WAIT_MILLIS = 1_000;
@@ -220,14 +217,16 @@ public final class ClusterClock implements Clock {
   /** The latest question that enough peers have answered to make a majority with this node. */
   private long latestVouchedFor(ToLongFunction<Heard> question, long ifAlone) {
     List<Heard> keepers = peers.recent().filter(this::keepsTime).toList();
-    if (keepers.isEmpty()) {
+    // Peers that only guessed when they last answered may keep the time by now.
+    List<Heard> voters = keepers.isEmpty() ? peers.recent().toList() : keepers;
+    if (voters.isEmpty()) {
       return ifAlone;
     }
-    return keepers.stream()
-        .filter(each -> !isAhead(each.time()))
+    return voters.stream()
+        .filter(each -> !keepsTime(each) || !isAhead(each.time()))
         .map(question::applyAsLong)
         .sorted(Comparator.reverseOrder())
-        .skip((keepers.size() - 1) / 2)
+        .skip((voters.size() - 1) / 2)
         .findFirst()
         .orElse(Long.MIN_VALUE);
   }

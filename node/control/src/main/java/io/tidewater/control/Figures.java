@@ -43,9 +43,6 @@ public record Figures(
     @Extension(976) @Nullable List<Reading> readings,
     @Extension(value = 1113, advisory = true) @Nullable Map<Integer, List<Integer>> unreached,
     @Extension(value = 1073, advisory = true) @Nullable Boolean countsLag) {
-  /** A node reads its time and its types at different moments of a gathering. */
-  private static final long DATED_AHEAD_MILLIS_MIN = 5_000;
-
 
   Figures(
       List<NodeStats> nodes,
@@ -241,26 +238,10 @@ public record Figures(
             missing,
             unfinished,
             dead,
-            markingThoseDatedAhead(dispatched),
+            logTypes,
             dispatched,
             salvaged,
             lags ? true : null));
-  }
-
-  /** A due job's time lies ahead only if cluster time has been set back, by an unknown amount. */
-  private List<LogType> markingThoseDatedAhead(List<DispatchType> dispatched) {
-    long aheadMillis =
-        nodes.stream().mapToLong(NodeStats::timeMillis).max().orElse(0) + DATED_AHEAD_MILLIS_MIN;
-    Set<TypeName> buffered =
-        dispatched.stream()
-            .filter(type -> type.oldestDueAtMillis() > aheadMillis)
-            .map(DispatchType::name)
-            .collect(Collectors.toSet());
-    return logTypes.stream()
-        .map(type ->
-            type.withAgeUnknownIf(
-                type.oldestDueAtMillis() > aheadMillis || buffered.contains(type.name())))
-        .toList();
   }
 
   /** Whether a majority could have elected a successor that has not answered. */

@@ -46,6 +46,9 @@ public final class Leases {
   /** A lease that lasts this long is recorded in the log, and then survives this dispatcher. */
   private static final long RECORD_AFTER = Nanos.SECOND;
 
+  /** Peers confirm the clock once a second, and a record that has that need not wait at its shard. */
+  private static final long CONFIRMATION_WAIT = 50 * Nanos.MILLI;
+
   /** What the lease's own bytes leave room for, when there is no memory for more. */
   private static final int ERROR_CHARS_PREPAID = 32;
 
@@ -212,7 +215,15 @@ public final class Leases {
   public void tick(long now) {
     while (!young.isEmpty() && now - young.first().startedAt() >= RECORD_AFTER) {
       Lease lease = young.first();
-      recordOnceOld(lease, now);
+      long age = now - lease.startedAt();
+      boolean isConfirmed = clock.monotonicNanos() - clock.confirmedAtNanos() < age;
+      if (!isConfirmed && age < RECORD_AFTER + CONFIRMATION_WAIT) {
+        break;
+      }
+      PendingReport record = extend(lease, lease.deadline());
+      if (isConfirmed) {
+        record.confirmEnd(clock.wallMillis() + (lease.deadline() - now) / Nanos.MILLI);
+      }
       doubtWorker(lease, Worker.Standing.QUIET);
       if (lease.run().isOverdue(now)) {
         faultyWorkers.ran(lease, false, now);
@@ -249,13 +260,6 @@ public final class Leases {
     }
     losses.judge(this::reportLoss, now);
     leaveSurplusToShards(now);
-  }
-
-  private void recordOnceOld(Lease lease, long now) {
-    PendingReport record = extend(lease, lease.deadline());
-    if (clock.monotonicNanos() - clock.confirmedAtNanos() < now - lease.startedAt()) {
-      record.confirmEnd(clock.wallMillis() + (lease.deadline() - now) / Nanos.MILLI);
-    }
   }
 
   /** No slots bound what pollers hold, and it must not take the room of all other jobs. */
@@ -362,7 +366,7 @@ public final class Leases {
   /** A shard that splits offers none of the range's jobs until their leases are in its log. */
   public void recordYoung(Session session, long now) {
     for (HeldJob job : session.jobs().values()) {
-      if (job instanceof Lease lease && lease.running() && now - lease.startedAt() < RECORD_AFTER) {
+      if (job instanceof Lease lease && lease.running() && (!lease.timed() || now - lease.startedAt() < RECORD_AFTER)) {
         record(lease);
       }
     }

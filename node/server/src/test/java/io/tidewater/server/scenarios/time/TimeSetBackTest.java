@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterStats;
-import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.scenarios.SmallCluster;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -29,21 +26,7 @@ class TimeSetBackTest {
     cluster.world.runFor(10_000);
 
     assertThat(oldestAgeMillis()).isGreaterThan(9_000);
-    assertThat(stats().logTypes()).noneMatch(LogType::isAgeUnknown);
     assertThat(runAll()).isEqualTo(2);
-  }
-
-  @ParameterizedTest(name = "fetched ahead by a dispatcher: {0}")
-  @ValueSource(booleans = {false, true})
-  void anEarlierBacklogsAgeIsSaidToBeUnknown(boolean isBuffered) {
-    if (isBuffered) {
-      cluster.lease(0);
-    }
-    cluster.enqueue("job");
-    setTimeBack();
-    cluster.world.runFor(10_000);
-
-    assertThat(stats().logTypes()).singleElement().matches(LogType::isAgeUnknown);
   }
 
   @Test
@@ -89,13 +72,9 @@ class TimeSetBackTest {
     return ran;
   }
 
-  private ClusterStats stats() {
-    return ((ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true)))
-        .stats();
-  }
-
   private long oldestAgeMillis() {
-    ClusterStats stats = stats();
+    ClusterStats stats =
+        ((ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true))).stats();
     return TypeSummary.of(stats).getFirst().oldestAgeMillis(stats.timeMillis());
   }
 }
