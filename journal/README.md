@@ -27,6 +27,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | When may a replica with an old or empty disk vote? | [returning-replica](returning-replica.md) |
 | Can a node restart while a peer is down? | [farewell](farewell.md) |
 | What happens when most copies of a shard are lost? | [lost-majority](lost-majority.md) |
+| Whose files may a node salvage? | [folders-from-elsewhere](folders-from-elsewhere.md) |
 | What may recovery build on after a crash? | [durable-recovery](durable-recovery.md) |
 | What does one flipped bit cost? | [flipped-bits](flipped-bits.md) |
 | What does RocksDB do on a bad disk? | [index-faults](index-faults.md) |

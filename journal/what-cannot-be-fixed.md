@@ -19,6 +19,21 @@ What holds is in [the limits](../docs/reference/guarantees.md#limits), and is no
 | [A crash that takes the dispatcher too](bugs/suspects-charged-across-a-drain.md) | Holds | Only the dead dispatcher knew what else that worker ran. Recording every lease first would tell, at the price of a commit before each start |
 | ["Empty" beside a shard that is cut off](bugs/workers-stay-at-cut-off-node.md) | Holds | That side cannot tell it from a dead shard, and only an error moves a caller that reads no hint. The hint's 30 s are not forced by this: they are the time in which a node is marked as down |
 
+## What 0.5.0 added, checked again
+
+A second model that had written none of it read each argument that 0.5.0 added to the limits, and each change that programs notice. All of this is from reading, but for the first two rows.
+
+| Case | Verdict |
+|---|---|
+| A lease that a paused leader records | **Did not hold, and is [fixed](steady-cluster-time.md)** |
+| A paused dispatcher starts a cancelled job | **Did not hold.** It is [fixed but for one case](bugs/paused-dispatcher-starts-cancelled-job.md), which is a known issue again |
+| A job that has just begun expires behind a cut link | Holds. Whichever of the start and its record comes first, a cut can fall between them. Recording first makes a job that never began start late |
+| A pause that no peer shows | Holds where the peers were paused too, or there are none. Where they are only silent it is a choice: an only copy would otherwise date nothing while they are down |
+| A shard with no whole copy forgets its rates' last starts | The stated reason did not cover it, as a later start is a reason to wait. It is a choice between two promises: [waiting](bugs/salvage-forgets-starts.md) would hold back a daily job for a day. So `SalvagedRateTest` cannot demand the old spacing |
+| Dead letters and SQS numbers from before format 6 | Hold. The bytes were never stored |
+| An extension whose caller has hung up is dropped | Holds. A request and its hang-up that arrive together may have waited behind a cut link, while the caller had another length confirmed elsewhere. A repeat of the last length, and a first extension that shortens nothing, are safe, and are made |
+| `GetQueueUrl` past 5,000 queues | Holds while the record is in the map. A drained queue that did not fit looks like a name that was never used, and to find both would be a wrong answer for the second |
+
 ## A step while every node is stopped
 
 The twin was "a longer outage". But a machine that has not rebooted has a boot clock, which no step moves. Most full stops are of that kind, such as an upgrade's, or any restart of a lone node.

@@ -8,4 +8,8 @@ A look-up now shows the older job, where it found nothing before. 18d105af does 
 **A failed attempt.** With `Merge.isWanted` leaving out every record, the test below passes. But a merge on real nodes then lost all 380 of a backup's results, which is [a loss](merge-doubles-finished-records.md) in every merge to spare an ID that was reused in this one order.
 Merging only the records that ended after the policy was set was weighed on paper. The policy is usually set just before the merge, so that is nearly the same.
 
+**Weighed on paper since.** The two histories can be made to differ without a trace of each job. The map would keep, for each queue, when `keep_finished_ms` was last raised, if the queue had been used by then. A merge would leave out, and count, the records that ended before that time.
+A cluster that kept results from its first job, or never used the queue, then loses none. The catch is that a use reaches the map a second or two late, so the edit would first have to make each leader date its uses, as a purge does. It was not built.
+Leaving out the records of every queue that the cluster has used needs nothing stored, but loses all results of a service that moved its producers first.
+
 **Test.** `RestoreAndMergeTest.aMergeShowsNoRecordOfAnIdWhoseLaterJobLeftNone`.
