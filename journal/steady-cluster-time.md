@@ -60,7 +60,7 @@ The leader takes such a record at once, unless its own clock would end the lease
 | No report waits | 0 | 54 |
 | A record that lacks the confirmation waits at its shard | 13 | 103. Seeds 2 to 4: 55, 46, 50, against 53, 48, 53 |
 | Peers are asked every 800 ms | 0 | 51. But another case then found a capacity one step higher, and dialled 1,295 times where 1,200 are allowed. It also costs an idle cluster more |
-| **Such a record is put off** | | Passes |
+| **Such a record is put off** | Not counted | Passes, as do the other cases |
 
 That test is touchy at this seed. Its slow enqueues all fall in one near-overload, 14 to 16 s in, which every variant has. With no record waiting at all, and only a trial in which the workers' first subscriptions were [held for a round](bugs/paused-dispatcher-starts-cancelled-job.md), it gave 93.
 

@@ -29,3 +29,4 @@ The likely cause, which was not traced: workers redial a node that lags, and the
 **What it costs in a fault.** A node that has just been cut off from all its peers no longer gives its buffered jobs to new polls, as it did for up to 800 ms.
 
 **Tests.** `PausedDispatcherTest` and `NodeClockTest`. `RemovedJobTest` and `StartLeaseTest` asked a cut-off dispatcher by a poll, which now outwaits the very lease that they test. They first ask by a subscription. `PausedDispatcherTest.norForAWorkerThatConnectsAsItWakes` is expected to fail.
+With the patch, simulator seed 167 also spared a job that was lost alone, as its worker's renewal waited behind a poll on the same connection.

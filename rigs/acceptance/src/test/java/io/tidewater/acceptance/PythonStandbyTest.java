@@ -123,8 +123,7 @@ class PythonStandbyTest {
       block(worker, 0);
       ProcessHandle first = standbyOf(worker);
       first.destroyForcibly();
-      Api.eventually(
-          () -> assertThat(standbysOf(worker)).hasSize(1).doesNotContain(first));
+      Api.eventually(() -> assertThat(standbysOf(worker)).hasSize(1).doesNotContain(first));
       block(worker, 600);
       assertThat(attemptsOfferedWithin(7_000)).isEmpty();
     }

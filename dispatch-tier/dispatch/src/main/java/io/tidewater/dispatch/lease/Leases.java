@@ -46,7 +46,9 @@ public final class Leases {
   /** A lease that lasts this long is recorded in the log, and then survives this dispatcher. */
   private static final long RECORD_AFTER = Nanos.SECOND;
 
-  /** Peers confirm the clock once a second, and a record that has that need not wait at its shard. */
+  /**
+   * Peers confirm the clock once a second, and a record that has that need not wait at its shard.
+   */
   private static final long CONFIRMATION_WAIT = 50 * Nanos.MILLI;
 
   /** What the lease's own bytes leave room for, when there is no memory for more. */
@@ -366,7 +368,9 @@ public final class Leases {
   /** A shard that splits offers none of the range's jobs until their leases are in its log. */
   public void recordYoung(Session session, long now) {
     for (HeldJob job : session.jobs().values()) {
-      if (job instanceof Lease lease && lease.running() && (!lease.timed() || now - lease.startedAt() < RECORD_AFTER)) {
+      if (job instanceof Lease lease
+          && lease.running()
+          && (!lease.timed() || now - lease.startedAt() < RECORD_AFTER)) {
         record(lease);
       }
     }
