@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the client knows of the cluster: its map, and its nodes as peers. */
@@ -31,7 +30,7 @@ final class Cluster {
   /** Where all are cut off, workers must not connect to the whole cluster. */
   private static final int DISPATCHERS_ASKED_MAX = 5;
 
-  private record Place(String queue, int spread) {}
+  private record Place(String queue, int seat, long side) {}
 
   final Scheduler scheduler;
   final RandomGenerator random;
@@ -144,14 +143,19 @@ final class Cluster {
     }
   }
 
-  /** The queue's dispatchers in the order in which to try them. */
-  List<Integer> dispatchersOf(String queue, int spread) {
+  /** The hash by which a worker or a poll is seated. */
+  long drawLot() {
+    return random.nextLong() >>> 1;
+  }
+
+  /** The queue's dispatchers in the order in which a worker with this lot is to try them. */
+  List<Integer> dispatchersOf(String queue, long lot) {
     if (rankings.size() > RANKINGS_MAX) {
       rankings.clear();
     }
     return rankings.computeIfAbsent(
-        new Place(queue, Math.floorMod(spread, topology.widthOf(queue))),
-        place -> topology.withLastResorts(topology.dispatchersOf(queue, place.spread())));
+        new Place(queue, topology.seatingOf(queue).indexOf(lot), lot & 1),
+        any -> topology.withLastResorts(topology.dispatchersOfWorker(queue, lot)));
   }
 
   /** A gateway may be asked for any number of queues. */
@@ -169,14 +173,14 @@ final class Cluster {
    *
    * @param referral a dispatcher to which another has sent the asker, or 0
    */
-  List<Peer> liveDispatchersOf(String queue, int spread, int referral) {
+  List<Peer> liveDispatchersOf(String queue, long lot, int referral) {
     Peer referred = peer(referral);
     if (referred != null && referred.isUsable() && !referred.isCutOff()) {
       return List.of(referred);
     }
     int wanted = topology.widthOf(queue) > 1 ? 1 : 2;
     List<Peer> live = new ArrayList<>(2);
-    for (int node : dispatchersOf(queue, spread)) {
+    for (int node : dispatchersOf(queue, lot)) {
       Peer peer = peer(node);
       if (peer != null && peer.isUsable()) {
         live.add(peer);
@@ -190,15 +194,6 @@ final class Cluster {
       seekMap();
     }
     return live;
-  }
-
-  /** Every dispatcher of a wide queue, or the one that stands in for it. */
-  List<Peer> fedDispatchersOf(String queue) {
-    return IntStream.range(0, topology.widthOf(queue))
-        .boxed()
-        .flatMap(spread -> liveDispatchersOf(queue, spread, 0).stream())
-        .distinct()
-        .toList();
   }
 
   ControlRequest.FetchMap mapRequest(long requestId, long waitMillis) {

@@ -1,7 +1,6 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
@@ -57,7 +56,7 @@ final class Feeds {
   private final Cluster cluster;
   private final Demand demand;
   private final Owner owner;
-  private final int lot;
+  private final Places places;
   private final Scheduler.Alarm retry;
   private final Scheduler.Alarm rationReview;
   private final Scheduler.Alarm lull;
@@ -69,7 +68,6 @@ final class Feeds {
   private final Map<Integer, Long> rationed = new HashMap<>();
 
   private final Set<Integer> refusing = new HashSet<>();
-  private List<Integer> ranking = List.of();
   private List<Peer> lastWanted = List.of();
   private boolean shared;
   private boolean shrinking;
@@ -77,7 +75,7 @@ final class Feeds {
   /** Whether jobs of several dispatchers run here, so that none sees all that a crash takes. */
   private boolean hasOtherSources;
 
-  private int referral;
+  private int home;
   private int source;
   private long deliveredAtMillis;
   private @Nullable Announcement announcement;
@@ -88,7 +86,7 @@ final class Feeds {
     this.cluster = cluster;
     this.demand = demand;
     this.owner = owner;
-    lot = cluster.random.nextInt();
+    places = new Places(cluster, demand);
     cluster.noteWorkerOf(demand.queue());
     cluster.sources().add(this);
     retry =
@@ -105,35 +103,20 @@ final class Feeds {
   }
 
   void reconcile() {
-    int place = cluster.topology().placeOf(demand.queue(), lot);
-    if (!stopping && !isAnnounced(place)) {
+    if (!stopping && !isAnnounced()) {
       return;
     }
-    List<Integer> present = cluster.dispatchersOf(demand.queue(), place);
-    int width = cluster.topology().widthOf(demand.queue());
-    int formerFirst = ranking.isEmpty() ? 0 : ranking.get(0);
-    // A dispatcher with an older map may have named a node from which nobody would call it back.
-    List<Integer> peers = cluster.peersOf(demand.queue());
-    if (!present.equals(ranking) || width == 1 || !peers.contains(referral)) {
-      ranking = present;
-      referral = 0;
-    }
-    hasOtherSources |= width > 1 || cluster.worksOnSeveralQueues();
-    boolean shares =
-        !stopping && width > 1 && demand.count() >= QueueLoad.LARGE_WORKER_SLOTS * width;
-    List<Peer> wanted;
-    if (stopping) {
-      wanted = List.of();
-    } else if (shares) {
-      wanted = cluster.fedDispatchersOf(demand.queue());
-    } else {
-      wanted = cluster.liveDispatchersOf(demand.queue(), place, referral);
-    }
+    boolean wide = cluster.topology().seatingOf(demand.queue()).isWide();
+    int formerHome = home;
+    home = places.home();
+    hasOtherSources |= wide || cluster.worksOnSeveralQueues();
+    boolean shares = !stopping && places.dividesSlots();
+    List<Peer> wanted = stopping ? List.of() : places.choose();
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
         // Its jobs, even those still on their way, will run beside its successor's.
-        if (!stopping && (feed.peer.id == formerFirst || !owner.busyAt(feed.peer.id).isEmpty())) {
+        if (!stopping && (feed.peer.id == formerHome || !owner.busyAt(feed.peer.id).isEmpty())) {
           tellOfOtherSources();
         }
         feed.cancel();
@@ -141,8 +124,9 @@ final class Feeds {
     }
     boolean regrouped = !wanted.equals(lastWanted);
     lastWanted = wanted;
+    shared = shares;
     shrinking = false;
-    if (width > 1 && (!shares || regrouped)) {
+    if (wide && (!shares || regrouped)) {
       // The worker has left the dispatchers of any other jobs that it runs, however long they take.
       wanted.forEach(peer -> ration(peer.id));
     }
@@ -170,7 +154,6 @@ final class Feeds {
         open(new Feed(peer, slots, longJobs));
       }
     }
-    shared = shares;
   }
 
   boolean runsJobsUnknownTo(int dispatcher) {
@@ -207,13 +190,9 @@ final class Feeds {
   }
 
   /** The worker asks where it belongs first, or a crowd would all go to a new queue's one node. */
-  private boolean isAnnounced(int place) {
+  private boolean isAnnounced() {
     if (announcement == null) {
-      Peer likeliest =
-          cluster.dispatchersOf(demand.queue(), place).stream()
-              .findFirst()
-              .map(cluster::peer)
-              .orElse(null);
+      Peer likeliest = cluster.peer(places.home());
       Peer peer = likeliest != null && likeliest.isUsable() ? likeliest : cluster.anyPeer();
       announcement = new Announcement();
       if (peer == null) {
@@ -339,6 +318,7 @@ final class Feeds {
     private boolean resized;
     private boolean hasDelivered;
     private boolean toldOfOtherSources;
+    private boolean toldOfBeingCounted;
 
     Feed(Peer peer, int slots, LongJobs foreign) {
       super(Kind.STREAM);
@@ -354,12 +334,18 @@ final class Feeds {
 
     void resize(int newSlots, LongJobs newForeign) {
       // A queue that widens changes the slots anyway, once a second dispatcher has jobs.
-      boolean hasNews = !toldOfOtherSources && cluster.worksOnSeveralQueues();
+      boolean hasNews =
+          (!toldOfOtherSources && cluster.worksOnSeveralQueues())
+              || toldOfBeingCounted != isCountedElsewhere();
       if (slots != 0 && (slots != newSlots || hasNews || !foreign.equals(newForeign))) {
         slots = newSlots;
         foreign = newForeign;
         restate();
       }
+    }
+
+    private boolean isCountedElsewhere() {
+      return shared && lastWanted.indexOf(peer) > 0;
     }
 
     void restate() {
@@ -410,7 +396,7 @@ final class Feeds {
       }
       cluster.changed();
       if (reply instanceof WorkerReply.Move move) {
-        referral = move.node();
+        places.moved(peer.id, move.node());
         reconcile();
       } else if (reply instanceof Refusal.Rejected rejected
           && rejected.code().equals(MEMORY_FULL)) {
@@ -440,6 +426,7 @@ final class Feeds {
     private Message subscribe(
         long number, List<String> types, List<LeaseToken> busy, Map<Long, String> busyTypes) {
       toldOfOtherSources = hasOtherSources;
+      toldOfBeingCounted = isCountedElsewhere();
       return new WorkerRequest.Subscribe(
           number,
           demand.queue(),
@@ -450,7 +437,8 @@ final class Feeds {
           demand.tag(),
           hasOtherSources ? true : null,
           busyTypes.isEmpty() ? null : busyTypes,
-          foreign.equals(LongJobs.NONE) ? null : foreign);
+          foreign.equals(LongJobs.NONE) ? null : foreign,
+          toldOfBeingCounted ? true : null);
     }
   }
 }

@@ -181,7 +181,7 @@ final class Leaders {
   Route routeOf(ClusterMap.Shard shard) {
     Route route = routes.get(shard.id());
     if (route == null) {
-      route = new Route(shard.id(), shard.preferredLeader());
+      route = new Route(shard.id(), shard.leaderForNow());
       routes.put(shard.id(), route);
     }
     return route;

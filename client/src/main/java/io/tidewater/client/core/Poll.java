@@ -28,7 +28,7 @@ public final class Poll {
   private final Polls polls;
   private final Cluster cluster;
   private final Demand demand;
-  private final int lot;
+  private final long lot;
 
   /** 0 if the list is always sent. */
   private long typesDigest;
@@ -54,7 +54,7 @@ public final class Poll {
         demand.types().size() < SentLists.TYPES_MIN
             ? 0
             : WorkerRequest.Poll.digestOf(demand.types());
-    lot = cluster.random.nextInt();
+    lot = cluster.drawLot();
     startedAtMillis = cluster.scheduler.now();
     endMillis = startedAtMillis + waitMillis;
     alarm = cluster.scheduler.alarm(this::ring);
@@ -91,8 +91,7 @@ public final class Poll {
       return;
     }
     if (!ending) {
-      int place = cluster.topology().placeOf(demand.queue(), lot);
-      List<Peer> live = cluster.liveDispatchersOf(demand.queue(), place, referral);
+      List<Peer> live = cluster.liveDispatchersOf(demand.queue(), lot, referral);
       if (legs.isEmpty() && live.size() > 1) {
         widened |= polls.isTimeToAskBoth(demand.queue());
         ask(polls.favourite(demand.queue(), live));

@@ -9,6 +9,8 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Records;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
@@ -21,6 +23,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -165,7 +168,29 @@ final class FakeCluster implements Dialer, Clock {
             null,
             null,
             null,
+            null,
             null);
+    Map<String, Seating> seatings = new HashMap<>();
+    widths.forEach((queue, width) -> seatings.put(queue, seatingOf(queue, width)));
+    seat(seatings);
+  }
+
+  /** Changes the latest map. */
+  void seat(Map<String, Seating> seatings) {
+    map = Records.with(ClusterMap.class, map, "seatings", seatings);
+  }
+
+  private Seating seatingOf(String queue, int width) {
+    List<Integer> ranked = topology().rankingOf(queue);
+    return new Seating(
+        IntStream.range(0, width)
+            .mapToObj(seat ->
+                new Seating.Seat(
+                    seat * (Long.MAX_VALUE / width),
+                    ranked.get(seat % nodes),
+                    ranked.get((width < nodes ? width : seat + 1) % nodes)))
+            .toList(),
+        4);
   }
 
   /** The nodes' clock, which has another origin than the client's. */
@@ -184,7 +209,7 @@ final class FakeCluster implements Dialer, Clock {
 
   /** The default queue's first dispatcher (0), its standby (1) or the third (2). */
   int dispatcher(int rank) {
-    return topology().dispatchersOf(QUEUE, 0).get(rank);
+    return topology().rankingOf(QUEUE).get(rank);
   }
 
   /** Runs the client and the links, a millisecond at a time. */

@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param members in order of ID
  * @param controlNodes every node with a replica of the control group
  * @param shards in order of their hash ranges
- * @param queueWidths how many dispatchers share a queue, where that is more than one
+ * @param queueWidths how many dispatchers a queue is to have, where that is more than one
  * @param forming groups that own no hashes yet: the first shards, and the children of splits
  * @param controlLeaving those of {@code controlNodes} that are on their way out of the group
  * @param foundingNodes how many log nodes must join before the first shards are founded
  * @param removed former members, whose IDs are never used again
  * @param usedQueues the {@link UsedQueues}, each with the time at which its use was noticed
  * @param restoredBackup the name of the last backup that a restore has loaded whole
+ * @param seatings of the busy queues
  */
 public record ClusterMap(
     long clusterId,
@@ -42,7 +43,8 @@ public record ClusterMap(
     @Extension(81) @Nullable Definitions definitions,
     @Extension(value = 970, advisory = true) @Nullable Map<String, Long> usedQueues,
     @Extension(value = 4001, advisory = true) @Nullable Long lettersMarkedFromMillis,
-    @Extension(value = 4800, advisory = true) @Nullable String restoredBackup) {
+    @Extension(value = 4800, advisory = true) @Nullable String restoredBackup,
+    @Extension(value = 5450, advisory = true) @Nullable Map<String, Seating> seatings) {
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
@@ -55,7 +57,7 @@ public record ClusterMap(
   public static final ClusterMap NONE =
       new ClusterMap(
           0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
-          List.of(), 0, List.of(), null, null, null, null);
+          List.of(), 0, List.of(), null, null, null, null, null);
 
   public ClusterMap with(@Nullable Definitions others) {
     return Records.with(ClusterMap.class, this, "definitions", others);
@@ -89,7 +91,8 @@ public record ClusterMap(
         definitions,
         usedQueues == null ? null : only(usedQueues, queues),
         lettersMarkedFromMillis,
-        restoredBackup);
+        restoredBackup,
+        seatings == null ? null : only(seatings, queues));
   }
 
   static <K, V> Map<K, V> only(Map<K, V> all, Predicate<K> wanted) {
@@ -100,6 +103,10 @@ public record ClusterMap(
 
   public Map<String, Long> used() {
     return usedQueues == null ? Map.of() : usedQueues;
+  }
+
+  public Map<String, Seating> seated() {
+    return seatings == null ? Map.of() : seatings;
   }
 
   public Definitions defined() {
@@ -214,6 +221,7 @@ public record ClusterMap(
    *
    * @param replicas every node that has a replica or is getting one
    * @param leaving those of {@code replicas} that are on their way out of the group
+   * @param interimLeader who is to lead until the preferred leader can
    */
   public record Shard(
       int id,
@@ -221,14 +229,35 @@ public record ClusterMap(
       long lastHash,
       List<Integer> replicas,
       int preferredLeader,
-      List<Integer> leaving) {
+      List<Integer> leaving,
+      @Extension(value = 5453, advisory = true) @Nullable Integer interimLeader) {
+    public Shard(
+        int id,
+        long firstHash,
+        long lastHash,
+        List<Integer> replicas,
+        int preferredLeader,
+        List<Integer> leaving) {
+      this(id, firstHash, lastHash, replicas, preferredLeader, leaving, null);
+    }
+
     public Shard(
         int id, long firstHash, long lastHash, List<Integer> replicas, int preferredLeader) {
       this(id, firstHash, lastHash, replicas, preferredLeader, List.of());
     }
 
     public Shard endingAt(long hash) {
-      return new Shard(id, firstHash, hash, replicas, preferredLeader, leaving);
+      return new Shard(id, firstHash, hash, replicas, preferredLeader, leaving, interimLeader);
+    }
+
+    /** 0 for none. */
+    public Shard withInterimLeader(int node) {
+      return new Shard(
+          id, firstHash, lastHash, replicas, preferredLeader, leaving, node == 0 ? null : node);
+    }
+
+    public int leaderForNow() {
+      return interimLeader == null ? preferredLeader : interimLeader;
     }
 
     /** The voters that the group is to have. */

@@ -3,7 +3,6 @@ package io.tidewater.protocol;
 import io.tidewater.protocol.wire.Extension;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +44,8 @@ public record ClusterStats(
   /** Whether a node that should dispatch the queue is silent, so that its workers are not known. */
   public boolean lacksDispatcherOf(String queue, Topology topology) {
     return !silent.isEmpty()
-        && IntStream.range(0, topology.widthOf(queue))
-            .boxed()
-            .flatMap(seat -> topology.dispatchersOf(queue, seat).stream().limit(1))
+        && topology.shards().stream()
+            .flatMap(shard -> topology.dispatchersOf(queue, shard.firstHash()).stream().limit(1))
             .anyMatch(silent::contains);
   }
 

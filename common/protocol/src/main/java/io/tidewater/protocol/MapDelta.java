@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lettersMarkedFromMillis only in the step that leaves a format below 6, or restores letters
  *     from one
  * @param restoredBackup only in the step that sets it
+ * @param seatings the {@link Seating#changesSince changes} of those that change
  */
 public record MapDelta(
     long clusterId,
@@ -41,7 +42,8 @@ public record MapDelta(
     @Extension(82) Definitions.@Nullable Change definitions,
     @Extension(value = 971, advisory = true) @Nullable Map<String, Long> usedQueues,
     @Extension(value = 4002, advisory = true) @Nullable Long lettersMarkedFromMillis,
-    @Extension(value = 4801, advisory = true) @Nullable String restoredBackup) {
+    @Extension(value = 4801, advisory = true) @Nullable String restoredBackup,
+    @Extension(value = 5451, advisory = true) @Nullable Map<String, Seating> seatings) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -76,7 +78,8 @@ public record MapDelta(
         definitions == null ? map.definitions() : definitions.applyTo(map.defined()),
         usedAfter(map),
         lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis(),
-        restoredBackup != null ? restoredBackup : map.restoredBackup());
+        restoredBackup != null ? restoredBackup : map.restoredBackup(),
+        seatingsAfter(map));
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
@@ -103,7 +106,8 @@ public record MapDelta(
         definitions,
         usedQueues == null ? null : ClusterMap.only(usedQueues, queues),
         lettersMarkedFromMillis,
-        restoredBackup);
+        restoredBackup,
+        seatings == null ? null : ClusterMap.only(seatings, queues));
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {
@@ -136,6 +140,17 @@ public record MapDelta(
     merged.putAll(usedQueues);
     merged.values().removeIf(atMillis -> atMillis == 0);
     return Collections.unmodifiableMap(merged);
+  }
+
+  private @Nullable Map<String, Seating> seatingsAfter(ClusterMap map) {
+    if (seatings == null) {
+      return map.seatings();
+    }
+    Map<String, Seating> merged = new TreeMap<>(map.seated());
+    seatings.forEach((queue, changes) ->
+        merged.put(queue, merged.getOrDefault(queue, Seating.NONE).after(changes)));
+    merged.values().removeIf(seating -> seating.seats().isEmpty());
+    return merged.isEmpty() ? null : Collections.unmodifiableMap(merged);
   }
 
   private Map<TypeName, Policy> policiesAfter(ClusterMap map) {

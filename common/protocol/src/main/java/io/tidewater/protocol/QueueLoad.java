@@ -3,13 +3,10 @@ package io.tidewater.protocol;
 /**
  * What a queue asks of its dispatchers, at one node or in all.
  *
- * @param workers those that a further dispatcher would take off the others
+ * @param workers each counted once, however many dispatchers it uses
  */
 public record QueueLoad(long jobsPerSecond, long workers, long slots) {
   public static final QueueLoad NONE = new QueueLoad(0, 0, 0);
-
-  /** The least that the Java client gives each dispatcher when it divides a worker's slots. */
-  public static final int LARGE_WORKER_SLOTS = 16;
 
   public QueueLoad plus(QueueLoad other) {
     return new QueueLoad(

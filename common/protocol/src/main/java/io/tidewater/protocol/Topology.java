@@ -1,9 +1,6 @@
 package io.tidewater.protocol;
 
-import com.dynatrace.hash4j.consistent.ConsistentHashing;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,13 +8,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Look-ups on one version of the cluster map. Immutable. */
@@ -32,16 +29,11 @@ public final class Topology {
   private final TreeMap<Long, ClusterMap.Shard> shardsByHash = new TreeMap<>();
   private final List<ClusterMap.Shard> shards;
   private final Set<Integer> finishedSplits = new TreeSet<>();
-  private final List<Integer> ableToDispatch;
   private final Set<Integer> dispatchers;
-  private final Map<String, Seats> wideQueues = new ConcurrentHashMap<>();
+  private final boolean isHandingOver;
 
-  /**
-   * A queue has as many seats as it is wide. When a node gives one up, no other seat changes hands.
-   *
-   * @param holders 0 for a seat that no node is left to take
-   */
-  private record Seats(List<Integer> holders, List<Integer> standbys) {}
+  /** Only of the queues that the map lists, which bounds it. */
+  private final Map<String, List<Integer>> rankings = new ConcurrentHashMap<>();
 
   public Topology(ClusterMap map) {
     this(map, List.of());
@@ -72,9 +64,13 @@ public final class Topology {
       }
     }
     shards = List.copyOf(shardsByHash.values());
+    isHandingOver =
+        shards.stream().anyMatch(shard -> shard.interimLeader() != null)
+            || map.seated().values().stream()
+                .anyMatch(
+                    seating -> seating.seats().stream().anyMatch(seat -> seat.partner() != 0));
     List<ClusterMap.Member> able =
         map.members().stream().filter(ClusterMap.Member::dispatch).toList();
-    ableToDispatch = able.stream().map(ClusterMap.Member::id).toList();
     List<ClusterMap.Member> willing = preferring(ClusterMap.Member::takesWork, able);
     dispatchers =
         preferring(member -> !member.isSlow(), willing).stream()
@@ -223,71 +219,85 @@ public final class Topology {
         .toList();
   }
 
+  /** Whether some shard's lead or seat has yet to reach the node that it is meant for. */
+  public boolean isHandingOver() {
+    return isHandingOver;
+  }
+
+  public Seating seatingOf(String queue) {
+    return map.seated().getOrDefault(queue, Seating.NONE);
+  }
+
+  /** How many dispatchers share the queue, or will when its hand-overs have ended. */
   public int widthOf(String queue) {
-    return map.queueWidths().getOrDefault(queue, 1);
+    return seatingOf(queue).isWide() ? Math.max(2, map.queueWidths().getOrDefault(queue, 1)) : 1;
+  }
+
+  /** Whether the node is among those that dispatch by choice, and not as a last resort. */
+  public boolean isWilling(int node) {
+    return dispatchers.contains(node);
   }
 
   /**
-   * Which of the queue's dispatchers is that of a worker who keeps this random number. As the queue
-   * widens, only those workers move that the new dispatchers need.
+   * The willing nodes, in an order that differs for each queue. The first dispatches a queue that
+   * the map does not list. Callers cache this, as it sorts every dispatch node.
    */
-  public int placeOf(String queue, int lot) {
-    int width = widthOf(queue);
-    if (width == 1 || dispatchers.isEmpty()) {
-      return 0;
-    }
-    List<Integer> holders = seatsOf(queue).holders();
-    var buckets = ConsistentHashing.jumpBackHash(PseudoRandomGeneratorProvider.splitMix64_V1());
-    int place = buckets.getBucket(lot, width);
-    for (int draw = 1; holders.get(place) == 0; draw++) {
-      place = buckets.getBucket(Hashing.xxh3_64().hashLongLongToLong(lot, draw), width);
-    }
-    return place;
+  public List<Integer> rankingOf(String queue) {
+    return map.seated().containsKey(queue)
+        ? rankings.computeIfAbsent(queue, this::rank)
+        : rank(queue);
   }
 
-  /**
-   * The nodes at which a queue's jobs and workers may be: its dispatchers and the first standby.
-   */
+  private List<Integer> rank(String queue) {
+    long queueHash = JobKey.hashOf(queue);
+    return dispatchers.stream()
+        .sorted(Comparator.comparingLong(id -> Hashing.xxh3_64().hashLongLongToLong(queueHash, id)))
+        .toList();
+  }
+
+  /** The nodes at which a queue's jobs and workers may be. A narrow queue's dispatcher is first. */
   public List<Integer> peersOf(String queue) {
-    List<Integer> ranked = dispatchersOf(queue, 0);
-    return List.copyOf(ranked.subList(0, Math.min(widthOf(queue) + 1, ranked.size())));
+    List<Seating.Seat> seats = seatingOf(queue).seats();
+    if (seats.isEmpty()) {
+      return rankingOf(queue).stream().limit(2).toList();
+    }
+    Stream<Integer> named = seats.stream().flatMap(this::nodesOf).distinct();
+    return (seats.size() > 1 ? named.sorted() : named).toList();
+  }
+
+  /** The order in which a shard that owns this hash tries the queue's dispatchers. */
+  public List<Integer> dispatchersOf(String queue, long hash) {
+    Seating.Seat seat = seatOf(queue, hash);
+    return seat == null
+        ? rankingOf(queue)
+        : Stream.concat(nodesOf(seat), rankingOf(queue).stream()).distinct().toList();
   }
 
   /**
-   * Like {@link #dispatchersOf}, but a node goes first for the shards that it leads if all are
-   * active.
+   * The same for a worker that has drawn this hash. In a hand-over, a wide queue's workers with odd
+   * hashes sit at one side and the rest at the other, so none moves at the moment that the jobs do.
    */
-  public List<Integer> dispatchersFedBy(String queue, int shard, int leader) {
-    ClusterMap.Shard feeder = shard(shard);
-    // Each seat has an equal part of the hashes, whatever the sizes of the shards.
-    int seat =
-        feeder == null
-            ? shard
-            : (int) ((feeder.firstHash() / 0x1p64 + feeder.lastHash() / 0x1p64) * widthOf(queue));
-    List<Integer> ranked = dispatchersOf(queue, seat);
-    if (widthOf(queue) >= ranked.size() && ranked.remove(/* element */ Integer.valueOf(leader))) {
-      ranked.add(0, leader);
+  public List<Integer> dispatchersOfWorker(String queue, long lot) {
+    List<Integer> ranked = new ArrayList<>(dispatchersOf(queue, lot));
+    Seating.Seat seat = seatOf(queue, lot);
+    if (seat != null
+        && seatingOf(queue).isWide()
+        && ranked.indexOf(seat.partner()) == 1
+        && (seat.partner() > seat.dispatcher()) == ((lot & 1) == 1)) {
+      Collections.swap(ranked, 0, 1);
     }
     return ranked;
   }
 
-  /**
-   * The queue's dispatchers in the order in which a shard or worker should try them: its own among
-   * the active ones, then the standbys. Callers cache this, as it sorts every dispatch node.
-   *
-   * @param spread a seat, such as a worker's {@link #placeOf}
-   */
-  public List<Integer> dispatchersOf(String queue, int spread) {
-    Seats seats = seatsOf(queue);
-    List<Integer> active = new ArrayList<>(seats.holders());
-    Collections.rotate(active, -Math.floorMod(spread, active.size()));
-    active.removeIf(node -> node == 0);
-    List<Integer> ranked = new ArrayList<>(seats.standbys());
-    if (!active.isEmpty()) {
-      ranked.add(0, active.remove(/* index */ 0));
-      ranked.addAll(Math.min(2, ranked.size()), active);
-    }
-    return ranked;
+  /** Null if the map does not list the queue. */
+  public Seating.@Nullable Seat seatOf(String queue, long hash) {
+    Seating seating = seatingOf(queue);
+    return seating.seats().isEmpty() ? null : seating.seats().get(seating.indexOf(hash));
+  }
+
+  private Stream<Integer> nodesOf(Seating.Seat seat) {
+    return Stream.of(seat.dispatcher(), seat.partner(), seat.standby())
+        .filter(members::containsKey);
   }
 
   /**
@@ -297,30 +307,10 @@ public final class Topology {
   public List<Integer> withLastResorts(List<Integer> ranked) {
     List<Integer> all = new ArrayList<>(ranked);
     map.members().stream()
-        .filter(member -> member.dispatch() && !member.down() && !dispatchers.contains(member.id()))
-        .forEach(member -> all.add(member.id()));
+        .filter(member -> member.dispatch() && !member.down() && !isWilling(member.id()))
+        .map(ClusterMap.Member::id)
+        .filter(node -> !ranked.contains(node))
+        .forEach(all::add);
     return all;
-  }
-
-  private Seats seatsOf(String queue) {
-    return widthOf(queue) == 1 ? seat(queue) : wideQueues.computeIfAbsent(queue, this::seat);
-  }
-
-  private Seats seat(String queue) {
-    long queueHash = JobKey.hashOf(queue);
-    List<Integer> ranked =
-        ableToDispatch.stream()
-            .sorted(
-                Comparator.comparingLong(id -> Hashing.xxh3_64().hashLongLongToLong(queueHash, id)))
-            .toList();
-    int width = widthOf(queue);
-    ArrayDeque<Integer> standbys = new ArrayDeque<>();
-    ranked.stream().skip(width).filter(dispatchers::contains).forEach(standbys::add);
-    List<Integer> holders = new ArrayList<>();
-    for (int seat = 0; seat < width; seat++) {
-      boolean stays = seat < ranked.size() && dispatchers.contains(ranked.get(seat));
-      holders.add(stays ? ranked.get(seat) : Objects.requireNonNullElse(standbys.poll(), 0));
-    }
-    return new Seats(holders, List.copyOf(standbys));
   }
 }

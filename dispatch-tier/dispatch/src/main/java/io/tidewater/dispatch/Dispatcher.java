@@ -14,9 +14,10 @@ import io.tidewater.dispatch.lease.Outbox;
 import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.dispatch.memory.Memory;
-import io.tidewater.dispatch.peers.Balancer;
-import io.tidewater.dispatch.peers.Briefings;
-import io.tidewater.dispatch.peers.Gossip;
+import io.tidewater.dispatch.peers.Lender;
+import io.tidewater.dispatch.peers.Restarts;
+import io.tidewater.dispatch.peers.SharedFindings;
+import io.tidewater.dispatch.peers.Shortages;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
@@ -63,8 +64,7 @@ public final class Dispatcher implements Component {
   private final Listings listings;
   private final Catalog catalog;
   private final Prefetcher prefetcher;
-  private final Gossip gossip;
-  private final Briefings briefings;
+  private final SharedFindings findings;
   private final Expiries expiries;
   private final Leases leases;
   private final Inquests inquests;
@@ -76,7 +76,9 @@ public final class Dispatcher implements Component {
   private final Sessions sessions;
   private final Takers takers;
   private final Workers workers;
-  private final Balancer balancer;
+  private final Lender lender;
+  private final Shortages shortages;
+  private final Restarts restarts;
   private final Limiter limiter;
   private long tidiedAt;
   private boolean woundUp;
@@ -95,8 +97,7 @@ public final class Dispatcher implements Component {
     expiries = new Expiries(prefetcher);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
-    gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
-    briefings = new Briefings(self, platform.network(), catalog);
+    findings = new SharedFindings(self, platform.network(), catalog, agenda);
     var pollers = new Pollers();
     inquests = new Inquests(self, platform.network(), pollers);
     leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays, inquests);
@@ -110,17 +111,18 @@ public final class Dispatcher implements Component {
     takers =
         new Takers(self, platform.random(), memory, catalog, agenda, strays, pollers, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays, inheritance, clock);
-    balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
+    lender = new Lender(self, catalog, takers);
+    shortages = new Shortages(self, platform.network(), platform.random(), catalog, lender);
+    restarts = new Restarts(self, platform.network(), catalog);
   }
 
   public void topologyChanged(Topology topology) {
     leases.mapChanged(topology.map());
     outbox.mapChanged(topology.map());
     inquests.mapChanged(topology.map(), now());
-    balancer.topologyChanged(topology, now());
+    lender.topologyChanged(topology, now());
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
-    briefings.topologyChanged(now());
     sessions.topologyChanged(topology);
   }
 
@@ -130,14 +132,14 @@ public final class Dispatcher implements Component {
 
   public void receive(int from, DispatchMessage message) {
     switch (message) {
-      case DispatchMessage.Strikes strikes -> gossip.receive(strikes, now());
-      case DispatchMessage.BriefingOffered offer -> briefings.receive(from, offer, now());
-      case DispatchMessage.BriefingWanted wish -> briefings.receive(from, wish, now());
-      case DispatchMessage.Briefing briefing -> briefings.receive(briefing, now());
-      case DispatchMessage.Backoff backoff -> gossip.receive(from, backoff, now());
-      case DispatchMessage.Restarted restarted -> balancer.receive(from, restarted);
-      case DispatchMessage.Shortage shortage -> balancer.receive(from, shortage, now());
-      case DispatchMessage.Transfers transfers -> balancer.receive(from, transfers, now());
+      case DispatchMessage.Findings news -> findings.receive(news, now());
+      case DispatchMessage.BriefingWanted wish -> findings.receive(from, wish, now());
+      case DispatchMessage.Briefing briefing -> findings.receive(briefing, now());
+      case DispatchMessage.Restarted restarted -> restarts.receive(from, restarted);
+      case DispatchMessage.Shortage shortage -> {
+        shortages.receive(shortage, now());
+        findings.askForBriefing(shortage, now());
+      }
       case DispatchMessage.PollersLost question -> inquests.receive(from, question, now());
       case DispatchMessage.LossesJudged answer -> inquests.receive(from, answer);
     }
@@ -172,9 +174,10 @@ public final class Dispatcher implements Component {
     listings.tick();
     scheduler.tick();
     prefetcher.tick(now);
-    balancer.tick(now);
-    gossip.tick(now);
-    briefings.tick(now);
+    lender.tick(now);
+    shortages.tick(now);
+    findings.tick(now);
+    restarts.tick(now);
     limiter.tick(now);
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {
@@ -302,7 +305,7 @@ public final class Dispatcher implements Component {
       boolean active = queue.peers().isActive(self);
       long slots = active ? queue.pools().values().stream().mapToLong(Pool::slots).sum() : 0;
       if (rate + slots > 0) {
-        loads.put(queue.name(), new QueueLoad(rate, active ? queue.smallWorkers() : 0, slots));
+        loads.put(queue.name(), new QueueLoad(rate, active ? queue.workers() : 0, slots));
       }
     }
     return loads;

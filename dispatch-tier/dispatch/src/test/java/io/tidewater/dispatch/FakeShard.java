@@ -157,7 +157,7 @@ final class FakeShard {
 
   void followMap() {
     // While workers may still be at the old dispatcher, they get time to find the new one.
-    boolean standsBy = rig.topology.dispatchersOf(Rig.QUEUE, spread).indexOf(node.id) == 1;
+    boolean standsBy = rig.dispatchersOf(spread).indexOf(node.id) == 1;
     rig.after(standsBy ? 2 * Nanos.SECOND : 0, this::handOver);
   }
 

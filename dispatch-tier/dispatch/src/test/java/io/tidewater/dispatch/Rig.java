@@ -8,6 +8,8 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Records;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.DispatchMessage;
@@ -22,6 +24,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.NullUnmarked;
 
 /**
@@ -106,7 +109,12 @@ final class Rig implements Clock {
   }
 
   Node nodeFor(int spread) {
-    return node(topology.dispatchersOf(QUEUE, spread).getFirst());
+    return node(dispatchersOf(spread).getFirst());
+  }
+
+  /** Numbers are dealt out to the seats in turn. */
+  List<Integer> dispatchersOf(int spread) {
+    return topology.dispatchersOf(QUEUE, Math.floorMod(spread, width) * (Long.MAX_VALUE / width));
   }
 
   /** Shards that now belong elsewhere recall their jobs, and feed their new dispatchers. */
@@ -160,28 +168,42 @@ final class Rig implements Clock {
         nodes.stream()
             .map(node -> new ClusterMap.Member(node.id, "", "", "", false, node.id != drained))
             .toList();
-    topology =
-        new Topology(
-            new ClusterMap(
-                1,
-                eventsMade,
-                ClusterMap.FORMAT_MAX,
-                3,
-                members,
-                List.of(),
-                List.of(IssuerHost.SHARD),
-                new LinkedHashMap<>(policies),
-                Map.of(QUEUE, width),
-                List.of(),
-                List.of(),
-                List.of(),
-                0,
-                List.of(),
-                definitions,
-                null,
-                null,
-                null));
+    ClusterMap map =
+        new ClusterMap(
+            1,
+            eventsMade,
+            ClusterMap.FORMAT_MAX,
+            3,
+            members,
+            List.of(),
+            List.of(IssuerHost.SHARD),
+            new LinkedHashMap<>(policies),
+            Map.of(QUEUE, width),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of(),
+            definitions,
+            null,
+            null,
+            null,
+            null);
+    topology = new Topology(Records.with(ClusterMap.class, map, "seatings", seatingsOf(map)));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
+  }
+
+  private Map<String, Seating> seatingsOf(ClusterMap map) {
+    List<Integer> ranked = new Topology(map).rankingOf(QUEUE);
+    List<Seating.Seat> seats =
+        IntStream.range(0, width)
+            .mapToObj(seat ->
+                new Seating.Seat(
+                    seat * (Long.MAX_VALUE / width),
+                    ranked.get(seat % ranked.size()),
+                    ranked.get((width < ranked.size() ? width : seat + 1) % ranked.size())))
+            .toList();
+    return width == 1 ? Map.of() : Map.of(QUEUE, new Seating(seats, 4));
   }
 
   /** A dispatcher in its node's loop: a batch of events, then a flush. */

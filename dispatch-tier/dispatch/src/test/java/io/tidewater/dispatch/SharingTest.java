@@ -281,12 +281,12 @@ class SharingTest {
   }
 
   @Test
-  void idleWorkersCountAsLoadUnlessTheyMayBeAtEveryDispatcherOrAreAtTheStandby() {
+  void idleWorkersOfAnySizeCountAsLoadUnlessTheyAreAtANarrowQueuesStandby() {
     rig = new Rig(1, 64_000_000, 3, 2, 6);
     addWorkers(500);
     addWorker(64, false);
     rig.runMillis(10);
-    assertThat(loads()).isEqualTo(500);
+    assertThat(loads()).isEqualTo(501);
 
     rig.setWidth(1);
     rig.runMillis(10);

@@ -111,6 +111,7 @@ class IssuerTest {
               null,
               null,
               null,
+              null,
               null));
     }
 

@@ -128,6 +128,7 @@ final class LogCluster {
                     null,
                     null,
                     lettersMarkedFromMillis,
+                    null,
                     null)
                 .with(definitions));
     onEach(node -> node.log.topologyChanged(topology));

@@ -171,7 +171,10 @@ final class InFlight {
   void recallMisplaced() {
     Set<Session> losers = new LinkedHashSet<>();
     for (Dispatched out : bySequence.values()) {
-      if (out.session().isOpen() && out.queue().feedsAnother(out.session()) && out.markRecalled()) {
+      if (out.session().isOpen()
+          && out.queue().feedsAnother(out.session())
+          && !out.queue().letsDrain(out.session())
+          && out.markRecalled()) {
         losers.add(out.session());
         Optional.ofNullable(out.job()).ifPresent(leftLeases::note);
       }

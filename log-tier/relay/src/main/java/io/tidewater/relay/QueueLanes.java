@@ -1,6 +1,7 @@
 package io.tidewater.relay;
 
 import io.tidewater.platform.Invariant;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.TypeName;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -18,6 +19,11 @@ final class QueueLanes {
   private final Map<TypeName, Lane> lanes = new LinkedHashMap<>(2);
   private final NavigableMap<TypeName, Lane> due = new TreeMap<>();
   private List<Integer> dispatchers;
+  private Seating.@Nullable Seat seat;
+
+  /** Whether the map has moved its seat to a dispatcher that it has yet to feed. */
+  private boolean isSeatedAnew;
+
   private @Nullable Session target;
   private long targetRound;
 
@@ -34,6 +40,7 @@ final class QueueLanes {
     this.sessions = sessions;
     this.name = name;
     dispatchers = sessions.dispatchersOf(name);
+    seat = sessions.seatOf(name);
   }
 
   Lane lane(TypeName which) {
@@ -93,7 +100,14 @@ final class QueueLanes {
     return !due.isEmpty() && session.equals(target);
   }
 
+  /** Whether the session's dispatcher has handed the seat over, but may start what it holds. */
+  boolean letsDrain(Session session) {
+    return seat != null && seat.former() == session.node();
+  }
+
   void topologyChanged() {
+    seat = sessions.seatOf(name);
+    isSeatedAnew |= seat != null && dispatchers.indexOf(seat.dispatcher()) != 0;
     dispatchers = sessions.dispatchersOf(name);
   }
 
@@ -107,7 +121,8 @@ final class QueueLanes {
 
   private void route() {
     routed = true;
-    Session next = sessions.choose(dispatchers, target);
+    Session next = sessions.choose(dispatchers, target, isSeatedAnew);
+    isSeatedAnew &= next == null || dispatchers.indexOf(next.node()) != 0;
     long round = next == null ? 0 : next.round();
     boolean all = next != null && !sessions.hasUnknownJobs();
     if (round != targetRound || all != feedsAll) {

@@ -3,6 +3,8 @@ package io.tidewater.relay;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayDeque;
@@ -66,7 +68,6 @@ final class Sessions {
 
   private final ArrayDeque<String> oldLists = new ArrayDeque<>();
 
-  private long lostJobsAtMillis = Long.MIN_VALUE;
   private int rounds;
   private boolean changed;
   private boolean hasUnknownJobs;
@@ -125,11 +126,6 @@ final class Sessions {
     return byNode.values().stream().anyMatch(each -> !each.isOpen() && each.drops().areOwed());
   }
 
-  /** Whether the jobs of a dispatcher that was written off came back so lately. */
-  boolean lostJobsWithin(long millis) {
-    return now() - millis < lostJobsAtMillis;
-  }
-
   /** Whether no leader from this one on will take up what the node has from that round. */
   boolean hasEnded(int node, long round) {
     return !byNode.containsKey(node) && RelayMessage.termOf(round) <= leader.term();
@@ -162,17 +158,26 @@ final class Sessions {
   }
 
   List<Integer> dispatchersOf(String queue) {
-    return topology.get().withLastResorts(usualDispatchersOf(queue));
+    return topology.get().withLastResorts(topology.get().dispatchersOf(queue, firstHash()));
   }
 
-  private List<Integer> usualDispatchersOf(String queue) {
-    return topology.get().dispatchersFedBy(queue, leader.shard(), platform.self());
+  /** Null for a quiet queue. */
+  Seating.@Nullable Seat seatOf(String queue) {
+    return topology.get().seatOf(queue, firstHash());
+  }
+
+  private long firstHash() {
+    ClusterMap.Shard shard = topology.get().shard(leader.shard());
+    return shard == null ? 0 : shard.firstHash();
   }
 
   /**
    * The best of a queue's dispatchers that answers. It keeps trying those that are better still.
+   *
+   * @param isSeatedAnew the map has just given the first its seat, and so its workers too
    */
-  @Nullable Session choose(List<Integer> dispatchers, @Nullable Session current) {
+  @Nullable Session choose(
+      List<Integer> dispatchers, @Nullable Session current, boolean isSeatedAnew) {
     Session best = null;
     for (int node : dispatchers) {
       Session session = reach(node);
@@ -188,7 +193,7 @@ final class Sessions {
     // Workers subscribe at the first two dispatchers, and leave one that a join has displaced.
     boolean hasWorkers =
         dispatchers.subList(0, Math.min(2, dispatchers.size())).contains(current.node());
-    if (best == null || (hasWorkers && standingOf(best) == Standing.NEWLY_OPEN)) {
+    if (best == null || (hasWorkers && !isSeatedAnew && standingOf(best) == Standing.NEWLY_OPEN)) {
       needed.add(current.node());
       return current;
     }
@@ -197,7 +202,7 @@ final class Sessions {
 
   /** Any dispatcher may have workers for a queue that this shard has forgotten. */
   void haveAllRelist() {
-    usualDispatchersOf(ALL_QUEUES).forEach(this::reach);
+    topology.get().rankingOf(ALL_QUEUES).forEach(this::reach);
     byNode.values().forEach(Session::relist);
   }
 
@@ -303,7 +308,6 @@ final class Sessions {
 
   private void endIfLapsed(Session session) {
     if (session.hasLapsed()) {
-      lostJobsAtMillis = now();
       remove(session);
     }
   }

@@ -62,6 +62,7 @@ final class RelayRig {
                 null,
                 null,
                 null,
+                null,
                 null));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);

@@ -67,6 +67,7 @@ class DrainWatchTest {
         null,
         null,
         null,
+        null,
         null);
   }
 }

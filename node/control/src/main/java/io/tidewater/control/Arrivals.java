@@ -50,9 +50,7 @@ final class Arrivals {
 
   void admit(String queue, int slots, Runnable answer) {
     long now = clock.monotonicMillis();
-    // A large worker may subscribe at every dispatcher, so more of those would not thin them out.
-    if (slots >= QueueLoad.LARGE_WORKER_SLOTS
-        || (crowds.size() >= QUEUES_MAX && !crowds.containsKey(queue))) {
+    if (crowds.size() >= QUEUES_MAX && !crowds.containsKey(queue)) {
       answer.run();
       return;
     }

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final long PLAN_MILLIS = 1_000;
+  private static final long HANDING_OVER_PLAN_MILLIS = 250;
   private static final int REQUESTS_PER_DELTA_MAX = 32;
   private static final int POLICY_BYTES_PER_DELTA = 16 << 10;
   private static final int REMEMBERED_MAX = 8_192;
@@ -131,8 +132,12 @@ final class Controller {
     long nowMillis = platform.clock().monotonicMillis();
     // Each delta goes to every member, so a large cluster takes fewer and larger steps.
     long stepMillis = cache.map().members().size();
+    long restMillis =
+        cache.topology().isHandingOver()
+            ? Math.max(stepMillis, HANDING_OVER_PLAN_MILLIS)
+            : PLAN_MILLIS;
     long pauseMillis =
-        roster.isUrgent() ? stepMillis / 10 : roster.hasNews() ? stepMillis : PLAN_MILLIS;
+        roster.isUrgent() ? stepMillis / 10 : roster.hasNews() ? stepMillis : restMillis;
     if (canPropose() && nowMillis - plannedAtMillis >= pauseMillis) {
       plannedAtMillis = nowMillis;
       Draft draft = new Draft(cache.map());

@@ -11,6 +11,7 @@ import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.UsedQueues;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class Draft {
   private final Map<Integer, Long> founderBoots = new TreeMap<>();
   private final List<Split> splits;
   private final Map<String, Integer> widths;
+  private final Map<String, Seating> changedSeatings = new TreeMap<>();
   private final Map<TypeName, Policy> changedPolicies = new LinkedHashMap<>();
   private final Map<String, Long> changedUses = new TreeMap<>();
   private final Set<Integer> changedMembers = new TreeSet<>();
@@ -227,10 +230,29 @@ final class Draft {
     return widths.getOrDefault(queue, 1);
   }
 
-  void setWidth(String queue, int width) {
-    widths.put(queue, width);
-    widths.remove(queue, 1);
-    reasons.add("a queue now has " + width + " dispatchers");
+  void seat(String queue, int width, Seating seating) {
+    if (width != widthOf(queue)) {
+      widths.put(queue, width);
+      widths.remove(queue, 1);
+      reasons.add("a queue now has " + width + " dispatchers");
+    }
+    Seating before = base.seated().getOrDefault(queue, Seating.NONE);
+    if (!seating.equals(before)) {
+      Seating changes = seating.changesSince(before);
+      changedSeatings.put(queue, changes);
+      reasons.add("a queue is seated anew" + describe(changes));
+    }
+  }
+
+  private static String describe(Seating changes) {
+    return changes.seats().stream()
+        .filter(seat -> seat.partner() != 0)
+        .map(seat ->
+            seat.next() != 0
+                ? "; node %d gets workers of node %d".formatted(seat.next(), seat.dispatcher())
+                : "; node %d gets jobs of node %d".formatted(seat.dispatcher(), seat.former()))
+        .distinct()
+        .collect(Collectors.joining());
   }
 
   Policy policy(TypeName name) {
@@ -323,7 +345,8 @@ final class Draft {
             : Definitions.Change.between(base.defined(), definitions),
         changedUses.isEmpty() ? null : new TreeMap<>(changedUses),
         lettersMarkedFromMillis,
-        restoredBackup);
+        restoredBackup,
+        changedSeatings.isEmpty() ? null : new TreeMap<>(changedSeatings));
   }
 
   private boolean ownsHashes(Shard group) {

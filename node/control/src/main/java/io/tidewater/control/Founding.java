@@ -206,6 +206,7 @@ final class Founding {
         null,
         null,
         null,
+        null,
         null);
   }
 

@@ -254,7 +254,7 @@ final class Heartbeats {
   private boolean hasNews() {
     return leader != 0
         && last != null
-        && replicas.areAwaited()
+        && (replicas.areAwaited() || !cache.map().seated().isEmpty())
         && !(last.led().equals(replicas.led())
             && last.finishedSplits().equals(tiers.finishedSplits()));
   }

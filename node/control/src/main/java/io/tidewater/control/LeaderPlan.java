@@ -41,8 +41,8 @@ final class LeaderPlan {
   }
 
   /**
-   * Elections tend to give all of a lost node's shards to one neighbour, so each shard names
-   * another. 0 if there is nothing to share out.
+   * The follower that takes over if the preferred leader is lost, or 0 if none can. Each of a
+   * node's shards names another, and every node is named equally often.
    */
   static int deputyOf(Shard shard, Topology topology) {
     List<Integer> ledAlike =
@@ -57,10 +57,12 @@ final class LeaderPlan {
             .filter(Objects::nonNull)
             .filter(member -> member.takesWork() && !member.isSlow())
             .map(ClusterMap.Member::id)
-            .sorted()
+            .sorted(
+                Comparator.comparing(
+                    node -> node - shard.preferredLeader(), Integer::compareUnsigned))
             .toList();
     int place = ledAlike.indexOf(shard.id());
-    return place < 0 || ledAlike.size() < 2 || able.isEmpty() ? 0 : able.get(place % able.size());
+    return place < 0 || able.isEmpty() ? 0 : able.get(place % able.size());
   }
 
   private void relieveUnwillingLeaders() {

@@ -246,8 +246,7 @@ final class MapCache {
         book.learn(member.id(), member.address());
       }
     }
-    if (!next.members().equals(map().members())
-        || !next.queueWidths().equals(map().queueWidths())) {
+    if (!next.members().equals(map().members()) || !next.seated().equals(map().seated())) {
       queuesMovedVersion = next.version();
     }
     book.joined(next.clusterId());

@@ -32,6 +32,7 @@ final class Planner {
     if (!draft.hasChanges()) {
       copies.startSplits(splits.forStrainedLeaders());
     }
-    WidthPlan.plan(draft, survey);
+    InterimLeaders.plan(draft, survey);
+    SeatPlan.plan(draft, survey);
   }
 }

@@ -4,6 +4,7 @@ import static io.tidewater.control.LoadMeter.BUSY_QUEUE_JOBS_PER_SECOND;
 
 import io.tidewater.control.ControlMessage.Load;
 import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.Topology;
 import java.util.Collection;
 import java.util.Map;
@@ -20,8 +21,11 @@ final class QueueWatch {
   /** A width that a queue needs until its rate has halved, as its dispatchers lagged with less. */
   private record Lesson(int width, long jobsPerSecond) {}
 
+  private record Seated(Seating seating, long sinceMillis) {}
+
   private final Map<String, QueueLoad> loads = new TreeMap<>();
   private final Map<String, Lesson> lessons = new TreeMap<>();
+  private final Map<String, Seated> seatings = new TreeMap<>();
   private long updatedAtMillis;
   private long widenedAtMillis;
 
@@ -74,7 +78,7 @@ final class QueueWatch {
       Lesson before = lessons.get(queue);
       if (rate >= BUSY_QUEUE_JOBS_PER_SECOND
           && 2 * rate > all
-          && width < topology.dispatchersOf(queue, 0).size()
+          && width < topology.rankingOf(queue).size()
           && (before == null || before.width() <= width)) {
         lessons.put(queue, new Lesson(2 * width, loadOf(queue).jobsPerSecond()));
         widenedAtMillis = nowMillis;
@@ -84,11 +88,18 @@ final class QueueWatch {
     return false;
   }
 
-  Map<String, Survey.Queue> queues() {
+  Map<String, Survey.Queue> queues(Topology topology, long nowMillis) {
+    seatings.keySet().retainAll(loads.keySet());
     Map<String, Survey.Queue> queues = new TreeMap<>();
     loads.forEach((queue, load) -> {
       Lesson lesson = lessons.get(queue);
-      queues.put(queue, new Survey.Queue(load, lesson == null ? 1 : lesson.width()));
+      Seated seated =
+          seatings.merge(
+              queue,
+              new Seated(topology.seatingOf(queue), nowMillis),
+              (old, now) -> old.seating().equals(now.seating()) ? old : now);
+      int widthMin = lesson == null ? 1 : lesson.width();
+      queues.put(queue, new Survey.Queue(load, widthMin, nowMillis - seated.sinceMillis()));
     });
     return queues;
   }

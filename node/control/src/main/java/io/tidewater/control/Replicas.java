@@ -194,8 +194,11 @@ final class Replicas {
 
   private void steer(Group group, ClusterMap.Shard shard) {
     group.placedOn(shard.replicas());
-    group.aimFor(shard.target(), shard.preferredLeader());
-    group.deputize(LeaderPlan.deputyOf(shard, cache.topology()));
+    group.aimFor(shard.target(), shard.leaderForNow());
+    group.deputize(
+        shard.interimLeader() != null
+            ? shard.preferredLeader()
+            : LeaderPlan.deputyOf(shard, cache.topology()));
   }
 
   /** Whether the control group waits to hear that one of the groups here has changed. */

@@ -253,7 +253,7 @@ final class Roster {
         overdue,
         finishedSplits,
         calledOffSplits,
-        queues.queues(),
+        queues.queues(topology, nowMillis),
         health.update(heartbeats, fallenSilent, slow, nowMillis),
         leaders,
         trends.update(topology, heartbeats, nowMillis),

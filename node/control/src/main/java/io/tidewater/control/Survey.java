@@ -71,8 +71,13 @@ record Survey(
    */
   record Trends(double intake, Set<Integer> lagging, Backlog backlog, long sinceOutageMillis) {}
 
-  /** {@code widthMin} is what its dispatchers' lag has shown it to need. */
-  record Queue(QueueLoad load, int widthMin) {}
+  /**
+   * @param widthMin what its dispatchers' lag has shown it to need
+   * @param seatedMillis since its seats last changed
+   */
+  record Queue(QueueLoad load, int widthMin, long seatedMillis) {
+    static final Queue QUIET = new Queue(QueueLoad.NONE, 1, Long.MAX_VALUE);
+  }
 
   /** This survey, just after a member has joined or changed. */
   Survey disturbed() {

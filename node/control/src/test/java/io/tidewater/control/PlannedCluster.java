@@ -27,6 +27,7 @@ final class PlannedCluster {
   final Map<Integer, Long> diskBytes = new TreeMap<>();
   final Map<String, Survey.Queue> queues = new TreeMap<>();
   final Set<Integer> slow = new TreeSet<>();
+  final Set<Integer> away = new TreeSet<>();
   final Set<Integer> unsettled = new TreeSet<>();
   private long roomBytes = QUOTA_BYTES;
   long quotaBytes = QUOTA_BYTES;
@@ -63,6 +64,7 @@ final class PlannedCluster {
             null,
             null,
             null,
+            null,
             null);
   }
 
@@ -93,7 +95,7 @@ final class PlannedCluster {
 
   /** The width that the planner comes to for a queue with this load. */
   int widthAt(long jobsPerSecond, long workers, long slots) {
-    queues.put("busy", new Survey.Queue(new QueueLoad(jobsPerSecond, workers, slots), 1));
+    queues.put("busy", new Survey.Queue(new QueueLoad(jobsPerSecond, workers, slots), 1, 60_000));
     settle();
     return new Topology(map).widthOf("busy");
   }
@@ -155,8 +157,8 @@ final class PlannedCluster {
             finished,
             Set.of(),
             queues,
-            slow.stream().collect(Collectors.toMap(node -> node, _ -> Health.SLOW)),
-            Map.of(),
+            health(),
+            map.shards().stream().collect(Collectors.toMap(Shard::id, Shard::leaderForNow)),
             new Survey.Trends(
                 intake,
                 intake > 0 ? running.keySet() : Set.of(),
@@ -175,6 +177,13 @@ final class PlannedCluster {
         .forEach(shard -> receiving.merge(shard.replicas().getLast(), 1, Integer::sum));
     receiving.values().forEach(count -> copiesAtOneNodeMax = Math.max(copiesAtOneNodeMax, count));
     return draft.hasChanges();
+  }
+
+  private Map<Integer, Health> health() {
+    Map<Integer, Health> health = new TreeMap<>();
+    away.forEach(node -> health.put(node, Health.AWAY));
+    slow.forEach(node -> health.put(node, Health.SLOW));
+    return health;
   }
 
   void settle() {

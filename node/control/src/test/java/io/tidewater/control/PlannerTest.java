@@ -367,8 +367,9 @@ class PlannerTest {
     assertThat(cluster.map.shards()).noneMatch(shard -> shard.preferredLeader() == 7);
     assertThat(Collections.max(cluster.leaderLoads())).isLessThan(1.01 + 1.0 / EACH);
     for (int lot = 0; lot < 1_000; lot++) {
-      int was = before.dispatchersOf("busy", before.placeOf("busy", lot)).getFirst();
-      int is = after.dispatchersOf("busy", after.placeOf("busy", lot)).getFirst();
+      long hash = lot * (Long.MAX_VALUE / 1_000);
+      int was = before.dispatchersOfWorker("busy", hash).getFirst();
+      int is = after.dispatchersOfWorker("busy", hash).getFirst();
       assertThat(is == was).isEqualTo(was != 7);
     }
 

@@ -9,52 +9,47 @@ import java.util.Map;
 /** Between dispatchers. Each is repeated while it is true, so any may be lost. */
 public sealed interface DispatchMessage extends Message {
   /**
-   * To the dispatcher that places the queue's workers: the sender has jobs that wait for some. Long
-   * lists are sent in parts.
+   * The dispatcher on {@code origin} has jobs that wait. Long lists are sent in parts.
    *
-   * @param stranded the types that none of its workers handles
+   * @param onward how many more of the queue's peers the receiver is to see that it reaches
+   * @param stranded the types that none of the origin's workers handles
    */
-  @Tag(180)
-  record Shortage(String queue, List<String> stranded, List<Need> needs)
-      implements DispatchMessage {}
-
-  /** Types that have too few workers: {@code supply} for every thousand shards that feed them. */
-  record Need(List<String> types, int supply) {}
-
-  /** Where the receiver's workers are wanted, most urgent first. It also answers a shortage. */
-  @Tag(181)
-  record Transfers(String queue, List<Transfer> transfers) implements DispatchMessage {}
-
-  /** {@code donors} is how many dispatchers are told of this need. */
-  record Transfer(int node, Need need, boolean stranded, int donors) {}
+  @Tag(5460)
+  record Shortage(String queue, int origin, int onward, List<String> stranded, List<Need> needs)
+      implements DispatchMessage {
+    public Shortage withOnward(int peers) {
+      return new Shortage(queue, origin, peers, stranded, needs);
+    }
+  }
 
   /**
-   * The sender holds the sluggish types of a pool to this share of its slots (or, while it only
-   * tries, of those that they held), and a dispatcher with a higher ID is to do the same.
+   * Some types that have too few workers: {@code supply} for every thousand shards that feed them.
    *
-   * @param pool a hash of the types that the pool's workers list, and of whether they poll
+   * @param pool a hash of the types that their workers list, and of whether those poll
+   */
+  record Need(int pool, List<String> types, int supply) {}
+
+  /**
+   * What dispatchers have found out about a queue's types, on its way up or down their tree.
+   *
+   * @param strikes how many overdue jobs in a row each has had; 0 for one that is on time again
+   */
+  @Tag(5461)
+  record Findings(
+      String queue, boolean goesUp, Map<String, Integer> strikes, List<PoolLimit> limits)
+      implements DispatchMessage {}
+
+  /**
+   * The dispatcher on {@code node} holds a pool's slowed types to this share of its slots (or,
+   * while it only tries, of those that they held), and any with a higher ID is to do the same.
+   *
    * @param overloaded whether that has been found to complete more, as opposed to being tried
    */
-  @Tag(185)
-  record Backoff(String queue, int pool, double share, boolean overloaded)
-      implements DispatchMessage {}
+  record PoolLimit(int pool, int node, double share, boolean overloaded) {}
 
   /** The sender has jobs, and has only just started. This one is sent once. */
   @Tag(186)
   record Restarted(String queue) implements DispatchMessage {}
-
-  /** How many overdue jobs in a row these types have had; 0 for one that is on time again. */
-  @Tag(184)
-  record Strikes(String queue, Map<String, Integer> byType) implements DispatchMessage {}
-
-  /** The sender's jobs wait for slots, so what it knows of their types is worth asking for. */
-  @Tag(810)
-  record BriefingOffered(String queue) implements DispatchMessage {
-    @Override
-    public boolean isAdvisory() {
-      return true;
-    }
-  }
 
   @Tag(811)
   record BriefingWanted(String queue) implements DispatchMessage {
@@ -65,8 +60,8 @@ public sealed interface DispatchMessage extends Message {
   }
 
   /**
-   * All the types that have {@link Strikes}, for a dispatcher that has not run them lately. Those
-   * {@code withoutHabit} were never seen to be quicker, and may only be long.
+   * All the types that have strikes, for a dispatcher that has not run them lately. Those {@code
+   * withoutHabit} were never seen to be quicker, and may only be long.
    */
   @Tag(812)
   record Briefing(String queue, Map<String, Integer> strikes, List<String> withoutHabit)

@@ -24,6 +24,7 @@ public sealed interface WorkerRequest extends Message {
    * @param hasOtherSources the process runs other dispatchers' jobs too, and any may crash it
    * @param busyTypes by lease ID, the types of those in {@code busy} that have run for a second
    * @param foreign replaces what was said before, and null means none
+   * @param isCountedElsewhere the worker divides its slots, and another dispatcher reports it
    */
   @Tag(30)
   record Subscribe(
@@ -36,7 +37,8 @@ public sealed interface WorkerRequest extends Message {
       @Nullable WorkerTag tag,
       @Extension(value = 153, advisory = true) @Nullable Boolean hasOtherSources,
       @Extension(value = 240, advisory = true) @Nullable Map<Long, String> busyTypes,
-      @Extension(value = 241, advisory = true) @Nullable LongJobs foreign)
+      @Extension(value = 241, advisory = true) @Nullable LongJobs foreign,
+      @Extension(value = 5452, advisory = true) @Nullable Boolean isCountedElsewhere)
       implements WorkerRequest {
     public Subscribe(
         long subscription,
@@ -46,8 +48,44 @@ public sealed interface WorkerRequest extends Message {
         long leaseMillis,
         List<LeaseToken> busy,
         @Nullable WorkerTag tag,
+        @Nullable Boolean hasOtherSources,
+        @Nullable Map<Long, String> busyTypes,
+        @Nullable LongJobs foreign) {
+      this(
+          subscription,
+          queue,
+          types,
+          slots,
+          leaseMillis,
+          busy,
+          tag,
+          hasOtherSources,
+          busyTypes,
+          foreign,
+          null);
+    }
+
+    public Subscribe(
+        long subscription,
+        String queue,
+        List<String> types,
+        int slots,
+        long leaseMillis,
+        List<LeaseToken> busy,
+        @Nullable WorkerTag tag,
         @Nullable Boolean hasOtherSources) {
-      this(subscription, queue, types, slots, leaseMillis, busy, tag, hasOtherSources, null, null);
+      this(
+          subscription,
+          queue,
+          types,
+          slots,
+          leaseMillis,
+          busy,
+          tag,
+          hasOtherSources,
+          null,
+          null,
+          null);
     }
 
     public Subscribe(
@@ -82,7 +120,8 @@ public sealed interface WorkerRequest extends Message {
           tag,
           hasOtherSources,
           busyTypes,
-          foreign);
+          foreign,
+          isCountedElsewhere);
     }
   }
 

@@ -16,6 +16,7 @@ import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
@@ -465,6 +466,21 @@ public final class Catalog {
     if ((type.claims().isEmpty() || !pool.isSparse()) && pool.handles(type.name())) {
       type.claims().add(new Claim(type, pool));
     }
+  }
+
+  /** How many shards of average size have sent it the queue's jobs, or 1 if none has. */
+  public double shardsFeeding(JobQueue queue) {
+    double shards = 0;
+    for (Session session : sessions.all()) {
+      if (topology != null && queue.fedBy().get(session.index())) {
+        ClusterMap.Shard shard = topology.shard(session.shard());
+        shards +=
+            shard == null
+                ? 1
+                : (shard.lastHash() - shard.firstHash()) / 0x1p63 * topology.shards().size();
+      }
+    }
+    return shards == 0 ? 1 : shards;
   }
 
   public Peers peersOf(String queue) {

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.protocol.QueueLoad;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,8 +31,6 @@ public final class JobQueue {
   private boolean restartTold;
 
   private int openPulls;
-
-  private Peers briefed = Peers.UNKNOWN;
 
   private long briefingAskedAt = Nanos.NEVER;
   private long busySeconds;
@@ -111,13 +108,6 @@ public final class JobQueue {
     }
   }
 
-  /** Whether its peers have changed since the last call. */
-  public boolean takePeersChange() {
-    boolean changed = !peers.equals(briefed);
-    briefed = peers;
-    return changed;
-  }
-
   /** For how long it has run jobs in every second. */
   public long busySeconds() {
     return busySeconds;
@@ -176,13 +166,11 @@ public final class JobQueue {
     loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
   }
 
-  /**
-   * A larger worker may subscribe at every dispatcher, so more of those would not thin them out.
-   */
-  public long smallWorkers() {
+  /** Those that this dispatcher is to report. */
+  public long workers() {
     return pools.values().stream()
         .flatMap(pool -> pool.takers().stream())
-        .filter(taker -> taker.slots() < QueueLoad.LARGE_WORKER_SLOTS)
+        .filter(taker -> !taker.isCountedElsewhere())
         .count();
   }
 

@@ -42,6 +42,7 @@ public final class Taker {
   private int busy;
   private int failures;
   private boolean ended;
+  private boolean isCountedElsewhere;
   private boolean visibilityTimeouts;
 
   /** Crash suspects that it was sent, and that still run. */
@@ -156,6 +157,11 @@ public final class Taker {
     return busy;
   }
 
+  /** Whether its worker counts towards the queue's width at another dispatcher. */
+  boolean isCountedElsewhere() {
+    return isCountedElsewhere;
+  }
+
   public boolean ended() {
     return ended;
   }
@@ -229,6 +235,7 @@ public final class Taker {
     }
     slots = request.slots() - (request.foreign() == null ? 0 : request.foreign().slotsFilled());
     leaseMillis = request.leaseMillis();
+    isCountedElsewhere = request.isCountedElsewhere() != null;
   }
 
   public void take(WorkerRequest.Poll request, long waitEndsAt, long waitEndsAtLatest) {

@@ -169,6 +169,7 @@ final class Handover {
                 Comparator.comparing((Progress peer) -> isFit(peer, own))
                     .thenComparing(peer -> replica.aim().contains(peer.node()))
                     .thenComparing(peer -> peer.node() == preferred.node)
+                    .thenComparing(peer -> peer.node() == deputy.node)
                     .thenComparingLong(Progress::durable))
             .orElse(null);
     if (successor != null) {

@@ -42,6 +42,7 @@ class KnownQueuesTest {
         null,
         used,
         null,
+        null,
         null);
   }
 }

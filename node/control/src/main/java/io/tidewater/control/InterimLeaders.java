@@ -1,0 +1,94 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Topology;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a busy cluster's shards from their preferred leaders until those can take them. A node that
+ * returns, or is given more to lead, gets one shard at a time, and only while it keeps up.
+ */
+final class InterimLeaders {
+  private final Draft draft;
+  private final Survey survey;
+  private final Topology before;
+
+  /** Nodes that are taking up a shard's lead or its jobs. */
+  private final Set<Integer> occupied = new HashSet<>();
+
+  private InterimLeaders(Draft draft, Survey survey) {
+    this.draft = draft;
+    this.survey = survey;
+    before = new Topology(draft.base());
+  }
+
+  /** Follows whatever changes the preferred leaders. */
+  static void plan(Draft draft, Survey survey) {
+    var plan = new InterimLeaders(draft, survey);
+    plan.findOccupied();
+    for (Shard shard : draft.shards()) {
+      int interim = survey.queues().isEmpty() ? 0 : plan.interimFor(shard);
+      Shard next = shard.withInterimLeader(interim);
+      if (!next.equals(shard)) {
+        draft.put(
+            next,
+            interim == 0
+                ? "goes to node " + shard.preferredLeader()
+                : "is led by node " + interim + " for now");
+      }
+    }
+  }
+
+  private void findOccupied() {
+    for (Shard shard : before.shards()) {
+      int leader = survey.leaderOf(shard.id());
+      if (shard.leaving().isEmpty() && leader != 0 && leader != shard.leaderForNow()) {
+        occupied.add(shard.leaderForNow());
+      }
+    }
+    draft.base().seated().values().stream()
+        .flatMap(seating -> seating.seats().stream())
+        .forEach(seat -> occupied.add(seat.next()));
+  }
+
+  /** 0 if the preferred leader is to lead. */
+  private int interimFor(Shard shard) {
+    Shard old = before.shard(shard.id());
+    int preferred = shard.preferredLeader();
+    if (old == null || !shard.leaving().isEmpty()) {
+      return 0;
+    }
+    int present = old.leaderForNow();
+    if (survey.isAway(preferred) || draft.member(preferred).down()) {
+      return Stream.concat(
+              Stream.of(present, LeaderPlan.deputyOf(old, before)), shard.target().stream())
+          .filter(node -> canStandIn(node, shard))
+          .findFirst()
+          .orElse(0);
+    }
+    boolean isItsTurn = survey.keepsUp(preferred) && !occupied.contains(preferred);
+    if (canStandIn(present, shard) && !isItsTurn && !isNoWorse(preferred, present)) {
+      return present;
+    }
+    if (present != preferred) {
+      occupied.add(preferred);
+    }
+    return 0;
+  }
+
+  /** Where every node lags, waiting for one that does not would leave the load uneven for good. */
+  private boolean isNoWorse(int node, int other) {
+    return !occupied.contains(node) && survey.trends().lagging().contains(other);
+  }
+
+  private boolean canStandIn(int node, Shard shard) {
+    if (node == shard.preferredLeader() || !shard.target().contains(node)) {
+      return false;
+    }
+    Member member = draft.member(node);
+    return member.takesWork() && !member.isSlow() && !survey.isAway(node);
+  }
+}
