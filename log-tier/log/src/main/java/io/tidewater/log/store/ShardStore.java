@@ -324,7 +324,7 @@ public final class ShardStore {
       position = RecordReader.owedPositionBeside(walPosition);
       debt.add(sequence, nowMillis());
     }
-    hot.add(sequence, description, entry.hash(job), length, logIndex, position);
+    hot.add(sequence, description, description.hash(), length, logIndex, position);
     if (description.head().id().length == 0) {
       lastPlaceholder = sequence;
       damaged.add(sequence);

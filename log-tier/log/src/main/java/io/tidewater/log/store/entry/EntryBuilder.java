@@ -3,7 +3,6 @@ package io.tidewater.log.store.entry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
-import io.tidewater.protocol.JobKey;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -15,30 +14,28 @@ public final class EntryBuilder {
   private static final int RETAINED_BYTES_MAX = 2 << 20;
 
   private final LongArrayList sequences = new LongArrayList();
-  private final LongArrayList hashes = new LongArrayList();
   private final LongArrayList lengths = new LongArrayList();
   private ByteBuf bytes = Unpooled.buffer().writeInt(0);
 
   public void add(long sequence, @Nullable Long seal, Job job) {
     int start = size();
     JobRecords.append(bytes, sequence, seal, job);
-    list(sequence, JobKey.hashOf(job.id()), size() - start);
+    list(sequence, size() - start);
   }
 
   public void addStandIn(long sequence, @Nullable Long seal, Job standIn) {
     int start = size();
     JobRecords.appendStandIn(bytes, sequence, seal, standIn);
-    list(sequence, JobKey.hashOf(standIn.id()), size() - start);
+    list(sequence, size() - start);
   }
 
   public void addRecord(byte[] record) {
     bytes.writeBytes(record);
-    list(JobRecords.sequenceAt(record, 0), JobRecords.hashAt(record, 0), record.length);
+    list(JobRecords.sequenceAt(record, 0), record.length);
   }
 
-  private void list(long sequence, long hash, int length) {
+  private void list(long sequence, int length) {
     sequences.addLong(sequence);
-    hashes.addLong(hash);
     lengths.addLong(length);
   }
 
@@ -52,7 +49,7 @@ public final class EntryBuilder {
 
   /** Returns the entry, and starts the next. */
   public byte[] finish(Changes changes) {
-    var columns = new LogEntry.Columns(take(sequences), take(hashes), take(lengths), List.of());
+    var columns = new LogEntry.Columns(take(sequences), take(lengths), List.of());
     byte[] entry = LogEntry.finish(bytes, columns, changes);
     bytes = (bytes.capacity() > RETAINED_BYTES_MAX ? Unpooled.buffer() : bytes.clear()).writeInt(0);
     return entry;

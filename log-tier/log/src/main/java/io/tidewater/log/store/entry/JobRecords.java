@@ -40,8 +40,8 @@ public final class JobRecords {
   public record Head(
       byte[] id, byte[] queue, byte[] type, long enqueuedAtMillis, long dueAtMillis) {}
 
-  /** All that a replica keeps in memory of a job, besides its number, hash and length. */
-  public record Description(Head head, Priority priority, long tenant) {}
+  /** All that a replica keeps in memory of a job, besides its number and length. */
+  public record Description(Head head, long hash, Priority priority, long tenant) {}
 
   private JobRecords() {}
 
@@ -166,7 +166,10 @@ public final class JobRecords {
   }
 
   public static long hashAt(byte[] bytes, int offset) {
-    Head head = headAt(bytes, offset);
+    return hashAt(bytes, offset, headAt(bytes, offset));
+  }
+
+  private static long hashAt(byte[] bytes, int offset, Head head) {
     return head.id().length > 0
         ? JobKey.hashOf(head.id())
         : ByteBuffer.wrap(bytes).getLong(offset + lengthAt(bytes, offset) - Long.BYTES);
@@ -185,8 +188,8 @@ public final class JobRecords {
   }
 
   static Description descriptionAt(byte[] bytes, int offset) {
-    return new Description(
-        headAt(bytes, offset), priorityAt(bytes, offset), tenantAt(bytes, offset));
+    Head head = headAt(bytes, offset);
+    return new Description(head, hashAt(bytes, offset, head), priorityAt(bytes, offset), tenantAt(bytes, offset));
   }
 
   public static Job jobAt(byte[] bytes, int offset) {

@@ -32,7 +32,7 @@ public final class LogEntry {
    * @param descriptions only if the entry is {@linkplain #cut cut}
    */
   public record Columns(
-      long[] sequences, long[] hashes, long[] lengths, List<Description> descriptions) {}
+      long[] sequences, long[] lengths, List<Description> descriptions) {}
 
   private final byte[] bytes;
   private final Columns columns;
@@ -63,16 +63,14 @@ public final class LogEntry {
 
   private static Columns columnsOfRecords(byte[] entry) {
     var sequences = new LongArrayList();
-    var hashes = new LongArrayList();
     var lengths = new LongArrayList();
     int end = EntryBuilder.recordsEnd(entry);
     for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
       sequences.addLong(JobRecords.sequenceAt(entry, at));
-      hashes.addLong(JobRecords.hashAt(entry, at));
       lengths.addLong(JobRecords.lengthAt(entry, at));
     }
     return new Columns(
-        sequences.toLongArray(), hashes.toLongArray(), lengths.toLongArray(), List.of());
+        sequences.toLongArray(), lengths.toLongArray(), List.of());
   }
 
   /** Ends an entry whose records a heap buffer holds, from {@link EntryBuilder#RECORDS_AT} on. */
@@ -107,10 +105,6 @@ public final class LogEntry {
   /** Or 0 if it has no job. */
   public long lastSequence() {
     return jobs() == 0 ? 0 : sequence(jobs() - 1);
-  }
-
-  public long hash(int job) {
-    return columns.hashes()[job];
   }
 
   public int length(int job) {
@@ -188,7 +182,6 @@ public final class LogEntry {
     Columns listed =
         new Columns(
             select(columns.sequences(), kept),
-            select(columns.hashes(), kept),
             select(columns.lengths(), kept),
             withRecords ? List.of() : IntStream.of(kept).mapToObj(this::description).toList());
     return finish(out, listed, changes().usingUp(lastSequence() + 1));

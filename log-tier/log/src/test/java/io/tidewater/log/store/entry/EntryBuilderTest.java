@@ -70,7 +70,7 @@ class EntryBuilderTest {
     return IntStream.range(0, entry.jobs())
         .mapToObj(i ->
             List.<Object>of(
-                entry.sequence(i), entry.hash(i), entry.length(i), entry.description(i)))
+                entry.sequence(i), entry.length(i), entry.description(i)))
         .toList();
   }
 }
