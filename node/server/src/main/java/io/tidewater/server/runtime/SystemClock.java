@@ -23,8 +23,15 @@ public final class SystemClock implements Clock {
   private static final int CLOCK_BOOTTIME = 7;
   private static final MethodHandle CLOCK_GETTIME =
       Linux.linkBrief("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
+  private static final ThreadLocal<Timespec> TIMESPEC = ThreadLocal.withInitial(Timespec::new);
   private static final boolean HAS_RAW_CLOCK = Linux.IS_HERE && nanosOf(CLOCK_MONOTONIC_RAW) >= 0;
   private static final @Nullable String BOOT = HAS_RAW_CLOCK ? readBoot() : null;
+
+  /** A job takes a dozen readings, and a new segment for each cost more than the reading. */
+  private static final class Timespec {
+    final long[] fields = new long[2];
+    final MemorySegment segment = MemorySegment.ofArray(fields);
+  }
 
   private final long originNanos = steadyNanos();
 
@@ -65,9 +72,9 @@ public final class SystemClock implements Clock {
   /** Negative if the kernel has no such clock. */
   private static long nanosOf(int clock) {
     return Linux.call(() -> {
-      long[] time = new long[2];
-      int status = (int) CLOCK_GETTIME.invokeExact(clock, MemorySegment.ofArray(time));
-      return status == 0 ? time[0] * 1_000_000_000 + time[1] : -1;
+      Timespec time = TIMESPEC.get();
+      int status = (int) CLOCK_GETTIME.invokeExact(clock, time.segment);
+      return status == 0 ? time.fields[0] * 1_000_000_000 + time.fields[1] : -1;
     });
   }
 }
