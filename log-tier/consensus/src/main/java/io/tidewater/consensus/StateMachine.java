@@ -22,6 +22,19 @@ public interface StateMachine {
   void apply(long index, byte[] data, long walPosition);
 
   /**
+   * Whether, as a busy node's follower, it wants to {@link #foresee} entries and apply them late.
+   */
+  default boolean appliesLate() {
+    return false;
+  }
+
+  /**
+   * Shows a follower a committed proposal on its own disk, some time before it is applied. The
+   * machine may leave out of earlier entries what this one undoes, as in {@link #abridge}.
+   */
+  default void foresee(long index, byte[] data) {}
+
+  /**
    * Whether, as leader, it applies an entry that a majority has synced without waiting for its own
    * disk. The position is then {@link #UNWRITTEN}, and {@link #written} follows.
    */

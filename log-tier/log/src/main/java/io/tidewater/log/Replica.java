@@ -76,6 +76,7 @@ final class Replica implements StateMachine {
   private final Payments payments;
   private final FinishedRepair finishedRepair;
   private final PendingRequests pending;
+  private final ForeseenEntries foreseen = new ForeseenEntries();
   private final Predecessors predecessors = new Predecessors();
   private @Nullable ShardLeader leader;
   private @Nullable StoppedIssuer stoppedIssuer;
@@ -120,15 +121,25 @@ final class Replica implements StateMachine {
   }
 
   @Override
+  public boolean appliesLate() {
+    return true;
+  }
+
+  @Override
+  public void foresee(long index, byte[] data) {
+    foreseen.add(index, LogEntry.of(data));
+  }
+
+  @Override
   public void apply(long index, byte[] data, long walPosition) {
-    LogEntry entry = LogEntry.of(data);
+    LogEntry entry = foreseen.take(index, data);
     provenance.checkBeforeApplying(entry);
     catchUp.abandon();
     appliedAtMillis = platform.clock().monotonicMillis();
     if (walPosition == UNWRITTEN) {
       provenance.runAheadTo(index);
     }
-    store.apply(index, entry, walPosition);
+    store.apply(index, entry, walPosition, foreseen::leaveUnfinished);
     if (leader != null) {
       attachIfOpen(leader);
       leader.applied(index);

@@ -18,12 +18,13 @@ final class Applier {
   private static final long BYTES_PER_FLUSH = 4 << 20;
   private static final int ENTRIES_PER_FLUSH = 4096;
 
-  /** Less is applied quicker than a round of its own would begin. */
-  private static final long PUT_OFF_BYTES_MIN = 32 << 10;
+  /** What a busy follower applies in one turn, for which enqueues may have to wait. */
+  private static final long BYTES_PER_TURN = 512 << 10;
 
   private final Replica replica;
   private final GroupStore store;
   private final EntryLog log;
+  private final LateApplying late;
   private @Nullable StateMachine machine;
   private long announcedTerm;
   private long checkpointWanted;
@@ -38,6 +39,7 @@ final class Applier {
     this.replica = replica;
     store = replica.store();
     log = store.log();
+    late = new LateApplying(replica.host(), store);
   }
 
   Checkpoint start(StateMachine started) {
@@ -89,7 +91,7 @@ final class Applier {
   boolean run() {
     boolean acted = announceRole();
     acted |= tellPositions();
-    acted |= !putsOffApplying() && applyBatch();
+    acted |= appliesLate() ? applyInTurn() : applyBatch(store.commit(), BYTES_PER_FLUSH);
     acted |= announceRole();
     long wanted = checkpointWanted;
     int source = catchUpSource;
@@ -106,27 +108,35 @@ final class Applier {
     return acted;
   }
 
+  /** One that has lost its leader may be the next, and applies all that it has. */
+  private boolean appliesLate() {
+    return machine().appliesLate()
+        && !replica.isLeader()
+        && replica.leader() != 0
+        && background().beatNanos() > 0;
+  }
+
   /** No client waits for what a follower applies, so a busy node first sends what it owes. */
-  private boolean putsOffApplying() {
-    Background background = replica.host().platform().background();
-    if (hasTurn || replica.isLeader() || background.beatNanos() == 0) {
-      return false;
-    }
-    long through = Math.min(store.commit(), store.durable());
-    if (!isPutOff
-        && !loading
-        && through > store.applied()
-        && log.bytesBetween(store.applied(), through) >= PUT_OFF_BYTES_MIN
-        && !machine().waitsForMemory()) {
+  private boolean applyInTurn() {
+    boolean acted =
+        hasTurn
+            && applyBatch(
+                late.advance(machine()), late.isBehind() ? BYTES_PER_FLUSH : BYTES_PER_TURN);
+    if (!isPutOff && !loading && late.hasWork() && !machine().waitsForMemory()) {
       isPutOff = true;
-      background.later(() -> {
-        isPutOff = false;
-        hasTurn = true;
-        replica.callMachine();
-        hasTurn = false;
-      });
+      background()
+          .later(() -> {
+            isPutOff = false;
+            hasTurn = true;
+            replica.callMachine();
+            hasTurn = false;
+          });
     }
-    return isPutOff;
+    return acted;
+  }
+
+  private Background background() {
+    return replica.host().platform().background();
   }
 
   boolean announceRole() {
@@ -182,13 +192,13 @@ final class Applier {
     }
   }
 
-  private boolean applyBatch() {
+  private boolean applyBatch(long through, long bytesMax) {
     long first = store.applied();
     boolean waitsForDisk = announcedTerm == 0 || !machine().appliesUnwritten();
-    while (store.applied() < store.commit()
+    while (store.applied() < Math.min(through, store.commit())
         && (!waitsForDisk || store.applied() < store.durable())
         && store.applied() - first < ENTRIES_PER_FLUSH
-        && log.bytesBetween(first, store.applied()) < BYTES_PER_FLUSH
+        && log.bytesBetween(first, store.applied()) < bytesMax
         && !replica.isClosed()) {
       long index = store.applied() + 1;
       if (log.kindAt(index) != Entry.Kind.PROPOSAL) {

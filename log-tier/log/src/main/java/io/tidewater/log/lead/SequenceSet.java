@@ -3,21 +3,21 @@ package io.tidewater.log.lead;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Job numbers as bits. Neighbours share a word, and with it one cache miss. */
-final class SequenceSet {
+public final class SequenceSet {
   private final Long2LongHashMap words = new Long2LongHashMap(0);
 
-  boolean contains(long sequence) {
+  public boolean contains(long sequence) {
     return (words.get(sequence / Long.SIZE) & (1L << sequence)) != 0;
   }
 
   /** Returns whether it is new. */
-  boolean add(long sequence) {
+  public boolean add(long sequence) {
     long word = words.get(sequence / Long.SIZE);
     words.put(sequence / Long.SIZE, word | (1L << sequence));
     return (word & (1L << sequence)) == 0;
   }
 
-  void remove(long sequence) {
+  public void remove(long sequence) {
     long word = words.get(sequence / Long.SIZE) & ~(1L << sequence);
     if (word == 0) {
       words.remove(sequence / Long.SIZE);

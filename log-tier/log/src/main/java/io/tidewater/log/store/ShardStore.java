@@ -51,6 +51,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -281,8 +282,9 @@ public final class ShardStore {
     readAhead.forget();
   }
 
-  public void apply(long logIndex, LogEntry entry, long walPosition) {
-    addJobs(entry, logIndex, walPosition);
+  /** {@code remains} may deny the jobs that a later entry on this disk is known to finish. */
+  public void apply(long logIndex, LogEntry entry, long walPosition, LongPredicate remains) {
+    addJobs(entry, logIndex, walPosition, remains);
     applyChanges(entry.changes(), logIndex);
   }
 
@@ -295,20 +297,21 @@ public final class ShardStore {
    */
   public void applyFromPeer(byte[] bytes, long nextLogIndex, long peerIndex) {
     LogEntry entry = LogEntry.of(bytes);
-    addJobs(entry, nextLogIndex, NOT_IN_WAL);
+    addJobs(entry, nextLogIndex, NOT_IN_WAL, _ -> true);
     applyChanges(entry.changes(), peerIndex);
   }
 
-  private void addJobs(LogEntry entry, long logIndex, long walPosition) {
+  private void addJobs(LogEntry entry, long logIndex, long walPosition, LongPredicate remains) {
     if (walPosition == StateMachine.UNWRITTEN && entry.lastSequence() >= nextSequence) {
       loose.unwritten().add(entry.lastSequence(), entry.bytes());
     }
-    for (int job = 0; job < entry.jobs(); job++) {
+    for (int job : entry.jobsToKeep(remains)) {
       if (entry.sequence(job) >= nextSequence) {
         nextSequence = entry.sequence(job) + 1;
         addJob(entry, job, logIndex, walPosition);
       }
     }
+    nextSequence = Math.max(nextSequence, entry.lastSequence() + 1);
   }
 
   private void addJob(LogEntry entry, int job, long logIndex, long walPosition) {

@@ -189,7 +189,8 @@ public final class JobRecords {
 
   static Description descriptionAt(byte[] bytes, int offset) {
     Head head = headAt(bytes, offset);
-    return new Description(head, hashAt(bytes, offset, head), priorityAt(bytes, offset), tenantAt(bytes, offset));
+    return new Description(
+        head, hashAt(bytes, offset, head), priorityAt(bytes, offset), tenantAt(bytes, offset));
   }
 
   public static Job jobAt(byte[] bytes, int offset) {

@@ -31,8 +31,7 @@ public final class LogEntry {
    * @param lengths of the whole records
    * @param descriptions only if the entry is {@linkplain #cut cut}
    */
-  public record Columns(
-      long[] sequences, long[] lengths, List<Description> descriptions) {}
+  public record Columns(long[] sequences, long[] lengths, List<Description> descriptions) {}
 
   private final byte[] bytes;
   private final Columns columns;
@@ -69,8 +68,7 @@ public final class LogEntry {
       sequences.addLong(JobRecords.sequenceAt(entry, at));
       lengths.addLong(JobRecords.lengthAt(entry, at));
     }
-    return new Columns(
-        sequences.toLongArray(), lengths.toLongArray(), List.of());
+    return new Columns(sequences.toLongArray(), lengths.toLongArray(), List.of());
   }
 
   /** Ends an entry whose records a heap buffer holds, from {@link EntryBuilder#RECORDS_AT} on. */

@@ -68,9 +68,7 @@ class EntryBuilderTest {
 
   private static List<List<Object>> factsOf(LogEntry entry) {
     return IntStream.range(0, entry.jobs())
-        .mapToObj(i ->
-            List.<Object>of(
-                entry.sequence(i), entry.length(i), entry.description(i)))
+        .mapToObj(i -> List.<Object>of(entry.sequence(i), entry.length(i), entry.description(i)))
         .toList();
   }
 }
