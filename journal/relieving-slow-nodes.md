@@ -80,3 +80,11 @@ A relief gives two nodes half as much again to do, and the thresholds above came
 
 A node is now relieved within four seconds only at eight times the median and over 25 ms. A milder harm must last 30 s. Each failed relief doubles the time for which the next is barred, and no node is relieved beside a silent or relieved neighbour: that once left one node with all six shards of its team.
 These numbers were chosen by judgement, and a second run with them had 4 reliefs.
+
+## Reliefs that were taken back at once
+
+On 27 two-core machines whose neighbours stole up to half their cores, 10 of 15 reliefs in five minutes were taken back within 8 s, most of them within 3. Each cost two hand-overs and helped nobody.
+By reading, a taker was judged by one heartbeat against one heartbeat of the relieved node, and at once if it had lagged mildly before. So the jolt of the hand-over itself undid it.
+
+Both sides now go by their mean while behind, and a taker is not judged in its first 3.5 s. A unit test shows the case. **It has not been run on real machines.**
+A node whose cores are stolen still looks well once it is idle, and so fails a trial after 30 s, then 60 and so on. The share of stolen time in `/proc/stat` might spare those trials, and was not tried.

@@ -20,6 +20,8 @@ An emptied node writes nothing, and so would look well at once. It probes its di
 
 Heartbeats say `caughtUp` beside `ready`. Readiness now follows the verdict, so a verdict that followed readiness would never end.
 
+On the six real nodes, one run: the repair ended 42 s after the kill, as it does with no slow disk, and the stalled node had been emptied too. A second loss then delayed no enqueue by over 0.1 s.
+
 ## Not built
 
 Preferring a sick node to no copy at all, where it is the only spare. A copy there took over 90 s for 5 MB, and held up other repairs meanwhile.

@@ -16,6 +16,8 @@ A vote is sent once it is on disk. The candidate waited at most 3.2 s, and then 
 
 A voter's own wait now also starts when its vote leaves, and not when it was asked.
 
+On real nodes, one run each: with one slow disk and a dead node the shard had no leader for 14 s, where its commits take 12. With two slow disks no shard lost its leader.
+
 ## Handing over
 
 A leader with a slow disk gave up its group to any quicker peer. If every majority has a slow disk, that speeds up no commit, and costs two slow writes with no leader.

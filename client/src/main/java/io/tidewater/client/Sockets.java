@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /** Dials real connections for a core, and hands their events to its thread. */
 final class Sockets implements Dialer {
+  private static final int LARGE_FRAME_BYTES = 16 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final Settings PLAIN =
       Settings.of(Codec.ofFamilies(Message.class, Message.CLIENT_FAMILIES));
@@ -98,6 +100,14 @@ final class Sockets implements Dialer {
     @Override
     public void received(List<Message> messages) {
       core.execute(() -> messages.forEach(listener::received));
+    }
+
+    /** A large message that is on its way shows as much as a beat does. */
+    @Override
+    public void incomplete(Connection connection, int frameBytes, int arrivedBytes, long tag) {
+      if (frameBytes >= LARGE_FRAME_BYTES) {
+        beat();
+      }
     }
 
     @Override

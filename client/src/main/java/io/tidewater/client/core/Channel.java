@@ -44,6 +44,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
   private boolean passesOn;
   private boolean servesCallers;
   private int promptCalls;
+  private long unheardSinceMillis = Scheduler.NEVER;
   private int laterCallCount;
 
   Channel(Peer peer, @Nullable Peer proxy, Cluster cluster) {
@@ -110,7 +111,13 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
       }
       cluster.channels.dialled(this);
     }
+    unheardSinceMillis = Math.min(unheardSinceMillis, cluster.scheduler.now());
     link.send(message);
+  }
+
+  /** How long ago the first message went that nothing has followed from the other side. */
+  long unheardMillis() {
+    return unheardSinceMillis == Scheduler.NEVER ? 0 : cluster.scheduler.now() - unheardSinceMillis;
   }
 
   void forget(Call call) {
@@ -180,6 +187,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
     if (ended || !(message instanceof Reply reply)) {
       return;
     }
+    unheardSinceMillis = Scheduler.NEVER;
     noteArrivalThrough(reply.requestId());
     peer.heard(this);
     Call call = callOf(reply.requestId());
@@ -191,6 +199,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
       forget(call);
     }
     long now = cluster.scheduler.now();
+    peer.answeredWithin(now - call.openedAtMillis());
     Long stamp = reply instanceof Stamped stamped ? stamped.clockMillis() : null;
     clock.heard(call.openedAtMillis(), stamp, now);
     call.answered(reply);
@@ -213,6 +222,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
   @Override
   public void beat() {
     if (!ended && proxy == null) {
+      unheardSinceMillis = Scheduler.NEVER;
       peer.heardBeat();
     }
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that owes an answer and has been quiet is probed with a map fetch, on a connection that
  * is there already. If that goes unanswered too, a {@link Suspicion} finds out why. A node that
  * only this client cannot reach is then reached through another, until the direct way works again.
+ * So is one behind a {@link BadWay}.
  */
 final class Peer {
   /** {@code SILENT} keeps its connections; {@code DOWN} has lost one. */
@@ -56,6 +57,7 @@ final class Peer {
   private final Scheduler.Alarm linger;
   private final List<Message> lossNotices = new ArrayList<>(0);
   private final Suspicion suspicion;
+  private final BadWay badWay;
   private @Nullable Peer proxy;
 
   /** A connection by another way, which replaces the present ones if it is answered. */
@@ -95,6 +97,7 @@ final class Peer {
     upkeep = scheduler.alarm(this::upkeep);
     linger = scheduler.alarm(this::closeIfLeftOver);
     suspicion = new Suspicion(this, cluster);
+    badWay = new BadWay(this, cluster);
     general = new Channel(this, null, cluster);
     bulk = new Channel(this, null, cluster);
     quietSinceMillis = scheduler.now();
@@ -279,7 +282,7 @@ final class Peer {
     if (!underWay && (other == null || !other.equals(proxy)) && denial() == null && !full) {
       endTrial();
       trial = new Channel(this, other, cluster);
-      trial.start(new MapFetch(cluster));
+      trial.start(new MapFetch(cluster).padded());
     }
   }
 
@@ -294,6 +297,7 @@ final class Peer {
     List<Channel> old = List.of(general, bulk);
     trial = null;
     proxy = answered.proxy;
+    badWay.stopSeeking();
     general = answered;
     bulk = new Channel(this, proxy, cluster);
     old.forEach(Channel::close);
@@ -305,14 +309,30 @@ final class Peer {
     suspicion.heardBeat();
   }
 
+  void answeredWithin(long millis) {
+    if (millis < QUIET_MILLIS + Math.max(roundTripMillisMin, 0)) {
+      badWay.answeredPromptly();
+    }
+  }
+
+  /** Whether it is reached through another node, and the direct way is worth a try. */
+  boolean mayGoDirect() {
+    return proxy != null && !badWay.avoidsDirect();
+  }
+
   void heard(Channel channel) {
     everHeard = true;
     full = false;
     if (channel.equals(trial)) {
       switchTo(channel);
+    } else if (health == Health.UP && suspicion.blamesTheWay()) {
+      badWay.stalled();
     }
+    badWay.heard(channel);
     if (suspicion.isRaised()) {
-      endTrial();
+      if (!badWay.isBeingLeft()) {
+        endTrial();
+      }
       suspicion.drop();
       watch.ringWithin(QUIET_MILLIS);
     }
@@ -340,6 +360,7 @@ final class Peer {
     }
     if (channel.wasOpened()) {
       suspicion.forgetVouching();
+      badWay.broke(channel, channel.equals(bulk) ? general : bulk);
     }
     if (proxy != null) {
       // The proxy may be what has failed.
@@ -410,6 +431,7 @@ final class Peer {
     closeUrgent();
     endTrial();
     suspicion.drop();
+    badWay.stopSeeking();
     watch.cancel();
     nextProbe.cancel();
     upkeep.cancel();
@@ -459,7 +481,7 @@ final class Peer {
       if (!general.isIdle()) {
         probeIfQuiet();
       }
-      if (proxy != null) {
+      if (mayGoDirect()) {
         endTrial();
         tryThrough(null);
       }

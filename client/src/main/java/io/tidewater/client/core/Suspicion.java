@@ -47,6 +47,11 @@ final class Suspicion {
     return sinceMillis != Scheduler.NEVER;
   }
 
+  /** Whether a witness has heard the node, while not even a beat of it came here. */
+  boolean blamesTheWay() {
+    return vouchedFor && wayOpenUntilMillis == Long.MIN_VALUE;
+  }
+
   void raiseNow() {
     if (begin()) {
       ask();
@@ -94,7 +99,7 @@ final class Suspicion {
       drop();
       return;
     }
-    if (suspect.isProxied() && !vouchedFor) {
+    if (suspect.mayGoDirect() && !vouchedFor) {
       // The proxy may be what has failed, and the direct way may have opened long ago.
       suspect.tryThrough(null);
     }

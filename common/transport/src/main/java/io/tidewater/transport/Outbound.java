@@ -21,7 +21,10 @@ final class Outbound {
   /** Past this a batch goes on in another write. */
   private static final int BATCH_BYTES_FULL = 2 * Scratch.BYTES;
 
-  /** What must wait is counted off in such pieces, which tells a slow reader from a stuck one. */
+  /**
+   * What must wait is kept in such pieces. They fit the gaps in the pool of buffers, and as they
+   * leave they tell a slow reader from a stuck one.
+   */
   private static final int PIECE_BYTES = 64 << 10;
 
   @SuppressWarnings("NullAway") // The field holds null while nothing waits.
@@ -90,13 +93,8 @@ final class Outbound {
 
   /** Writes whole frames behind all that was written before, and releases the buffer. */
   void writeFrames(Channel channel, ByteBuf frames, List<Runnable> callbacks) {
-    countUnsent(frames.readableBytes());
-    while (frames.readableBytes() > PIECE_BYTES) {
-      channel
-          .write(frames.readRetainedSlice(PIECE_BYTES))
-          .addListener(written -> countUnsent(-PIECE_BYTES));
-    }
     int bytes = frames.readableBytes();
+    countUnsent(bytes);
     channel
         .writeAndFlush(frames)
         .addListener(written -> {
@@ -127,10 +125,19 @@ final class Outbound {
     }
     oldest = rest;
     if (out.isReadable()) {
-      writeFrames(channel, Scratch.WRITES.takeRest(), callbacksOf(first, rest));
+      writeRest(channel, out, callbacksOf(first, rest));
     } else {
       runCallbacks(first, rest);
     }
+  }
+
+  private void writeRest(Channel channel, ByteBuf scratch, List<Runnable> callbacks) {
+    while (scratch.readableBytes() > PIECE_BYTES) {
+      ByteBuf piece = scratch.readBytes(PIECE_BYTES);
+      countUnsent(PIECE_BYTES);
+      channel.write(piece).addListener(written -> countUnsent(-PIECE_BYTES));
+    }
+    writeFrames(channel, scratch.readBytes(scratch.readableBytes()), callbacks);
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.

@@ -28,17 +28,6 @@ final class Scratch extends FastThreadLocal<ByteBuf> {
     buffer.release();
   }
 
-  /** The rest of this thread's buffer, for a caller that must keep it and later release it. */
-  ByteBuf takeRest() {
-    ByteBuf buffer = get();
-    if (buffer.capacity() <= KEPT_BYTES_MAX) {
-      return buffer.alloc().directBuffer(buffer.readableBytes()).writeBytes(buffer);
-    }
-    buffer.retain();
-    remove();
-    return buffer;
-  }
-
   void shrink() {
     if (get().capacity() > KEPT_BYTES_MAX) {
       remove();

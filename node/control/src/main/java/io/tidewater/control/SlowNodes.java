@@ -64,7 +64,13 @@ final class SlowNodes {
     long longBehindMillis;
 
     long keepsWorkUntilMillis = Long.MIN_VALUE;
+
+    /** The mean of its lag and commit time while it has lately been behind. */
+    long usualHarmMicros;
+
+    /** That mean when it was relieved. */
     long harmMicros = Long.MAX_VALUE;
+
     long ledMillis;
     long dispatchedMillis;
     long returnsAtMillis;
@@ -132,6 +138,11 @@ final class SlowNodes {
       boolean grave =
           behind
               && (isGrave(load.lagMicros(), usualLag) || isGrave(load.commitMicros(), usualCommit));
+      if (behind) {
+        long harm = load.lagMicros() + Math.max(load.commitMicros(), usualCommit);
+        long weight = history.behindMillis + elapsed;
+        history.usualHarmMicros += (harm - history.usualHarmMicros) * elapsed / Math.max(1, weight);
+      }
       history.behindMillis = tally(history.behindMillis, behind, elapsed, PATIENCE_MILLIS);
       history.gravelyBehindMillis =
           tally(history.gravelyBehindMillis, grave, elapsed, PATIENCE_MILLIS);
@@ -145,14 +156,16 @@ final class SlowNodes {
           slow.remove(node);
         }
       } else if (history.behindMillis >= PATIENCE_MILLIS) {
-        long harmMicros = load.lagMicros() + Math.max(load.commitMicros(), usualCommit);
+        long harmMicros = history.usualHarmMicros;
         Integer giver = lastToBurden(node, workOf(load) / allWork);
         if (otherCure.test(load)) {
           history.behindMillis = 0;
         } else if (!isWarmAndAtWork(load, history)) {
           return;
         } else if (giver != null) {
-          if (harmMicros > historyOf(giver).harmMicros) {
+          // Taking a role over is slow in itself, so the taker has time to settle.
+          if (nowMillis - historyOf(giver).relievedAtMillis >= PATIENCE_MILLIS
+              && harmMicros > historyOf(giver).harmMicros) {
             giveBack(giver, nowMillis);
             history.behindMillis = 0;
           }

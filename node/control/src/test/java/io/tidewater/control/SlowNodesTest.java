@@ -101,6 +101,20 @@ class SlowNodesTest {
   }
 
   @Test
+  void aReliefOutlastsTheJoltOfItsHandoverAtATakerThatLaggedAlready() {
+    IntStream.rangeClosed(1, 30).forEach(node -> report(node, 1, 4));
+    report(2, 5, 15);
+    after(20);
+    report(1, 100, 200);
+    assertThat(after(4)).containsExactly(1);
+    report(1, 0, 1, 0);
+    report(2, 1_500, 200, 200);
+    assertThat(after(1)).containsExactly(1);
+    report(2, 1_500, 10, 20);
+    assertThat(after(20)).containsExactly(1);
+  }
+
+  @Test
   void aNodeThatStandsInForASilentOneKeepsItsWorkUntilThatHasHadTimeToCatchUp() {
     shortHanded = _ -> Set.of(1, 2);
     report(1, 30, 40);

@@ -41,16 +41,23 @@ public sealed interface ControlRequest extends Request {
    * @param waitMillis how long to wait, up to a minute, for a later version than that. One that
    *     moves no queue is held until the request is about a second old
    * @param view that of the known version, as in {@link ControlReply.MapUpdate}
+   * @param padding makes the request a test of the way, and is ignored
    */
   @Tag(50)
+  @SuppressWarnings("ArrayRecordComponent") // Nothing compares the padding.
   record FetchMap(
       long requestId,
       long knownVersion,
       long waitMillis,
-      @Extension(value = 4611, advisory = true) @Nullable Long view)
+      @Extension(value = 4611, advisory = true) @Nullable Long view,
+      @Extension(value = 5551, advisory = true) byte @Nullable [] padding)
       implements ControlRequest {
     public FetchMap(long requestId, long knownVersion, long waitMillis) {
       this(requestId, knownVersion, waitMillis, null);
+    }
+
+    public FetchMap(long requestId, long knownVersion, long waitMillis, @Nullable Long view) {
+      this(requestId, knownVersion, waitMillis, view, null);
     }
   }
 

@@ -144,7 +144,7 @@ public final class Outbox {
     }
     for (Worker worker : sending.stream().toList()) {
       worker.watchLink(LAGS_AFTER, now);
-      if (unsentBytes >= memory.limitBytes() / 4 && now - worker.movedAt() > STUCK_AFTER) {
+      if (unsentBytes >= memory.limitBytes() / 4 && worker.isStuck(STUCK_AFTER, now)) {
         LOG.warn(
             "Closing a worker's connection: it has left {} bytes unread", worker.unsentBytes());
         sending.remove(worker.amongSending());

@@ -11,6 +11,8 @@ public final class Worker {
   public static final int BYTES = 256;
   public static final int STRAY_BYTES = 64;
 
+  private static final int BACK_OFF_FACTOR = 5;
+
   /** How it has behaved since it was last heard from. */
   public enum Standing {
     HEARD,
@@ -51,7 +53,7 @@ public final class Worker {
   /** When its socket last took a delivery, or had none to take. */
   private long drainedAt;
 
-  /** When its socket last took any bytes, and how many were left then. */
+  /** When its socket was last seen to take part of a message; 0 if never. */
   private long movedAt;
 
   private long bytesAtSocket;
@@ -110,8 +112,9 @@ public final class Worker {
     return unsentBytes;
   }
 
-  public long movedAt() {
-    return Math.max(movedAt, drainedAt);
+  /** A full link drops packets, so one that is known to move may pause for TCP's back-off. */
+  public boolean isStuck(long patience, long now) {
+    return now - Math.max(movedAt, drainedAt) > (movedAt > 0 ? BACK_OFF_FACTOR : 1) * patience;
   }
 
   public boolean isLagging() {
@@ -121,7 +124,7 @@ public final class Worker {
   /** For one that has unsent jobs. */
   public void watchLink(long patience, long now) {
     long left = link.unsentBytes();
-    movedAt = left == bytesAtSocket ? movedAt : now;
+    movedAt = left < bytesAtSocket ? now : movedAt;
     bytesAtSocket = left;
     if (!laggingNow && now - drainedAt > patience) {
       laggingNow = true;
@@ -166,6 +169,7 @@ public final class Worker {
     Invariant.check(unsentBytes >= 0, "a delivery leaves once", link);
     drainedAt = Math.max(drainedAt, sentAt);
     if (unsentBytes == 0) {
+      bytesAtSocket = 0;
       lagging = laggingNow;
       laggingNow = false;
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ final class ClientSession implements Receiver, Pipe.End {
   private final Seats.Seat seat;
   private final ReadGate gate;
   private final Function<Desk, ClientLink> links;
-  private final ClientProxy.Dialer members;
+  private final IntFunction<ClientProxy> proxies;
   private final ClientLink logLink;
 
   /** Made at the first worker's request. */
@@ -46,8 +47,8 @@ final class ClientSession implements Receiver, Pipe.End {
       Seats.Seat seat,
       ReadGate gate,
       Function<Desk, ClientLink> links,
-      ClientProxy.Dialer members) {
-    this.members = members;
+      IntFunction<ClientProxy> proxies) {
+    this.proxies = proxies;
     this.clients = clients;
     this.connection = connection;
     this.seat = seat;
@@ -87,7 +88,7 @@ final class ClientSession implements Receiver, Pipe.End {
       return;
     }
     if (proxy == null && !messages.isEmpty() && messages.getFirst() instanceof Routing.Proxy to) {
-      proxy = new ClientProxy(connection, to.node(), members);
+      proxy = proxies.apply(to.node());
       messages = messages.subList(1, messages.size());
     }
     if (proxy == null) {

@@ -31,6 +31,7 @@ public final class Clients {
   private final DrainGovernor governor = new DrainGovernor();
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
+  private final ByteBudget proxied;
   private final SpareTurn spareFrame = new SpareTurn();
   private final Set<ClientLink> open = ConcurrentHashMap.newKeySet();
 
@@ -45,6 +46,7 @@ public final class Clients {
     this.limits = limits;
     enqueues = new ByteBudget(limits.unansweredEnqueueBytes());
     partialFrames = new ByteBudget(limits.partialFrameBytes());
+    proxied = new ByteBudget(limits.proxiedBytes());
   }
 
   /** Called on the connection's I/O thread. Without a pass the client may do everything. */
@@ -72,7 +74,7 @@ public final class Clients {
         seat,
         gate,
         desk -> new ClientLink(desk, enqueues, connection, gate, pass),
-        members);
+        node -> new ClientProxy(connection, node, members, proxied));
   }
 
   public void tickLogSide() {

@@ -34,6 +34,11 @@ public record NetLimits(int connectionsMax, long socketBytes, long unansweredEnq
     return Math.clamp(socketBytes / 8 / (clients + 1), 16 << 10, 64 << 10);
   }
 
+  /** What members have sent to clients through this node, and those have yet to read. */
+  long proxiedBytes() {
+    return socketBytes / 8;
+  }
+
   long unsentToPeersBytes() {
     return socketBytes / 4;
   }

@@ -20,9 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A client's link to one node drops the packets that are over some size. */
+/** A client's link to one node drops the packets that are over some size, or some of any size. */
 class LargePacketTest {
   private static final int JOBS = 12;
   private static final int BEHIND_LINK = 2;
@@ -33,6 +32,9 @@ class LargePacketTest {
   private final SmallCluster cluster = new SmallCluster(1);
   private final List<String> saved = new ArrayList<>();
   private final List<Failure> failures = new ArrayList<>();
+  private double lossChance;
+  private int sentOverLink;
+  private int jobsMade;
 
   @Test
   void enqueuesGoRoundALinkThatDropsEveryPacket() {
@@ -40,18 +42,53 @@ class LargePacketTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gateway-keeps-link-that-drops-large-packets",
-      withExceptions = AssertionError.class)
   void andRoundOneThatDropsOnlyLargeOnes() {
     assertAllAreSaved(1_300);
   }
 
-  private void assertAllAreSaved(int packetBytesMax) {
+  @Test
+  void theyDoNotReturnToItWhileItDropsThem() {
+    Host<Producer> host = startProducer(1_300);
+    enqueueFor(host, 10_000);
+    assertThat(enqueueFor(host, 100_000)).isLessThan(100);
+  }
+
+  @Test
+  void enqueuesGoRoundALinkThatLosesPacketsAndReturnOnceItIsMended() {
+    lossChance = 0.2;
+    Host<Producer> host = startProducer(Integer.MAX_VALUE);
+    assertThat(enqueueFor(host, 10_000)).isGreaterThan(400);
+    assertThat(enqueueFor(host, 20_000)).isLessThan(100);
+    lossChance = 0;
+    enqueueFor(host, 40_000);
+    sentOverLink = 0;
+    enqueueFor(host, 2_000);
+    assertThat(sentOverLink).isPositive();
+  }
+
+  private Host<Producer> startProducer(int packetBytesMax) {
     cluster.world.runFor(3_000);
     Host<Producer> host = cluster.world.addHost(100, at -> new Producer(at, packetBytesMax));
     host.start();
-    host.execute(Producer::enqueue);
+    return host;
+  }
+
+  /** Returns the longest time that a round of jobs took. */
+  private long enqueueFor(Host<Producer> host, long millis) {
+    long longest = 0;
+    for (long end = cluster.world.nowMillis() + millis; cluster.world.nowMillis() < end; ) {
+      long startMillis = cluster.world.nowMillis();
+      saved.clear();
+      host.execute(Producer::enqueue);
+      cluster.world.await("the jobs are saved", () -> saved.size() == JOBS, 16_000);
+      longest = Math.max(longest, cluster.world.nowMillis() - startMillis);
+      cluster.world.runFor(lossChance > 0 ? 50 : 1_000);
+    }
+    return longest;
+  }
+
+  private void assertAllAreSaved(int packetBytesMax) {
+    startProducer(packetBytesMax).execute(Producer::enqueue);
     cluster.world.runFor(16_000);
 
     assertThat(failures).isEmpty();
@@ -71,7 +108,8 @@ class LargePacketTest {
 
     void enqueue() {
       for (int job = 0; job < JOBS; job++) {
-        core.enqueue(new NewJob("job" + job, "a", "a", 0, 0, Map.of(), new byte[4_000]), this);
+        core.enqueue(
+            new NewJob("job" + jobsMade++, "a", "a", 0, 0, Map.of(), new byte[4_000]), this);
       }
     }
 
@@ -108,6 +146,7 @@ class LargePacketTest {
     private final Connection connection;
     private final int packetBytesMax;
     private boolean stuck;
+    private long stalledUntilMillis;
 
     NarrowLink(Connection connection, int packetBytesMax) {
       this.connection = connection;
@@ -124,6 +163,17 @@ class LargePacketTest {
       if (!stuck && Node.codec().encode(message).length > packetBytesMax) {
         stuck = true;
         cluster.world.afterMillis(SILENCE_MILLIS, connection::sever);
+      }
+      sentOverLink++;
+      long stallMillis = 0;
+      while (lossChance > 0
+          && cluster.world.chance(stallMillis == 0 ? 2 * lossChance : lossChance)) {
+        // A request or its answer is sent again, after twice as long each time.
+        stallMillis = 2 * stallMillis + 200;
+      }
+      if (stallMillis > 0 && cluster.world.nowMillis() >= stalledUntilMillis) {
+        stalledUntilMillis = cluster.world.nowMillis() + stallMillis;
+        connection.stall(stallMillis);
       }
       if (stuck) {
         gone.run();
