@@ -150,7 +150,17 @@ public final class Dispatcher implements Component {
   }
 
   public void receive(Link worker, WorkerRequest request) {
-    workers.receive(worker, request, now());
+    hear(worker);
+    serve(worker, request);
+  }
+
+  /** A request is a sign of life when it arrives, even if it is {@linkplain #serve served} later. */
+  public void hear(Link worker) {
+    workers.hear(worker, now());
+  }
+
+  public void serve(Link worker, WorkerRequest request) {
+    workers.serve(worker, request, now());
   }
 
   /** While its node reaches no shard, it cannot know that a queue is empty. */

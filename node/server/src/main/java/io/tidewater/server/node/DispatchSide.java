@@ -79,7 +79,8 @@ public final class DispatchSide implements Side {
   public synchronized void receive(Link worker, Message message) {
     WorkerRequest request = (WorkerRequest) message;
     if (takesWorkers) {
-      heldPolls.pass(worker, request, () -> dispatcher.receive(worker, request));
+      dispatcher.hear(worker);
+      heldPolls.pass(worker, request, () -> dispatcher.serve(worker, request));
     } else {
       turnAway(worker, request);
     }
@@ -87,7 +88,8 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void closed(Link worker) {
-    heldPolls.passInTurn(worker, () -> dispatcher.closed(worker));
+    heldPolls.beforeClosing(worker);
+    dispatcher.closed(worker);
   }
 
   @Override

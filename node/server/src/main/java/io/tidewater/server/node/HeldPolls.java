@@ -43,8 +43,15 @@ final class HeldPolls {
     }
   }
 
-  /** For what must not overtake a poll of this connection. */
-  void passInTurn(Link worker, Runnable delivery) {
+  /** The connection's polls end before the next flush, and so get no job. */
+  void beforeClosing(Link worker) {
+    Queue<Held> line = lines.remove(worker);
+    if (line != null) {
+      line.forEach(held -> held.delivery().run());
+    }
+  }
+
+  private void passInTurn(Link worker, Runnable delivery) {
     if (lines.containsKey(worker)) {
       hold(worker, NO_QUESTION, delivery);
     } else {
