@@ -154,7 +154,9 @@ public final class Dispatcher implements Component {
     serve(worker, request);
   }
 
-  /** A request is a sign of life when it arrives, even if it is {@linkplain #serve served} later. */
+  /**
+   * A request is a sign of life when it arrives, even if it is {@linkplain #serve served} later.
+   */
   public void hear(Link worker) {
     workers.hear(worker, now());
   }
