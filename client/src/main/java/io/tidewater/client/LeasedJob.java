@@ -8,6 +8,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.batch.Batch;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.batch.Progress;
 import java.nio.charset.StandardCharsets;
@@ -126,6 +127,11 @@ public final class LeasedJob {
   /** For a final job: how its parts have ended. */
   public Optional<Progress> progress() {
     return Optional.ofNullable(job().batch()).map(Batch::progress);
+  }
+
+  /** For a final job: the handle of its batch. */
+  public Optional<String> ownBatch() {
+    return Optional.ofNullable(job().handle()).map(BatchHandle::toString);
   }
 
   /** For a part: its batch, and its number there. */

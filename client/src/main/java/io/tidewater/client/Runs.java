@@ -303,7 +303,10 @@ final class Runs implements Subscription.Listener {
           } else {
             // Its slot must be free for the jobs that can make room. If a try has worked, this is
             // stale.
-            LOG.warn("The follow-ups of {} may not be saved ({}), so it may run again", job, code);
+            if (!code.equals(Failure.CLOSED)) {
+              LOG.warn(
+                  "The follow-ups of {} may not be saved ({}), so it may run again", job, code);
+            }
             subscription()
                 .finish(
                     lease, Outcome.Action.RELEASE, "", TimeUnit.SECONDS.toMillis(FOLLOW_UP_TRIES));

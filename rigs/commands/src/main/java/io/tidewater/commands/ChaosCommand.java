@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "chaos",
+    subcommands = WorkflowsCommand.class,
     sortOptions = false,
     header = "Inject faults under load, and check every promise.",
     description =

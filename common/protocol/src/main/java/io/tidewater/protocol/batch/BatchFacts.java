@@ -15,6 +15,10 @@ public record BatchFacts(
     @Nullable BatchState state, List<PartBlock> blocks, @Nullable PartEnd owed) {
   public static final BatchFacts NONE = new BatchFacts(null, List.of(), null);
 
+  public static BatchFacts ofBlock(PartBlock block) {
+    return new BatchFacts(null, List.of(block), null);
+  }
+
   public BatchFacts with(@Nullable BatchState changed, List<PartBlock> held) {
     return new BatchFacts(changed, held, owed);
   }

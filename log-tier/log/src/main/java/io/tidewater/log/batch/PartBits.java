@@ -74,10 +74,13 @@ public final class PartBits {
   public void set(int part, PartEnd end) {
     Block block = blocks.computeIfAbsent(part / PARTS, _ -> new Block());
     int bit = part % PARTS;
-    if (!block.completed.contains(bit)
-        && (set(block.completed, bit, end == PartEnd.COMPLETED)
-            | set(block.dead, bit, end == PartEnd.DEAD)
-            | set(block.cancelled, bit, end == PartEnd.CANCELLED))) {
+    if (block.completed.contains(bit)) {
+      return;
+    }
+    boolean isNews = set(block.completed, bit, end == PartEnd.COMPLETED);
+    isNews |= set(block.dead, bit, end == PartEnd.DEAD);
+    isNews |= set(block.cancelled, bit, end == PartEnd.CANCELLED);
+    if (isNews) {
       changed.add(part / PARTS);
     }
   }

@@ -249,11 +249,12 @@ final class Admission {
       return resends.turnedDown(request, i, inDoubt ? IN_DOUBT : refuse());
     }
     long dueAt = dueAtMillis(job, now);
-    Edits edits =
-        job.maxDelayMillis() == null
-            ? null
-            : editsOf(replaced, sameId, dueAt, job.maxDelayMillis(), now);
-    dueAt = edits == null ? dueAt : edits.bound(dueAt, job.maxDelayMillis(), now);
+    Long bound = job.maxDelayMillis();
+    Edits edits = null;
+    if (bound != null) {
+      edits = editsOf(replaced, sameId, dueAt, bound, now);
+      dueAt = edits.bound(dueAt, bound, now);
+    }
     // Salvage tells the newer of two records by this time.
     long enqueuedAt = replaced == null ? now : Math.max(now, replaced.enqueuedAtMillis() + 1);
     Job stored = transitions.finalJobs().withBatch(Job.of(job, enqueuedAt, dueAt), job.awaits());

@@ -13,6 +13,7 @@ import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.BatchState;
 import io.tidewater.protocol.batch.PartBlock;
@@ -175,7 +176,7 @@ final class BatchCounts {
    * come last: should that entry be lost, the ends are sent again, and all is counted anew.
    */
   private void propose(Found found, BatchState state, PartBits bits, int parts) {
-    FinalJobs finalJobs = transitions.finalJobs();
+
     JobRef job = found.job;
     List<PartBlock> first = job.facts().blocks();
     List<Long> records = new ArrayList<>(state.blockRecords());
@@ -188,9 +189,9 @@ final class BatchCounts {
       }
       proposals.beginChange();
       if (record != null) {
-        finalJobs.setBlock(record, block);
+        proposals.setFacts(record, BatchFacts.ofBlock(block));
       } else {
-        records.add(finalJobs.addBlock(found.id, job.name(), block));
+        records.add(proposals.addBlock(found.id, job.name(), block));
         proposals.setFacts(
             job,
             job.facts()
@@ -266,9 +267,10 @@ final class BatchCounts {
     search(
         List.of(batch),
         matches -> {
+          Found found = find(batch, matches);
           if (!canTell(batch, matches)) {
             call.redirect();
-          } else if (find(batch, matches) instanceof Found found) {
+          } else if (found != null) {
             action.accept(found);
           } else {
             lookups.reply(call, List.of(), new byte[0]);

@@ -2,11 +2,9 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.batch.PartBits;
 import io.tidewater.log.life.JobState;
-import io.tidewater.log.life.JobState.Awaiting;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.Batch;
 import io.tidewater.protocol.batch.BatchFacts;
@@ -15,14 +13,14 @@ import io.tidewater.protocol.batch.PartBlock;
 import io.tidewater.protocol.batch.Progress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes what a batch's progress does to its final job. The job's status has the counts and the
- * first block of parts. Each further block is the status of a record of its own, with the job's ID.
+ * Gives a new, redriven or imported final job the state of its batch. The job's status has the
+ * counts and the first block of parts. Each further block is the status of a record of its own,
+ * with the job's ID.
  */
 record FinalJobs(Proposals proposals, Clock clock) {
   /** Makes a job that is about to be added a final one, if it has parts. */
@@ -38,56 +36,19 @@ record FinalJobs(Proposals proposals, Clock clock) {
   /** Follows the addition of any new job, and commits with it. */
   void begin(Job added) {
     if (added.batch() != null) {
-      await(added, BatchFacts.NONE.with(BatchState.of(added.batch()), List.of()));
+      proposals.setFacts(
+          added(added), BatchFacts.NONE.with(BatchState.of(added.batch()), List.of()));
     }
   }
 
-  /** Follows the addition of a redriven job, which takes over its letter's batch. */
-  void carryOn(JobRef letter, Job successor) {
-    BatchState state = letter.facts().state();
-    if (state == null) {
-      begin(successor);
-    } else if (state.isReleased()) {
-      proposals.setFacts(added(successor), letter.facts().owing(null));
-    } else {
-      await(
-          successor,
-          new BatchFacts(state.redrivenAt(clock.wallMillis()), letter.facts().blocks(), null));
-    }
-  }
-
-  private void await(Job job, BatchFacts facts) {
-    BatchState state = Objects.requireNonNull(facts.state());
-    if (state.progress().hasEnded()) {
-      proposals.setFacts(added(job), release(facts));
-    } else {
-      proposals.setState(added(job), Awaiting.of(job, state.batch().awaits()), facts);
-    }
-  }
-
-  /** What a final job keeps once it is due. */
-  BatchFacts release(BatchFacts facts) {
-    dropBlocks(facts);
-    return facts.with(Objects.requireNonNull(facts.state()).released(), List.of());
-  }
-
-  void dropBlocks(BatchFacts facts) {
-    facts.blockRecords().forEach(proposals::finishPayload);
-  }
-
-  /** Adds the record of a block. Returns its number. */
-  long addBlock(String id, TypeName name, PartBlock block) {
-    long sequence = proposals.nextSequence();
-    long now = clock.wallMillis();
-    proposals.addPayload(
-        new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0])
-            .asVersion(sequence));
-    setBlock(Objects.requireNonNull(proposals.unappliedVersion(sequence)), block);
-    return sequence;
-  }
-
-  void setBlock(JobRef record, PartBlock block) {
-    proposals.setFacts(record, BatchFacts.NONE.with(null, List.of(block)));
+  /** What a redriven job takes over from its letter. */
+  BatchFacts afterRedrive(JobRef letter, Batch batch) {
+    BatchState state =
+        Objects.requireNonNullElseGet(letter.facts().state(), () -> BatchState.of(batch));
+    return new BatchFacts(
+        state.isReleased() ? state : state.redrivenAt(clock.wallMillis()),
+        letter.facts().blocks(),
+        null);
   }
 
   /** Adds a job that has a past. Its blocks go first, as they may fill several entries. */
@@ -103,7 +64,7 @@ record FinalJobs(Proposals proposals, Clock clock) {
     for (PartBlock block : facts.blocks()) {
       if (block.index() > 0) {
         proposals.beginChange();
-        records.add(addBlock(job.id(), job.lane(), block));
+        records.add(proposals.addBlock(job.id(), job.lane(), block));
       }
     }
     Progress counted =

@@ -32,7 +32,9 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.Tenants;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.batch.BatchFacts;
+import io.tidewater.protocol.batch.PartBlock;
 import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -189,6 +191,9 @@ public final class Proposals {
 
   /** Null where its record says it all. */
   private static @Nullable JobState firstStateOf(Job job) {
+    if (job.batch() != null) {
+      return JobState.Awaiting.of(job, job.batch().awaits());
+    }
     return job.expiresInMillis() == null ? null : Waiting.of(job);
   }
 
@@ -277,6 +282,18 @@ public final class Proposals {
     addStatus(lastAdded(sequence, payload, Status.of(new LaterPayload())));
   }
 
+  /** Adds the record for a further block of a batch, which is no job. Returns its number. */
+  long addBlock(String id, TypeName name, PartBlock block) {
+    long now = clock.wallMillis();
+    Job empty =
+        new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0])
+            .asVersion(nextSequence);
+    long sequence = append(empty, /* isStandIn= */ false);
+    addStatus(
+        lastAdded(sequence, empty, Status.of(new LaterPayload()).with(BatchFacts.ofBlock(block))));
+    return sequence;
+  }
+
   private long append(Job job, boolean isStandIn) {
     open().jobs.add(job);
     Long seal = range == null ? null : range.seal();
@@ -325,7 +342,8 @@ public final class Proposals {
   /** Adds a job that has a past. */
   void restore(Job job, JobState state) {
     sealIfFull();
-    addToChange(job.asVersion(null), state.equals(Waiting.of(job)) ? firstStateOf(job) : state);
+    boolean isAsNew = job.batch() == null && state.equals(Waiting.of(job));
+    addToChange(job.asVersion(null), isAsNew ? firstStateOf(job) : state);
     forgetWhoSucceedsWhom();
   }
 

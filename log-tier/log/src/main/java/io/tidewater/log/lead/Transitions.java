@@ -32,6 +32,7 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.batch.Batch;
 import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.batch.BatchState;
 import io.tidewater.protocol.batch.PartEnd;
@@ -134,7 +135,10 @@ final class Transitions {
     }
   }
 
-  /** Gives a final job its batch's new state, and makes it due or dead if all parts have ended. */
+  /**
+   * Gives a final job its batch's new state, and makes it due or dead if all parts have ended. It
+   * commits with the change before it.
+   */
   void count(JobRef job, BatchFacts facts) {
     BatchState state = Objects.requireNonNull(facts.state());
     Decision decision =
@@ -142,7 +146,15 @@ final class Transitions {
             ? decide(job, new PartsEnded(state.progress(), state.batch().awaits().after()))
             : Decision.REFUSED;
     if (decision.change() instanceof Become(var next)) {
-      propose(job, decision, null, next instanceof Waiting ? finalJobs.release(facts) : facts);
+      Invariants.check(job.state(), decision.change());
+      if (next instanceof Waiting) {
+        dropBlocks(facts);
+      }
+      carryOut(
+          job,
+          decision,
+          null,
+          next instanceof Waiting ? facts.with(state.released(), List.of()) : facts);
     } else if (!facts.equals(job.facts())) {
       proposals.setFacts(job, facts);
     }
@@ -230,13 +242,18 @@ final class Transitions {
     propose(job, decision, standIn, job.facts());
   }
 
-  private void propose(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts known) {
-    PartEnd partEnd = MadeId.mayBePart(job.hash()) ? decision.endOfPart(job.state()) : null;
-    BatchFacts facts = partEnd == null ? known : known.owing(partEnd);
-    if (!decision.change().isTraceless() || partEnd != null) {
+  private void propose(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts facts) {
+    if (!decision.change().isTraceless()
+        || (MadeId.mayBePart(job.hash()) && decision.change() instanceof Exit)) {
       Invariants.check(job.state(), decision.change());
       proposals.beginChangeOf(job);
     }
+    carryOut(job, decision, standIn, facts);
+  }
+
+  private void carryOut(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts known) {
+    PartEnd partEnd = MadeId.mayBePart(job.hash()) ? decision.endOfPart(job.state()) : null;
+    BatchFacts facts = partEnd == null ? known : known.owing(partEnd);
     switch (decision.change()) {
       case Stay _ -> {}
       case Become(var state) -> proposals.setState(job, state, facts);
@@ -249,7 +266,7 @@ final class Transitions {
         // Whatever counts for nothing leaves a job that carries on with the blocks, here or
         // elsewhere.
         if (facts.state() != null && decision.count() != Count.NOTHING) {
-          finalJobs.dropBlocks(facts);
+          dropBlocks(facts);
         }
         leave(job, exit, standIn, facts.owed());
       }
@@ -277,8 +294,9 @@ final class Transitions {
     }
     if (exit.successor() != null) {
       proposals.addSuccessor(job, exit.successor());
-      if (exit.successor().batch() != null) {
-        finalJobs.carryOn(job, exit.successor());
+      Batch batch = exit.successor().batch();
+      if (batch != null) {
+        count(finalJobs.added(exit.successor()), finalJobs.afterRedrive(job, batch));
       }
     }
     dropLaterPayloadOf(job);
@@ -288,6 +306,10 @@ final class Transitions {
       proposals.setState(
           job, exit.ending() != null ? exit.ending() : new Owing(), BatchFacts.NONE.owing(owed));
     }
+  }
+
+  private void dropBlocks(BatchFacts facts) {
+    facts.blockRecords().forEach(proposals::finishPayload);
   }
 
   private void dropLaterPayloadOf(JobRef job) {
