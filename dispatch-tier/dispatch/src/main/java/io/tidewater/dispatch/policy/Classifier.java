@@ -47,7 +47,10 @@ final class Classifier {
     boolean wasSlowElsewhere =
         conduct.adoptedInDoubt()
             > (waited > LASTING ? 0 : Math.max(STRIKES_MAX - 1, shares.assured()));
-    if (strikes == STRIKES_MAX || wasSlowElsewhere) {
+    if (strikes == STRIKES_MAX && !runs && slowdown.dwarfs(conduct.lastRun(), now)) {
+      // A stall has made its jobs late. Among the slow types it would wait a whole round for a try.
+      return Tier.UNTRIED;
+    } else if (strikes == STRIKES_MAX || wasSlowElsewhere) {
       return conduct.isHung(now) ? Tier.HUNG : Tier.SLOW;
     } else if (strikes > 0 && !slowdown.isOvertakenFrom(conduct.onTimeAt(), now)) {
       if (runs) {
@@ -126,7 +129,10 @@ final class Classifier {
         (!completed && run.tellsOfLoad())
             || (search.hasFoundOverload() && !flow.parole().isEligible())
             || flow.strikes(now) == STRIKES_MAX;
-    if (allSlowed || (!onTime && telling)) {
+    // Runs are timed here, so a strained node slows every type a little.
+    boolean callsAnother =
+        completed && search.dwarfs(Math.min((double) run.took(now), conduct.recentRun()));
+    if ((allSlowed || (!onTime && telling)) && !callsAnother) {
       flow.parole().wasSlow(now);
       setSluggish(flow, true, now);
     }

@@ -31,6 +31,8 @@ final class ConcurrencySearch {
   /** In a collapse the gain equals the step, and in a plain queue it is zero. This parts them. */
   private static final double GAIN_SHARE = 0.33;
 
+  private static final int OTHER_LINE_FACTOR = 8;
+
   private static final int NO_LIMIT = Integer.MAX_VALUE;
 
   private final Slots slots;
@@ -108,6 +110,14 @@ final class ConcurrencySearch {
   /** Whether it took under half as long as the job that holds a typical slot. */
   boolean isQuick(long took) {
     return 2.0 * took * run.value() < runSquared.value();
+  }
+
+  /**
+   * Whether a job of this length is too short to have stood in the line that those jobs stand in.
+   * Short and long jobs of one downstream differ by less, once it is slow.
+   */
+  boolean dwarfs(double took) {
+    return OTHER_LINE_FACTOR * took * run.value() < runSquared.value();
   }
 
   void ended(long startedAt, long now) {

@@ -57,6 +57,9 @@ final class Conduct {
 
   private long heardOfAt = NEVER;
 
+  /** How long its last job took, unless it has had strikes from a peer since. */
+  private long lastRun = NONE;
+
   int running() {
     return running;
   }
@@ -72,6 +75,10 @@ final class Conduct {
 
   double recentRun() {
     return recentRun.value();
+  }
+
+  long lastRun() {
+    return lastRun;
   }
 
   boolean hasHabit() {
@@ -181,6 +188,7 @@ final class Conduct {
     }
     running--;
     recentRun.add((double) took, now);
+    lastRun = took;
     heardOfAt = now;
   }
 
@@ -206,6 +214,7 @@ final class Conduct {
     heardOfAt = now;
     if (strikes > 0) {
       unconfirmedSince = NEVER;
+      lastRun = NONE;
       extraStarts = Math.max(extraStarts, strikes - 1);
       debt = Math.max(debt, strikes * BEHIND);
     } else {
