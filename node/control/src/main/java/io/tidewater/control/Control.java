@@ -171,6 +171,11 @@ public final class Control implements Component {
     heartbeats.announceStop();
   }
 
+  /** While it is, the planner gives this node no role that another can keep. */
+  public void setWarming(boolean isWarming) {
+    heartbeats.setWarming(isWarming);
+  }
+
   public void receive(int from, ControlMessage message) {
     ControlMachine control = replicas.control();
     Controller leading = controller();

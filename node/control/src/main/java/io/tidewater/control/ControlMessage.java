@@ -37,6 +37,7 @@ public sealed interface ControlMessage extends Message {
    * @param shardBytes of the jobs in each of its replicas
    * @param caughtUp whether those are, which unlike {@code ready} owes nothing to its health
    * @param diskLagMillis how long a write takes now
+   * @param warming it has yet to compile the code of a leader and a dispatcher
    */
   @Tag(75)
   record Heartbeat(
@@ -60,7 +61,8 @@ public sealed interface ControlMessage extends Message {
       boolean holdsFormat,
       Map<Integer, Long> shardBytes,
       boolean caughtUp,
-      long diskLagMillis)
+      long diskLagMillis,
+      boolean warming)
       implements Beat {}
 
   /**

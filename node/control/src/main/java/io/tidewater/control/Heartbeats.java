@@ -43,6 +43,7 @@ final class Heartbeats {
   private long turns;
   private boolean everLed;
   private boolean stopping;
+  private boolean warming;
 
   Heartbeats(
       Platform platform,
@@ -90,6 +91,10 @@ final class Heartbeats {
   void announceStop() {
     stopping = true;
     dueAtMillis = platform.clock().monotonicMillis();
+  }
+
+  void setWarming(boolean isWarming) {
+    warming = isWarming;
   }
 
   /** Something waits for the leader, so find out soon whether it is still there. */
@@ -211,7 +216,8 @@ final class Heartbeats {
             holdsFormat,
             tiers.shardBytes(),
             replicas.areCaughtUp(/* controlIsUp= */ true),
-            disk.lagMillis());
+            disk.lagMillis(),
+            warming);
     deputies.send(node, last);
   }
 

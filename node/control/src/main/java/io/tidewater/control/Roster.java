@@ -195,6 +195,7 @@ final class Roster {
               last.diskQuotaBytes(),
               last.roomBytes(),
               last.stopping(),
+              last.warming(),
               last.dispatching(),
               last.shardsKept() > 0,
               last.shardBytes()));

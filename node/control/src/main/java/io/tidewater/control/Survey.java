@@ -46,6 +46,7 @@ record Survey(
       long diskQuotaBytes,
       long roomBytes,
       boolean stopping,
+      boolean warming,
       boolean dispatching,
       boolean keepsJobs,
       Map<Integer, Long> shardBytes) {
@@ -168,10 +169,13 @@ record Survey(
     return leaders.getOrDefault(group, 0);
   }
 
-  /** Whether the node does its present work in time, so that it may be handed a role. */
+  /**
+   * Whether the node is warm and does its present work in time, so that it may be handed a role.
+   */
   boolean keepsUp(int node) {
     return isResponsive(node)
         && !node(node).stopping()
+        && !node(node).warming()
         && healthOf(node) == Health.WELL
         && !trends.lagging().contains(node);
   }

@@ -257,7 +257,8 @@ final class CopyingCluster {
         false,
         shardBytes,
         true,
-        machine.diskLagMillis);
+        machine.diskLagMillis,
+        false);
   }
 
   private void commit(Draft draft) {

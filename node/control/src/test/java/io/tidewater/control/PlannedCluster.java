@@ -28,6 +28,7 @@ final class PlannedCluster {
   final Map<String, Survey.Queue> queues = new TreeMap<>();
   final Set<Integer> slow = new TreeSet<>();
   final Set<Integer> away = new TreeSet<>();
+  final Set<Integer> warming = new TreeSet<>();
   final Set<Integer> unsettled = new TreeSet<>();
   private long roomBytes = QUOTA_BYTES;
   long quotaBytes = QUOTA_BYTES;
@@ -135,6 +136,7 @@ final class PlannedCluster {
                 quotaBytes,
                 roomBytes,
                 false,
+                warming.contains(id),
                 false,
                 false,
                 shardBytes.getOrDefault(id, Map.of()))));

@@ -83,6 +83,22 @@ final class SeatPlanTest {
   }
 
   @Test
+  void aNodeThatReturnsGetsNothingUntilItIsWarm() {
+    cluster.widthAt(45_000, 3_000, 12_000);
+    cluster.away.add(2);
+    cluster.settle();
+    cluster.away.clear();
+    cluster.warming.add(2);
+    cluster.settle();
+    assertThat(cluster.map.shards()).noneMatch(shard -> shard.leaderForNow() == 2);
+    assertThat(seats()).noneMatch(seat -> seat.dispatcher() == 2 || seat.next() == 2);
+
+    cluster.warming.clear();
+    cluster.settle();
+    assertThat(seats()).filteredOn(seat -> seat.dispatcher() == 2).hasSize(2);
+  }
+
+  @Test
   void aHandOverIsCalledOffIfItsReceiverFails() {
     cluster.widthAt(45_000, 3_000, 12_000);
     cluster.away.add(2);
