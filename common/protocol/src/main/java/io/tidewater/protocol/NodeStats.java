@@ -1,7 +1,9 @@
 package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Extension;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,22 @@ public record NodeStats(
     }
   }
 
+  /** See {@link Replica#copiesOwed} and {@link Replica#copiesOwedMillis}. */
+  public record Debt(long jobs, long ageMillis) {
+    /** Over these replicas. Those of one shard owe much the same jobs, so only the most count. */
+    public static Debt sum(List<Replica> replicas) {
+      Map<Integer, Long> byShard = new HashMap<>();
+      replicas.forEach(replica -> byShard.merge(replica.shard(), replica.copiesOwed(), Math::max));
+      return new Debt(
+          byShard.values().stream().mapToLong(Long::longValue).sum(),
+          replicas.stream().mapToLong(Replica::copiesOwedMillis).max().orElse(0));
+    }
+
+    public static Debt ofNodes(List<NodeStats> nodes) {
+      return sum(nodes.stream().flatMap(node -> node.replicas().stream()).toList());
+    }
+  }
+
   public Finished finished() {
     return Finished.sum(replicas.stream());
   }
@@ -94,6 +112,7 @@ public record NodeStats(
    *
    * @param lastHash where the range of a leader ends, which a split changes before the map does
    * @param countsLag true if a leader's totals wait for a checkpoint, as they can after a split
+   * @param debt null if it has put off no payload
    */
   public record Replica(
       int shard,
@@ -106,7 +125,8 @@ public record NodeStats(
       @Extension(value = 453, advisory = true) @Nullable Long salvaged,
       @Extension(value = 541, advisory = true) @Nullable Long lastHash,
       @Extension(value = 857, advisory = true) @Nullable Finished finished,
-      @Extension(value = 2332, advisory = true) @Nullable Boolean countsLag) {
+      @Extension(value = 2332, advisory = true) @Nullable Boolean countsLag,
+      @Extension(value = 5304, advisory = true) @Nullable Debt debt) {
     public Replica(
         int shard,
         boolean leading,
@@ -115,7 +135,17 @@ public record NodeStats(
         long unfinished,
         long dead,
         String trouble) {
-      this(shard, leading, leader, term, unfinished, dead, trouble, null, null, null, null);
+      this(shard, leading, leader, term, unfinished, dead, trouble, null, null, null, null, null);
+    }
+
+    /** The jobs whose payloads it has put off writing. */
+    public long copiesOwed() {
+      return debt == null ? 0 : debt.jobs();
+    }
+
+    /** How long it has owed some without a break, since its node started. */
+    public long copiesOwedMillis() {
+      return debt == null ? 0 : debt.ageMillis();
     }
 
     /** Those of the dead letters that a salvage has made. */

@@ -455,7 +455,8 @@ final class Replica implements StateMachine {
         salvaged == 0 ? null : salvaged,
         openLeader().map(open -> open.hashRange().served().last()).orElse(null),
         store.finished().stats(),
-        (leadsOpenShard() && hasStrays() && countsLag()) ? true : null);
+        (leadsOpenShard() && hasStrays() && countsLag()) ? true : null,
+        payments.stats());
   }
 
   /** Its totals then follow checkpoints, as its counts by type always do. */

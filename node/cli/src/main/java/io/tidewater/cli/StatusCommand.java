@@ -154,6 +154,15 @@ final class StatusCommand extends ClientCommand {
               "Salvaged jobs that wait as dead letters, to be redriven or deleted: %,d",
               stats.salvagedCount()));
     }
+    NodeStats.Debt debt = NodeStats.Debt.ofNodes(stats.nodes());
+    if (debt.jobs() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Jobs whose payloads a replica has put off writing, as its disk was the limit: %,d, for %,d s",
+              debt.jobs(),
+              debt.ageMillis() / 1000));
+    }
     if (stats.finished().dropped() > 0) {
       lines.add(
           String.format(

@@ -46,11 +46,14 @@ final class StopCheck {
     int needed = group.replicas().size() / 2 + 1;
     List<Integer> healthy = group.replicas().stream().filter(node -> isWell(node, group)).toList();
     List<Integer> roomy = healthy.stream().filter(this::hasRoom).toList();
+    List<Integer> whole = healthy.stream().filter(node -> !owes(node, group)).toList();
     String objection = "%s would keep %d of its %d replicas %s, and needs %d";
     String name = control ? "the control group" : "shard " + group.id();
     int size = group.replicas().size();
     if (left(healthy) < needed) {
       objections.add(objection.formatted(name, left(healthy), size, "in good health", needed));
+    } else if (left(whole) < needed) {
+      objections.add(objection.formatted(name, left(whole), size, "with every payload", needed));
     } else if (linked(healthy) < needed) {
       objections.add(
           objection.formatted(name, linked(healthy), size, "within reach of one another", needed));
@@ -79,6 +82,13 @@ final class StopCheck {
     return stats != null
         && stats.replicas().stream()
             .anyMatch(replica -> replica.shard() == group.id() && replica.trouble().isEmpty());
+  }
+
+  private boolean owes(int node, ClusterMap.Shard group) {
+    NodeStats stats = nodes.get(node);
+    return stats != null
+        && stats.replicas().stream()
+            .anyMatch(replica -> replica.shard() == group.id() && replica.copiesOwed() > 0);
   }
 
   private boolean hasRoom(int node) {

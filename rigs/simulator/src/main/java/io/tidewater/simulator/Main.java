@@ -1,6 +1,7 @@
 package io.tidewater.simulator;
 
 import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.world.World;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class Main implements Callable<Integer> {
       names = "--weather",
       description = "Pass over seeds of any other weather. One of: ${COMPLETION-CANDIDATES}.")
   private Scenario.@Nullable Weather weather;
+
+  @Option(names = "--owing", description = "Pass over seeds in which no payload is put off.")
+  private boolean owing;
 
   @Option(names = "--threads", description = "Default: one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -99,6 +103,8 @@ public final class Main implements Callable<Integer> {
     long[] seeds =
         LongStream.iterate(first, seed -> seed + 1)
             .filter(seed -> weather == null || Simulation.weatherOf(seed) == weather)
+            .filter(
+                seed -> !owing || Scenario.draw(new World(seed).random().split()).owesPayloads())
             .limit(count)
             .toArray();
     AtomicInteger next = new AtomicInteger();

@@ -28,7 +28,7 @@ final class LazyReplication {
 
   private static final long LATE_SLACK_NANOS = 3_000_000;
 
-  /** A strained disk is late as often as the others, and whole entries would only add to that. */
+  /** A strained spare is worth calling on only for more than its own slow writes would cost. */
   private static final long STRAINED_SLACK_NANOS = 20_000_000;
 
   private static final long LATE_NANOS_MAX = 100_000_000;
@@ -52,6 +52,7 @@ final class LazyReplication {
   private long lastLump;
   private long reviewAtNanos;
   private long pausedUntilMillis;
+  private long thickUntilMillis;
   private boolean holding;
   private boolean hadStrainedSpare;
   private int heldTicks;
@@ -117,6 +118,9 @@ final class LazyReplication {
     if (store.log().last() > Math.max(timedThrough, store.durable())) {
       timedThrough = store.log().last();
       ownWrites.sent(timedThrough);
+    }
+    if (isThick()) {
+      thickUntilMillis = host.now() + 2 * DELAY_MILLIS;
     }
     holding = isWorthwhile() && host.now() >= pausedUntilMillis;
     if (holding) {
@@ -190,7 +194,12 @@ final class LazyReplication {
         && isSound(replica.health());
   }
 
-  boolean isThick() {
+  /** Whether it was busy enough for bytes to matter when the entries now due were appended. */
+  boolean wasThick() {
+    return host.now() < thickUntilMillis;
+  }
+
+  private boolean isThick() {
     return store.log().bytesBetween(agedIndex, store.log().last())
         >= host.windowBytes() / WINDOW_PARTS_MIN;
   }
@@ -221,7 +230,16 @@ final class LazyReplication {
         waitedNanos = Math.max(waitedNanos, peer.roundTrip().waitedNanos());
       }
     }
-    return usualNanos < limitNanos ? limitNanos - waitedNanos : 0;
+    return usualNanos >= limitNanos
+        ? 0
+        : (areAllStrained() ? LATE_NANOS_MAX : limitNanos) - waitedNanos;
+  }
+
+  /** The spare is then as late as the others, and whole entries for it would only add to that. */
+  private boolean areAllStrained() {
+    return replica.strain().isStrained()
+        && leadership.peers().stream()
+            .allMatch(peer -> !isVoter(peer) || peer.health().isStrained());
   }
 
   boolean isSpare(int node) {

@@ -31,7 +31,7 @@ final class PayloadCopies {
     boolean isDue =
         peer.health().isStrained()
             && peer.health().room() == Room.AVAILABLE
-            && lazy.isThick()
+            && lazy.wasThick()
             && lazy.isSpare(peer)
             && replica.log().membership().stage() == Membership.Stage.STABLE
             && isMajority(node -> !lazy.isSpare(node) && holds(node, Math.max(index, cutThrough)));

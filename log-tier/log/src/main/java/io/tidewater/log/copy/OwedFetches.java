@@ -50,6 +50,7 @@ final class OwedFetches implements Debt.Holders {
   private final int replyBytes;
   private final Map<Long, Fetch> awaited = new LinkedHashMap<>();
   private long patienceMillis = PATIENCE_MILLIS_MIN;
+  private long silences;
   private boolean stopped;
 
   /** It is asked last: it leads and is busy, or it led and may be gone, or it has just failed. */
@@ -136,6 +137,7 @@ final class OwedFetches implements Debt.Holders {
             .map(Map.Entry::getKey)
             .toList();
     if (!overdue.isEmpty()) {
+      silences++;
       patienceMillis = Math.min(PATIENCE_MILLIS_MAX, 2 * patienceMillis);
     }
     for (Fetch fetch : overdue.stream().map(awaited::remove).toList()) {
@@ -143,6 +145,11 @@ final class OwedFetches implements Debt.Holders {
       turnToNextPeer(fetch);
       proceed(fetch);
     }
+  }
+
+  /** It grows whenever a peer has failed to answer in time. */
+  long silences() {
+    return silences;
   }
 
   /** Ends the fetches, for the reads that wait on them. */

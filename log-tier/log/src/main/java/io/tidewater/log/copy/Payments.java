@@ -7,6 +7,7 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.checkpoint.Checkpointer;
 import io.tidewater.log.store.files.PaymentTurn;
 import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.protocol.NodeStats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,19 @@ public final class Payments {
 
   private static final int IDLE_PARTS = 16;
 
-  private record Payment(SpillFile file, long startMillis, long slowWrites) {}
+  /** A debt may turn urgent during a rest. */
+  private static final long REST_MILLIS_MAX = 4_000;
+
+  private static final class Payment {
+    final SpillFile file;
+    final long slowWrites;
+    @Nullable Long writingSinceMillis;
+
+    Payment(SpillFile file, long slowWrites) {
+      this.file = file;
+      this.slowWrites = slowWrites;
+    }
+  }
 
   private record Missing(long[] sequences, long atMillis) {}
 
@@ -52,7 +65,6 @@ public final class Payments {
   private final PaymentTurn turn;
   private @Nullable Payment payment;
   private @Nullable Missing missing;
-  private boolean fetching;
   private boolean announced;
   private long coveredAtMillis;
   private long notBeforeMillis = Long.MIN_VALUE;
@@ -77,6 +89,12 @@ public final class Payments {
         ? ""
         : "it lacks the payloads of %d jobs, which it put off, and no majority is known to have them"
             .formatted(debt.count());
+  }
+
+  public NodeStats.@Nullable Debt stats() {
+    return debt.count() == 0
+        ? null
+        : new NodeStats.Debt(debt.count(), store.nowMillis() - debt.sinceMillis());
   }
 
   public void serve(int asker, LogMessage.FetchOwed request) {
@@ -139,11 +157,10 @@ public final class Payments {
       notBeforeMillis = now + RETRY_MILLIS;
     } else if (turn.take(now)) {
       cursor = file.first();
-      Payment begun = new Payment(file, now, group.strain().slowWrites());
-      payment = begun;
-      fetching = true;
+      payment = new Payment(file, group.strain().slowWrites());
+      long silences = fetches.silences();
       long[] wanted = payableIn(file);
-      fetches.fetch(wanted, records -> fetched(wanted, records));
+      fetches.fetch(wanted, records -> fetched(wanted, records, fetches.silences() == silences));
     }
   }
 
@@ -171,28 +188,32 @@ public final class Payments {
         .toArray();
   }
 
-  private void fetched(long[] wanted, Map<Long, byte[]> records) {
-    fetching = false;
+  private void fetched(long[] wanted, Map<Long, byte[]> records, boolean allAnswered) {
     if (payment == null) {
       return;
     }
+    LOG.debug(
+        "Shard {} has fetched {} of {} owed records", store.shard(), records.size(), wanted.length);
+    payment.writingSinceMillis = store.nowMillis();
     records.values().forEach(damage::mend);
     checkpointer.hurry();
     if (records.isEmpty()) {
       notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
     }
-    if (missing == null && records.size() < wanted.length) {
+    if (missing == null && allAnswered && records.size() < wanted.length) {
       long[] left = Arrays.stream(wanted).filter(each -> !records.containsKey(each)).toArray();
       missing = new Missing(left, store.nowMillis());
     }
   }
 
   private void endIfWritten(Payment begun) {
-    if (!fetching && store.loose().between(begun.file.first(), begun.file.last()).isEmpty()) {
+    Long sinceMillis = begun.writingSinceMillis;
+    if (sinceMillis != null
+        && store.loose().between(begun.file.first(), begun.file.last()).isEmpty()) {
       long now = store.nowMillis();
       boolean wasInTheWay = group.strain().slowWrites() > begun.slowWrites;
       int parts = !wasInTheWay ? 1 : isUrgent() ? URGENT_PARTS : IDLE_PARTS;
-      turn.end(now + (parts - 1) * (now - begun.startMillis));
+      turn.end(now + Math.min(REST_MILLIS_MAX, (parts - 1) * (now - sinceMillis)));
       payment = null;
     }
   }

@@ -1,5 +1,7 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.index.SpillFile;
 import java.util.Arrays;
 import java.util.Map;
@@ -17,6 +19,9 @@ public final class Debt {
     void fetch(long[] sequences, Consumer<Map<Long, byte[]>> done);
   }
 
+  /** A smaller job's description and rows cost about as much as its record. */
+  private static final long JOB_BYTES_MIN = 512;
+
   private final SequenceBits owed = new SequenceBits();
   private final SequenceBits ruined;
   private Holders holders = (_, done) -> done.accept(Map.of());
@@ -27,6 +32,12 @@ public final class Debt {
 
   Debt(SequenceBits ruined) {
     this.ruined = ruined;
+  }
+
+  /** Whether putting off an entry's records would save much of what its jobs cost the disk. */
+  public static boolean isWorthIt(LogEntry entry) {
+    return entry.jobs() > 0
+        && EntryBuilder.recordsEnd(entry.bytes()) >= entry.jobs() * JOB_BYTES_MIN;
   }
 
   public void fetchFrom(Holders peers) {

@@ -15,6 +15,7 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.entry.OwedPlace;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.files.LooseRecords;
@@ -324,7 +325,7 @@ public final class ShardStore {
     JobRecords.Description description = entry.description(job);
     long position = walPosition + offset;
     if (entry.isCut()) {
-      position = RecordReader.owedPositionBeside(walPosition);
+      position = OwedPlace.beside(walPosition);
       debt.add(sequence, nowMillis());
     }
     hot.add(sequence, description, description.hash(), length, logIndex, position);

@@ -180,6 +180,13 @@ public final class Metrics {
             .filter(NodeStats.Replica::leading)
             .mapToLong(NodeStats.Replica::salvagedCount)
             .sum());
+    NodeStats.Debt debt = NodeStats.Debt.sum(node.replicas());
+    families.gauge(
+        "tidewater_copies_owed", "Jobs whose payloads a replica here has put off", debt.jobs());
+    families.gauge(
+        "tidewater_copies_owed_age_seconds",
+        "The longest that a replica here has owed payloads without a break",
+        Map.of(Labels.EMPTY, debt.ageMillis() / 1000.0));
     NodeStats.Finished finished = node.finished();
     families.gauge(
         "tidewater_finished_kept",

@@ -196,7 +196,7 @@ public final class Cluster {
         && replicasOf(host).stream().allMatch(replica -> replica.trouble().isEmpty());
   }
 
-  /** Every node is well and has the latest map, in which nothing is under way. */
+  /** Every node is well, owes no payload and has the latest map, in which nothing is under way. */
   public boolean isSettled() {
     ClusterMap map = map();
     return !map.shards().isEmpty()
@@ -207,6 +207,9 @@ public final class Cluster {
         && map.members().size() == nodes.size()
         && map.members().stream().noneMatch(ClusterMap.Member::down)
         && nodes.stream().allMatch(Cluster::isWell)
+        && nodes.stream()
+            .flatMap(host -> replicasOf(host).stream())
+            .allMatch(replica -> replica.copiesOwed() == 0)
         && nodes.stream()
             .allMatch(host -> host.program().node().topology().map().version() == map.version());
   }

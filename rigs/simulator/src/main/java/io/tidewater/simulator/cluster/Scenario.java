@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  * @param lopsidedEdits whether many jobs have their payloads replaced, by ones of very different
  *     sizes and delays
  * @param tenants whether jobs have tenants and priorities
+ * @param slowSpells whether all disks are slow together now and then
  */
 public record Scenario(
     Weather weather,
@@ -42,7 +43,8 @@ public record Scenario(
     int minorQueues,
     boolean denseBacklog,
     boolean lopsidedEdits,
-    boolean tenants) {
+    boolean tenants,
+    boolean slowSpells) {
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
     /** None, so no job runs twice and offers are prompt. */
@@ -101,7 +103,13 @@ public record Scenario(
         minorQueues,
         random.nextInt(4) == 0,
         random.nextInt(3) == 0,
-        random.nextBoolean());
+        random.nextBoolean(),
+        random.nextInt(4) == 0);
+  }
+
+  /** Whether spare replicas are sure to have reason to put payloads off. */
+  public boolean owesPayloads() {
+    return slowSpells && (denseBacklog || payloadBytesMax > 1_000);
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */

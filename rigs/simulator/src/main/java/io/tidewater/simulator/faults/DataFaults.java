@@ -55,6 +55,14 @@ final class DataFaults {
         new Fault("most disks swapped for empty ones, and back", this::swapMostDisks));
   }
 
+  /** These are made good in time, so that one disk after another can be lost. */
+  List<Fault> wholeDisks() {
+    return List.of(
+        loss("disk wiped", this::wipe),
+        loss("disk rolled back", this::rollBack),
+        loss("index damaged", this::damageIndex));
+  }
+
   private Fault loss(String name, Consumer<Host<WatchedNode>> strike) {
     return new Fault(
         name,

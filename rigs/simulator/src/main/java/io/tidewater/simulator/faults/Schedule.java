@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 
 /** Strikes at random times with the faults that the weather allows. */
 public final class Schedule {
+  private static final long STRAINING_MICROS = 25_000;
+
   private final Stage stage;
   private final World world;
   private final Cluster cluster;
@@ -27,6 +29,9 @@ public final class Schedule {
   }
 
   public void start() {
+    if (stage.scenario.owesPayloads()) {
+      slowAllDisks();
+    }
     switch (stage.scenario.weather()) {
       case CALM -> expectCalm();
       case RELAY_FAILOVERS -> repeat(List.of(new Fault("relay failover", this::failRelay)), 1_500);
@@ -72,6 +77,16 @@ public final class Schedule {
     stage.freeDisks();
   }
 
+  /** Again and again, since a node that restarts has to find its disk strained anew. */
+  private void slowAllDisks() {
+    world.count("fault: all disks slow");
+    for (Host<WatchedNode> host : cluster.nodes()) {
+      host.drive().setLatencyMicros(STRAINING_MICROS);
+      stage.undoAfter(300, () -> host.drive().setLatencyMicros(stage.scenario.diskMicros()));
+    }
+    stage.thenAfter(world.random().nextLong(500, 2_500), this::slowAllDisks);
+  }
+
   private void expectCalm() {
     cluster.audits().runs().expectPromptOffers();
     if (!stage.scenario.growing() && stage.scenario.logNodes() == stage.scenario.copies()) {
@@ -84,7 +99,11 @@ public final class Schedule {
     cluster.audits().runs().allowReruns();
     List<Fault> faults = new ArrayList<>(new NetworkFaults(stage, clients).all());
     faults.addAll(new HostFaults(stage).all());
-    faults.addAll(new DataFaults(stage).all());
+    DataFaults data = new DataFaults(stage);
+    faults.addAll(data.all());
+    if (stage.scenario.owesPayloads() && world.chance(0.7)) {
+      stage.thenAfter(1_000, () -> repeat(data.wholeDisks(), 500));
+    }
     faults.add(new Fault("client frozen", this::freezeClient));
     faults.add(new Fault("client killed", this::killClient));
     Collections.shuffle(faults, world.random());

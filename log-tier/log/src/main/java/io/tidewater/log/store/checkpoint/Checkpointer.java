@@ -372,7 +372,7 @@ public final class Checkpointer {
           store.cold().lanes().trim();
           release(written.shardRow().checkpoint(), installing);
           written.dropped().forEach(store.storage().kept()::remove);
-          if (droppedBytes > 0) {
+          if (written.dropped().stream().anyMatch(file -> file.kept() == null)) {
             delete(written.dropped(), droppedBytes);
           }
           end();

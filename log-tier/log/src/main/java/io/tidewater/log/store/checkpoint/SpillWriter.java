@@ -2,6 +2,7 @@ package io.tidewater.log.store.checkpoint;
 
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.OwedPlace;
 import io.tidewater.log.store.files.RecordReader;
 import io.tidewater.log.store.files.RecordReader.Extent;
 import io.tidewater.log.store.index.Bitmaps;
@@ -112,7 +113,7 @@ final class SpillWriter {
     for (Rows.Slot slot : unplaced) {
       Run run = Objects.requireNonNull(runs.get(runOf(slot)));
       if (isOwed(slot.sequence())) {
-        slots.add(slot.at(RecordReader.OWED_OFFSET));
+        slots.add(slot.at(OwedPlace.OFFSET));
       } else {
         slots.add(slot.at(run.offset));
         run.offset += slot.length();

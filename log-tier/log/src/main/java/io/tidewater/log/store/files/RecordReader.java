@@ -4,6 +4,7 @@ import io.tidewater.consensus.StateMachine;
 import io.tidewater.consensus.WalReader;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.OwedPlace;
 import io.tidewater.log.store.hot.HotJobs;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SpillNames;
@@ -25,9 +26,6 @@ import org.slf4j.LoggerFactory;
 /** Reads and verifies job records, joining nearby ones into one read. For background tasks. */
 public final class RecordReader {
   static final long IN_WAL = 0;
-
-  /** Where a record that was put off is said to lie. No other can: a file starts with a header. */
-  public static final int OWED_OFFSET = 0;
 
   private static final int GAP_BYTES_MAX = 16 << 10;
   private static final int SPAN_BYTES_MAX = 1 << 20;
@@ -58,7 +56,7 @@ public final class RecordReader {
     }
 
     public boolean isOwed() {
-      return RecordReader.isOwed(position);
+      return OwedPlace.is(position);
     }
 
     long end() {
@@ -85,15 +83,6 @@ public final class RecordReader {
     this.wal = wal;
     this.shard = shard;
     this.loose = loose;
-  }
-
-  public static boolean isOwed(long position) {
-    return position >= 0 && WalSegments.offsetOf(position) == OWED_OFFSET;
-  }
-
-  /** For a job whose cut entry lies there. It names the same segment, and no record. */
-  public static long owedPositionBeside(long walPosition) {
-    return walPosition - WalSegments.offsetOf(walPosition) + OWED_OFFSET;
   }
 
   /** Returns the numbers of the records that are damaged, owed or cannot be read. */

@@ -4,8 +4,8 @@ import static io.tidewater.platform.Invariant.check;
 
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.OwedPlace;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.log.store.files.RecordReader;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import java.util.Arrays;
@@ -154,7 +154,7 @@ final class HotPage {
       int length = (int) get(row, LENGTH);
       long position = get(row, WAL_POSITION);
       long place = WalSegments.segmentOf(position) - firstSegment;
-      if (length != 0 && position >= 0 && !RecordReader.isOwed(position) && place >= 0) {
+      if (length != 0 && position >= 0 && !OwedPlace.is(position) && place >= 0) {
         if (place >= bytes.length) {
           return false;
         }
