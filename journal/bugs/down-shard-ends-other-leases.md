@@ -12,3 +12,6 @@ and in Python a thread for each batch.
 
 **Open (K53).** A client's enqueues still wait up to 15 s a try beside one for a stopped shard. `HttpMishapsTest.aJobForAStoppedShardHoldsUpNoOtherEnqueue` is expected to fail. No fix was built, and two were weighed on paper.
 A second batch cannot go out, as its first serial must be the lowest that is open, so that needs a new header. A gateway could reply early, but only for a shard that it knows to have no leader, or a busy cluster would get resends.
+
+The second was then built. A gateway answers a numbered job `unknown` at once if it has found no leader for its shard in 2 s, and the client's next batch takes it along with new jobs (`LeaderlessShardTest`).
+That holds until the stopped shard's jobs fill a batch. The test above stays open, since its proxy holds the request itself. The rest needs the header, and a client that keeps an order key's jobs behind one that it has set aside.

@@ -24,6 +24,8 @@ export class BoundRequired extends NotDone {
   constructor(
     message: string,
     readonly toMs: number,
+    /** Leaves out the shards that had no say in it. */
+    readonly cursor?: string,
   ) {
     super('bound_required', message);
   }

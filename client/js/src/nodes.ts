@@ -22,7 +22,7 @@ const POOL = { keepAlive: true, maxFreeSockets: 16 };
 export interface Reply {
   results?: Result[];
   jobs?: unknown[];
-  error?: { code: string; message: string; to_ms?: number };
+  error?: { code: string; message: string; to_ms?: number; cursor?: string };
 }
 
 export interface Result {
@@ -105,8 +105,8 @@ export class Nodes {
           throw new NotDone('too_large', `${node.host}: a proxy refused ${Buffer.byteLength(body)} bytes with status 413`);
         throw new Error(`a reply with status ${status} is not a node's`);
       }
-      const { code, message, to_ms } = reply.error;
-      if (code === 'bound_required' && to_ms) throw new BoundRequired(message, to_ms);
+      const { code, message, to_ms, cursor } = reply.error;
+      if (['bound_required', 'bound_partial'].includes(code) && to_ms) throw new BoundRequired(message, to_ms, cursor);
       throw new (status === 408 || status >= 500 ? Unknown : NotDone)(code, message);
     } catch (cause) {
       if (cause instanceof NotDone) throw cause;

@@ -78,13 +78,13 @@ export class Removals {
     const fromMs = since?.getTime() ?? 0;
     refuseUnknown(unknown);
     if (Number.isNaN(fromMs + (before?.getTime() ?? 0))) throw new NotDone('invalid', 'since and before must be valid dates');
-    const bound = await this.#bound(path, counted, { queue, type });
+    const { toMs: bound, cursor: start } = await this.#bound(path, counted, { queue, type });
     const runMs = Math.ceil(Math.min(RUN_MS, this.#timeoutMs / 4));
     const jobs = { queue, type, tenant, from_ms: fromMs, to_ms: Math.min(bound, before?.getTime() ?? bound), run_ms: runMs };
     const name = randomBytes(8).toString('hex');
     let steps = 0;
     let count = 0;
-    let cursor: string | undefined;
+    let cursor = start;
     do {
       const options = { deadline: this.#deadline(), changes: true, begun: count > 0, step: `${name},${++steps}` };
       const reply: Record<typeof counted, number> & { cursor?: string } = await this.#ask(path, { ...jobs, cursor }, counted, options);
@@ -95,11 +95,11 @@ export class Removals {
   }
 
   /** No job is as late as this `from_ms`, so a node that asks for no bound removes nothing. */
-  async #bound(path: string, counted: string, names: object): Promise<number> {
+  async #bound(path: string, counted: string, names: object): Promise<BoundRequired> {
     try {
       await this.#ask(path, { ...names, from_ms: Number.MAX_SAFE_INTEGER, run_ms: 1 }, counted, { deadline: this.#deadline() });
     } catch (error) {
-      if (error instanceof BoundRequired) return error.toMs;
+      if (error instanceof BoundRequired) return error;
       throw error;
     }
     throw new NotDone('unsupported', 'the node gave no bound for the removal');

@@ -30,11 +30,12 @@ class NotDone(TidewaterError):
 
 
 class BoundRequired(NotDone):
-    """The refusal of a bulk removal that has no end, with the one to use."""
+    """The refusal of a bulk removal that has no end, with the one to use. A cursor leaves out silent shards."""
 
-    def __init__(self, message: str, to_ms: int) -> None:
+    def __init__(self, message: str, to_ms: int, cursor: str | None = None) -> None:
         super().__init__("bound_required", message)
         self.to_ms = to_ms
+        self.cursor = cursor
 
 
 class Unknown(TidewaterError):

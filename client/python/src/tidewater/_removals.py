@@ -54,8 +54,11 @@ class Removals:
 
     def remove_all(self, path: str, counted: str, names: Json, since: datetime | None, before: datetime | None) -> int:
         from_ms, to_ms = _time_ms("since", since, 0), _time_ms("before", before, AFTER_EVERY_JOB_MS)
-        to_ms = min(to_ms, self._bound(path, counted, names))
+        bound = self._bound(path, counted, names)
+        to_ms = min(to_ms, bound.to_ms)
         jobs = {**names, "from_ms": from_ms, "to_ms": to_ms, "run_ms": millis(min(RUN_S, self._timeout / 4))}
+        if bound.cursor:
+            jobs["cursor"] = bound.cursor
         name, steps, count = secrets.token_hex(8), 0, 0
         while True:
             steps += 1
@@ -66,13 +69,13 @@ class Removals:
                 return count
             jobs["cursor"] = reply["cursor"]
 
-    def _bound(self, path: str, counted: str, names: Json) -> int:
+    def _bound(self, path: str, counted: str, names: Json) -> BoundRequired:
         """No job is as late as this `from_ms`, so a node that asks for no bound removes nothing."""
         no_jobs = {**names, "from_ms": AFTER_EVERY_JOB_MS, "run_ms": 1}
         try:
             self._ask(path, no_jobs, counted, self._deadline(), changes=False)
         except BoundRequired as refusal:
-            return refusal.to_ms
+            return refusal
         raise NotDone("unsupported", "the node gave no bound for the removal")
 
     def _deadline(self) -> float:

@@ -4,6 +4,7 @@ import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.client.core.SweepStart;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
@@ -132,6 +133,11 @@ public final class AsyncAdmin {
   public CompletableFuture<Instant> bound(String queue) {
     Objects.requireNonNull(queue, "queue");
     return engine.call(core -> core.bound(queue).thenApply(Instant::ofEpochMilli));
+  }
+
+  /** For a gateway: a {@link #bound}, from the shards that answer. */
+  public CompletableFuture<SweepStart> sweepStart(String queue) {
+    return engine.call(core -> core.sweepStart(queue));
   }
 
   public BulkOperation bulk(Operation operation, Selection selection) {

@@ -97,8 +97,8 @@ public final class BulkOperation {
   }
 
   /**
-   * Ends it after the present step, with a failure if it has met a silent shard. Safe on any
-   * thread.
+   * Ends it after the present step, with a failure if a shard has left a request unanswered. Safe
+   * on any thread.
    */
   public void stop() {
     stopping = true;

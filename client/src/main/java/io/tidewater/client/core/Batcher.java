@@ -37,6 +37,9 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
   private static final long HELD_MILLIS = 250;
 
+  /** An election takes less. */
+  private static final long LEADERLESS_MILLIS = 2_000;
+
   final Cluster cluster;
   final InFlight<T> inFlight;
   final Call.Kind kind;
@@ -118,6 +121,9 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   boolean mustWait(T item) {
     return false;
   }
+
+  /** Called now and then on each item in line for a shard that has long had no leader. */
+  void leaderless(T item) {}
 
   /** Called on each item of a batch that is no longer out. */
   void returned(T item) {}
@@ -231,6 +237,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     private long inFlightBytes;
     private long tookMillis;
     private long answeredAtMillis;
+    private long leaderlessAtMillis = Scheduler.NEVER;
     private boolean isStirred;
 
     Lane(ClusterMap.Shard shard) {
@@ -258,6 +265,11 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       if ((shard == null || leader != null) && !inFlight.isEmpty()) {
         recallAllBut(leader);
       }
+      if (leader == null) {
+        awaitLeader();
+      } else {
+        leaderlessAtMillis = Scheduler.NEVER;
+      }
       while (hasQueued() && shard != null && leader != null && hasRoom() && hasNext()) {
         if (!leader.hasChannelFor(kind) && !cluster.channels.makeRoom()) {
           awaitingChannel.add(this);
@@ -269,6 +281,16 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         inFlightBytes += batch.bytes;
         window.sent(batch.items.size());
         leader.start(batch);
+      }
+    }
+
+    /** The search for a leader stirs the lane at each of its rounds. */
+    private void awaitLeader() {
+      long now = cluster.scheduler.now();
+      leaderlessAtMillis = Math.min(leaderlessAtMillis, now + LEADERLESS_MILLIS);
+      if (now >= leaderlessAtMillis) {
+        leaderlessAtMillis = now + searchRoundMillis;
+        queued.forEach(Batcher.this::leaderless);
       }
     }
 

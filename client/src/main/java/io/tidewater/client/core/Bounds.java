@@ -3,6 +3,7 @@ package io.tidewater.client.core;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,9 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster for a time that is later than that of every job so far. */
 final class Bounds {
-  private static final long BRIEF_MILLIS = 1_000;
+  static final long BRIEF_MILLIS = 1_000;
+  static final long FAILOVER_MILLIS = 5_000;
 
-  record Answer(long firstHash, long lastHash, long millis) {}
+  /** The hashes of some whole shards. */
+  record Span(long firstHash, long lastHash) {}
+
+  /** A silent shard's clock may be ahead, so the bound does not hold for it. */
+  record Bound(long millis, List<Span> silent) {}
+
+  private record Answer(long firstHash, long lastHash, long millis) {}
 
   private final ClientCore core;
   private final Cluster cluster;
@@ -30,27 +38,60 @@ final class Bounds {
 
   /** Each leader gives jobs their times by its own clock, so each is asked, and told the result. */
   CompletableFuture<Long> of(String queue) {
-    return of(queue, answer -> {});
-  }
-
-  CompletableFuture<Long> of(String queue, Consumer<Answer> heard) {
-    return askAll(queue, null, heard)
+    return askAll(queue, null, answer -> {})
         .thenCompose(bound -> askAll(queue, bound, answer -> {}).thenApply(told -> bound));
   }
 
-  /** The answers that come promptly, in the order of their hashes. */
-  CompletableFuture<List<Answer>> askBriefly(String queue, @Nullable Long taken) {
+  /** Likewise, among those that answer within that time or the client's timeout, if any does. */
+  CompletableFuture<Bound> take(String queue, long patienceMillis) {
     Map<Long, Answer> answers = new TreeMap<>();
-    CompletableFuture<List<Answer>> result = new CompletableFuture<>();
-    CompletableFuture<Long> all =
-        askAll(queue, taken, answer -> answers.put(answer.firstHash, answer));
-    cluster
-        .scheduler
-        .alarm(() -> cluster.scheduler.complete(result, List.copyOf(answers.values())))
-        .ringWithin(BRIEF_MILLIS);
-    // A client that closes rings no alarm.
-    return result.applyToEither(
-        all.handle((bound, thrown) -> List.copyOf(answers.values())), heard -> heard);
+    CompletableFuture<Long> enough = new CompletableFuture<>();
+    Scheduler.Alarm patience =
+        cluster.scheduler.alarm(() -> {
+          if (!answers.isEmpty()) {
+            cluster.scheduler.complete(enough, 0L);
+          }
+        });
+    patience.ringWithin(patienceMillis);
+    return askAll(queue, null, answer -> answers.put(answer.firstHash, answer))
+        .exceptionallyCompose(thrown ->
+            Failure.isUnavailable(thrown) && !answers.isEmpty()
+                ? CompletableFuture.completedFuture(0L)
+                : CompletableFuture.failedFuture(thrown))
+        .applyToEither(enough, latest -> List.copyOf(answers.values()))
+        .whenComplete((heard, thrown) -> patience.cancel())
+        .thenCompose(heard -> tell(queue, heard));
+  }
+
+  private CompletableFuture<Bound> tell(String queue, List<Answer> answers) {
+    long millis = answers.stream().mapToLong(Answer::millis).max().orElseThrow();
+    List<Span> silent = new ArrayList<>();
+    List<CompletableFuture<Long>> told = new ArrayList<>();
+    long through = -1;
+    for (Answer answer : answers) {
+      if (answer.firstHash - 1 > through) {
+        silent.add(new Span(through + 1, answer.firstHash - 1));
+      }
+      through = Math.max(through, answer.lastHash);
+      told.add(ofHashes(queue, millis, answer.firstHash, answer.lastHash, each -> {}));
+    }
+    if (through < Long.MAX_VALUE) {
+      silent.add(new Span(through + 1, Long.MAX_VALUE));
+    }
+    return CompletableFuture.allOf(told.toArray(CompletableFuture[]::new))
+        .thenApply(all -> new Bound(millis, silent));
+  }
+
+  /** Whether the shard that has this hash can commit now. */
+  CompletableFuture<Boolean> answersPromptly(String queue, long hash) {
+    CompletableFuture<Boolean> late = new CompletableFuture<>();
+    Scheduler.Alarm patience =
+        cluster.scheduler.alarm(() -> cluster.scheduler.complete(late, false));
+    patience.ringWithin(BRIEF_MILLIS);
+    return ofHashes(queue, null, hash, hash, answer -> {})
+        .handle((bound, thrown) -> thrown == null || !Failure.isUnavailable(thrown))
+        .applyToEither(late, answers -> answers)
+        .whenComplete((answers, thrown) -> patience.cancel());
   }
 
   private CompletableFuture<Long> askAll(

@@ -57,6 +57,11 @@ public final class CallName {
     return isOneRequest;
   }
 
+  /** Whether an earlier try at this step may have reached a shard. */
+  boolean isRepeatedStep() {
+    return isOneRequest && tries >= first;
+  }
+
   void startRequest() {
     if (!isOneRequest) {
       first = tries + 1;

@@ -306,14 +306,24 @@ public final class ClientCore {
     return bounds.of(queue);
   }
 
+  /** The same, but from the shards that answer if any is silent for longer than a failover. */
+  public CompletableFuture<SweepStart> sweepStart(String queue) {
+    return bounds
+        .take(queue, Bounds.FAILOVER_MILLIS)
+        .thenApply(bound ->
+            new SweepStart(
+                bound.millis(),
+                bound.silent().isEmpty() ? null : SweepCursor.START.under(bound).print()));
+  }
+
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */
   public CompletableFuture<JobPage> sweep(Sweep sweep, int limit, @Nullable String cursor) {
-    return sweeps.step(sweep, limit, cursor);
+    return sweeps.step(sweep, limit, cursor, null);
   }
 
   /** For a bulk change that is to get past silent shards. */
   public SweepRun sweepRun(Sweep sweep, @Nullable String cursor) {
-    return new SweepRun(sweeps, bounds, sweep, cursor);
+    return new SweepRun(sweeps, sweep, cursor);
   }
 
   /** See {@link ShardRequest.ListTicks}. */

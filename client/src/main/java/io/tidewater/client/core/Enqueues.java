@@ -45,6 +45,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
     private final int bytes;
     private final ClientCore.EnqueueListener listener;
     private boolean mayHaveLandedBefore;
+    private boolean isSentBack;
 
     private Pending(NewJob job, Origin origin, Group group, ClientCore.EnqueueListener listener) {
       this.job = job;
@@ -59,7 +60,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
     void failed(Failure failure) {
       // A timeout is no refusal, even if the job never left.
       boolean timedOut = failure.code().equals(Failure.UNAVAILABLE);
-      group.isLate |= timedOut;
+      group.isLate |= timedOut && !isSentBack;
       Failure told = timedOut ? new Failure(failure.code(), failure.reason(), true) : failure;
       cluster.scheduler.defer(() -> listener.failed(job.id(), told));
     }
@@ -135,6 +136,19 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
         leftMillis < timeoutMillis / 2
             && leftMillis < timeoutMillis / 60 + 2 * delayMillisAt(shard);
     return pending.group.isLate;
+  }
+
+  /**
+   * A gateway's caller that numbers its jobs sends one batch at a time, and repeats what is
+   * unknown. So it is told at once, or all its other jobs would wait for this shard too. Those that
+   * must follow this one are in the same line, and go back with it.
+   */
+  @Override
+  void leaderless(Pending pending) {
+    if (!pending.origin.equals(Origin.NONE)) {
+      pending.isSentBack = true;
+      inFlight.fail(pending, Failure.UNAVAILABLE, "its shard has no leader");
+    }
   }
 
   /** One that has ended is below the floor, or fenced, so no copy of it can follow this one. */

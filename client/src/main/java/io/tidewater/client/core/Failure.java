@@ -42,4 +42,9 @@ public final class Failure extends RuntimeException {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     return cause instanceof Failure failure ? failure : null;
   }
+
+  static boolean isUnavailable(Throwable thrown) {
+    Failure failure = of(thrown);
+    return failure != null && failure.code().equals(UNAVAILABLE);
+  }
 }

@@ -28,11 +28,12 @@ public record Sweep(
 
   /** Joins shards' own cursors, which are given by their first hashes. */
   public static String cursorOf(SortedMap<Long, byte[]> ofShards) {
-    return Sweeps.print(
-        ofShards.entrySet().stream()
-            .map(each -> new Sweeps.Position(each.getKey(), each.getValue()))
-            .toList(),
-        null);
+    return new SweepCursor(
+            ofShards.entrySet().stream()
+                .map(each -> new SweepCursor.Position(each.getKey(), each.getValue(), null))
+                .toList(),
+            null)
+        .print();
   }
 
   public Sweep boundedAt(long millis) {

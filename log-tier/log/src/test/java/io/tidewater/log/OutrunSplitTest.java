@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's reads are slow, as on a starved node, and no job finishes. */
 class OutrunSplitTest {
@@ -19,7 +18,6 @@ class OutrunSplitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "split-is-outrun", withExceptions = AssertionError.class)
   void alsoIfItGrowsFasterThanItIsCopied() {
     assertThat(endsWithABatchEvery(100)).isTrue();
   }

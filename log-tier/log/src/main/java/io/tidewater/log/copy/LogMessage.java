@@ -34,6 +34,7 @@ public sealed interface LogMessage extends Message {
    * @param wantJobs false if the asker has no room, and only wants to hear what has finished
    * @param firstHash jobs with lower hashes are left out
    * @param giveAway the child is nearly level, so the parent should stop serving its hashes
+   * @param scale the page may be so many times the usual size
    * @param window so many pages may be on their way, counting this one
    * @param finishedBelow the asker needs no record of a finished job below this; null for 0
    * @param screening that of the last page
@@ -50,6 +51,7 @@ public sealed interface LogMessage extends Message {
       boolean wantJobs,
       long firstHash,
       boolean giveAway,
+      int scale,
       @Extension(value = 601, advisory = true) @Nullable Integer window,
       @Extension(858) @Nullable Long finishedBelow,
       @Extension(value = 1114, advisory = true) @Nullable Long check,
@@ -66,6 +68,7 @@ public sealed interface LogMessage extends Message {
           wantJobs,
           firstHash,
           giveAway,
+          scale,
           window,
           finishedBelow,
           number,
@@ -83,6 +86,7 @@ public sealed interface LogMessage extends Message {
           wantJobs,
           firstHash,
           giveAway,
+          scale,
           window,
           finishedBelow,
           check,
@@ -94,6 +98,7 @@ public sealed interface LogMessage extends Message {
    * The jobs numbered from {@code from} and below {@code to}, each as of some moment from {@code
    * place} to {@code newestIndex}.
    *
+   * @param end the number of the source's next job
    * @param present a bitmap of those that exist, counted from {@code from}
    * @param records those that the asker lacks
    * @param range the source's hashes at {@code place}
@@ -107,6 +112,7 @@ public sealed interface LogMessage extends Message {
       long id,
       long from,
       long to,
+      long end,
       Checkpoint place,
       long newestIndex,
       byte[] present,

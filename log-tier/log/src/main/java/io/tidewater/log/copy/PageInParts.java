@@ -19,6 +19,9 @@ import java.util.List;
 public final class PageInParts {
   private static final Codec<Note> NOTE = Codec.of(Note.class);
 
+  /** A leader must keep what it has yet to commit to a small part of its log. */
+  private static final int PARTS_AT_ONCE = 6;
+
   private record Part(List<byte[]> records, Changes changes) {}
 
   private final int partBytes;
@@ -39,10 +42,19 @@ public final class PageInParts {
       Changes changes,
       int entryBytes,
       Runnable committed) {
-    List<Part> parts = new PageInParts(entryBytes).divide(records, changes);
-    Part last = parts.removeLast();
-    parts.forEach(part -> child.proposeImport(part.records(), part.changes(), () -> {}));
-    child.proposeImport(last.records(), last.changes(), committed);
+    proposeInRounds(child, new PageInParts(entryBytes).divide(records, changes), committed);
+  }
+
+  private static void proposeInRounds(ShardLeader child, List<Part> parts, Runnable committed) {
+    int last = Math.min(parts.size(), PARTS_AT_ONCE) - 1;
+    for (Part part : parts.subList(0, last)) {
+      child.proposeImport(part.records(), part.changes(), () -> {});
+    }
+    List<Part> rest = parts.subList(last + 1, parts.size());
+    child.proposeImport(
+        parts.get(last).records(),
+        parts.get(last).changes(),
+        rest.isEmpty() ? committed : () -> proposeInRounds(child, rest, committed));
   }
 
   private List<Part> divide(List<byte[]> allRecords, Changes whole) {

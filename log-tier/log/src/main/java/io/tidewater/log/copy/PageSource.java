@@ -61,7 +61,7 @@ public final class PageSource {
     reads.find(
         wanted,
         found -> {
-          List<JobRef> jobs = draft.fit(wanted, found, pageBytes);
+          List<JobRef> jobs = draft.fit(wanted, found, request.scale() * pageBytes);
           reads.loadRecords(
               jobs.stream().filter(job -> job.sequence() >= request.haveBelow()).toList(),
               records ->
@@ -187,6 +187,7 @@ public final class PageSource {
           request.id(),
           request.from(),
           to,
+          end,
           place,
           group.applied().index(),
           present,

@@ -40,6 +40,7 @@ final class Pass {
   private long retryAtMillis = Long.MIN_VALUE;
   private @Nullable Checkpoint place;
   private int pages;
+  private int scale = 1;
   private int windowMax = PageStreams.WINDOW_MAX;
   private long askedAtMillis;
   private long roundTripMillis = Long.MAX_VALUE;
@@ -84,12 +85,18 @@ final class Pass {
               wantJobs,
               firstHash,
               giveAway,
+              scale,
               window > 1 ? (int) window : null,
               store.finished().nextNumber() == 0 ? null : store.finished().nextNumber(),
               /* check= */ null,
               screening);
       platform.network().send(node, asked);
     }
+  }
+
+  /** Later pages may be so many times the usual size. */
+  void scaleBy(int times) {
+    scale = times;
   }
 
   /** Repeats the open request to those of the nodes that it did not go to. */

@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Fills the child of a split from its parent, through the child's own log. Passes repeat, each
  * shorter than the last, until one finds that the parent had already stopped serving the range.
+ *
+ * <p>Each page waits for the parent's reads and the child's commit. So pages grow while new jobs
+ * come nearly as fast as the pass goes, and are largest once the range is stopped.
  */
 public final class SplitImport {
   private static final long SHORT_PASS_MILLIS = 300;
@@ -24,6 +27,7 @@ public final class SplitImport {
   private static final long INHERITED_ASK_MILLIS = 3_000;
 
   private static final int PASSES_BEFORE_GIVING_AWAY_MAX = 20;
+  private static final int SCALE_MAX = 8;
   private static final Logger LOG = LoggerFactory.getLogger(SplitImport.class);
 
   private final ShardLeader child;
@@ -34,6 +38,8 @@ public final class SplitImport {
   private Pass pass;
   private long passStartMillis;
   private int passes;
+  private int scale = 1;
+  private long parentEnd = Long.MAX_VALUE;
   private boolean giveAway;
   private boolean parentHasStopped = true;
   private boolean committing;
@@ -46,7 +52,7 @@ public final class SplitImport {
     this.child = child;
     this.split = split;
     this.platform = platform;
-    pass = new Pass(child.store(), platform, 0);
+    pass = new Pass(child.store(), platform, child.store().notes().importedIndex());
     startMillis = platform.clock().monotonicMillis();
     passStartMillis = startMillis;
     heardAtMillis = startMillis;
@@ -72,6 +78,7 @@ public final class SplitImport {
 
   private void ask() {
     if (child.canImport()) {
+      pass.scaleBy(scale);
       boolean takesOver = giveAway && child.majorityHasRoom();
       pass.ask(parentLeader, split.parent(), split.child(), true, split.firstHash(), takesOver);
     }
@@ -97,6 +104,7 @@ public final class SplitImport {
       return;
     }
     parentHasStopped &= stopped;
+    rescale(page, stopped);
     List<Note> ending = page.ending();
     boolean opens = ending != null && parentHasStopped;
     Changes changes =
@@ -109,8 +117,27 @@ public final class SplitImport {
             .filter(record -> JobRecords.hashAt(record, 0) <= split.lastHash())
             .toList();
     committing = true;
-    PageInParts.propose(
-        child, records, changes, entryBytes, () -> committed(ending != null, opens));
+    Runnable next = ending == null || opens ? () -> committed(false, opens) : this::notePassEnded;
+    PageInParts.propose(child, records, changes, entryBytes, next);
+  }
+
+  private void rescale(Page page, boolean stopped) {
+    long passed = page.to() - page.from();
+    long added = page.end() - parentEnd;
+    parentEnd = page.end();
+    if (stopped) {
+      scale = SCALE_MAX;
+    } else if (2 * added > passed) {
+      scale = Math.min(2 * scale, SCALE_MAX);
+    } else if (8 * added < passed) {
+      scale = Math.max(scale / 2, 1);
+    }
+  }
+
+  /** Or a new leader would read every status again, perhaps with the range stopped. */
+  private void notePassEnded() {
+    Changes note = Changes.ofNotes(List.of(new Note.Imported(pass.place().index())));
+    child.proposeImport(List.of(), note, () -> committed(true, false));
   }
 
   private Changes.Range rangeAfter(Page last) {

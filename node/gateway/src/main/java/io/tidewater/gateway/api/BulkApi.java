@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.BulkOperation;
+import io.tidewater.client.core.SweepStart;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonInput;
@@ -71,7 +72,7 @@ enum BulkApi {
       return carryOut(call, order, removal);
     }
     if (selection.toMillis() == Long.MAX_VALUE) {
-      return admin.bound(selection.queue()).thenApply(BulkApi::boundRequired);
+      return admin.sweepStart(selection.queue()).thenApply(BulkApi::boundRequired);
     }
     Instant bound = Instant.ofEpochMilli(selection.toMillis());
     return waitOut(selection.toMillis() - call.cluster().clock().getAsLong())
@@ -79,12 +80,19 @@ enum BulkApi {
   }
 
   /** Only the caller can tell a copy that was held up on its way from a new request. */
-  private static Response boundRequired(Instant bound) {
+  private static Response boundRequired(SweepStart start) {
+    JsonObject bound = out -> out.writeNumberProperty("to_ms", start.boundMillis());
+    String cursor = start.cursor();
+    if (cursor != null) {
+      // A code of its own, so that no caller takes the bound without the cursor.
+      String message = "a shard gives no answer; send this to_ms and cursor to change the others";
+      JsonObject both = bound.and(out -> out.writeStringProperty("cursor", withoutBound(cursor)));
+      return new HttpError(503, "bound_partial", message, both).toResponse();
+    }
     String message =
         "to_ms or keys is required, so that a late copy of this request removes no later job;"
-            + " \"to_ms\": %d covers every job so far".formatted(bound.toEpochMilli());
-    JsonObject value = out -> out.writeNumberProperty("to_ms", bound.toEpochMilli());
-    return new HttpError(400, "bound_required", message, value).toResponse();
+            + " \"to_ms\": %d covers every job so far".formatted(start.boundMillis());
+    return new HttpError(400, "bound_required", message, bound).toResponse();
   }
 
   /** Shards wait too, but a request that waits there holds up this node's other requests. */
@@ -132,10 +140,14 @@ enum BulkApi {
         out.writeBooleanProperty("dry_run", true);
       }
       if (cursor != null) {
-        // Any node must read it, so it leaves out the bound.
-        out.writeStringProperty("cursor", cursor.replaceFirst("~.*", ""));
+        out.writeStringProperty("cursor", withoutBound(cursor));
       }
     });
+  }
+
+  /** Over HTTP the bound is the caller's to send, as {@code to_ms}. */
+  private static String withoutBound(String cursor) {
+    return cursor.replaceFirst("~.*", "");
   }
 
   private Order read(JsonInput in) {

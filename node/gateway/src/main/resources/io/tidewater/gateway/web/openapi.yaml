@@ -602,7 +602,8 @@ components:
       properties:
         code: {type: string}
         message: {type: string}
-        to_ms: {type: integer, format: int64, description: "With `bound_required`: a `to_ms` that covers every job so far. Keep it through retries"}
+        to_ms: {type: integer, format: int64, description: "With `bound_required` or `bound_partial`: a `to_ms` that covers every job so far. Keep it through retries"}
+        cursor: {type: string, description: "With `bound_partial`: start from it, which leaves out the shards that gave no answer"}
     NewJob:
       type: object
       additionalProperties: false

@@ -40,7 +40,7 @@ class RecordFormatTest {
   private static final List<String> STORED =
       List.of(
           "client.BackupFile$Part",
-          "client.core.Sweeps$Position",
+          "client.core.SweepCursor$Position",
           "consensus.raft.RunFiles$Saved",
           "consensus.state.Membership",
           "consensus.state.HardState$Saved",

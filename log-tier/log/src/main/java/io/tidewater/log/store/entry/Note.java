@@ -27,6 +27,7 @@ public sealed interface Note
         Note.Kept,
         Note.RestoredPart,
         Note.TurnsShared,
+        Note.Imported,
         Note.Used,
         Note.EndsHeld,
         Note.Numbered {
@@ -140,6 +141,10 @@ public sealed interface Note
    */
   @Tag(880)
   record TurnsShared(long queueBits) implements Note {}
+
+  /** A split's child has its parent's jobs as of this index of the parent's log, or later. */
+  @Tag(5552)
+  record Imported(long parentIndex) implements Note {}
 
   /** Release 0.4.0 noted a restore's progress so. It is read, and ignored. */
   @Tag(1200)

@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Note.EndsHeld;
+import io.tidewater.log.store.entry.Note.Imported;
 import io.tidewater.log.store.entry.Note.Numbered;
 import io.tidewater.log.store.entry.Note.TimePassed;
 import io.tidewater.log.store.entry.Note.TurnsShared;
@@ -66,6 +67,8 @@ public final class ShardTables {
       new NumberTable<>(Numbered::belowSequence, Numbered::new, Math::max);
   private final NumberTable<TurnsShared> turnsShared =
       new NumberTable<>(TurnsShared::queueBits, TurnsShared::new, (some, more) -> some | more);
+  private final NumberTable<Imported> imported =
+      new NumberTable<>(Imported::parentIndex, Imported::new, Math::max);
   private final RecentOutcomes outcomes;
   private final FenceTable fences;
 
@@ -92,6 +95,7 @@ public final class ShardTables {
             new Listed<>(EndsHeld.class, endsHeld, COPY),
             new Listed<>(TimePassed.class, passed, COPY),
             new Listed<>(Numbered.class, numbered, COPY),
+            new Listed<>(Imported.class, imported, STAY),
             new Listed<>(TurnsShared.class, turnsShared, COPY));
   }
 
@@ -189,6 +193,10 @@ public final class ShardTables {
 
   public long numberedBelow() {
     return numbered.get();
+  }
+
+  public long importedIndex() {
+    return imported.get();
   }
 
   public long turnsShared() {

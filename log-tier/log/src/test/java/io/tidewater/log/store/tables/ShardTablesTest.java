@@ -33,6 +33,7 @@ class ShardTablesTest {
           new Note.EndsHeld(1, 5, 9),
           new Note.TimePassed(5),
           new Note.Numbered(5),
+          new Note.Imported(5),
           new Note.TurnsShared(1),
           new Mark(7, 2, 0, new long[] {3}),
           new Changes.OutcomeBlock(3, false, new long[] {4}),
@@ -51,6 +52,7 @@ class ShardTablesTest {
           new Note.EndsHeld(2, 5, 9),
           new Note.TimePassed(6),
           new Note.Numbered(6),
+          new Note.Imported(6),
           new Note.TurnsShared(2));
 
   private final ShardTables notes = after(List.of());
@@ -98,9 +100,10 @@ class ShardTablesTest {
   }
 
   @Test
-  void theChildOfASplitGetsAllButTheHoldersAndTheAllowances() {
+  void theChildOfASplitGetsAllButWhatIsAboutItsParentAlone() {
     List<Note> expected = after(LOG).rows();
-    expected.removeIf(row -> row instanceof Changes.Holders || row instanceof Allowance);
+    expected.removeIf(row ->
+        row instanceof Changes.Holders || row instanceof Allowance || row instanceof Note.Imported);
 
     assertThat(after(after(LOG).rowsForChildOfSplit()).rows())
         .usingRecursiveComparison()

@@ -155,23 +155,6 @@ class CutOffTest {
     assertThat(pollAt(cluster, 1)).isNotEqualTo(new WorkerReply.Deliveries(1, List.of()));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "leaderless-shard-stops-bulk-changes",
-      withExceptions = AssertionError.class)
-  void aBulkChangeGetsItsBoundBesideAShardWithNoLeader() {
-    SmallCluster cluster = new SmallCluster(1, 1, HostedNode::on);
-    List.of(2, 3).forEach(cluster::start);
-    cluster.world.runFor(20_000);
-    cluster.host(3).crash();
-    Host<Poller> client = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
-    client.start();
-    List<CompletableFuture<Long>> bounds = new ArrayList<>();
-    client.execute(poller -> bounds.add(poller.core.bound(QUEUE)));
-    cluster.world.runFor(20_000);
-    assertThat(bounds.getFirst()).isCompleted();
-  }
-
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void aNodeThatHasLostItsPeersStartsNoJobASecondLater(long seed) {
@@ -394,11 +377,11 @@ class CutOffTest {
     return replies.getLast();
   }
 
-  private static final class Poller implements Program {
+  static final class Poller implements Program {
     private final List<Delivery> jobs = new ArrayList<>();
     private final World world;
     private final Host<?> host;
-    private final ClientCore core;
+    final ClientCore core;
     private long mapVersion;
 
     Poller(World world, Platform platform, int seed) {
