@@ -70,13 +70,13 @@ final class ServerCommand implements Callable<Integer> {
     DataDirectory.keepNewFilesPrivate();
     Server server;
     try {
-      server = Server.start(config);
+      server = Server.startWarming(config);
     } catch (CannotServeException e) {
       return explain(e);
     }
     // Beside the start itself, these two made it twice as slow.
     HeapGrowth.start();
-    WarmUp.startIfAffordable();
+    WarmUp.start(server);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

@@ -10,6 +10,7 @@ import io.tidewater.gateway.http.HttpLimits;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -60,6 +61,8 @@ final class Life implements AutoCloseable {
   private final LagProbe lagProbe;
   private volatile boolean ready;
   private volatile boolean cutOff;
+  private volatile boolean warming;
+  private volatile ClusterMap map = ClusterMap.NONE;
 
   /** The gateway listens before there is a node to give cluster time. */
   private volatile LongSupplier time;
@@ -192,6 +195,15 @@ final class Life implements AutoCloseable {
     loop.execute(() -> node.beginStop(pollsEnded::isDone));
   }
 
+  void setWarming(boolean isWarming) {
+    warming = isWarming;
+  }
+
+  /** As of its last tick. */
+  ClusterMap map() {
+    return map;
+  }
+
   boolean isReady() {
     return ready;
   }
@@ -201,7 +213,9 @@ final class Life implements AutoCloseable {
     public void tick() {
       peers.tick();
       clients.tickLogSide();
+      node.setWarming(warming);
       node.logSide().tick();
+      map = node.topology().map();
       ready = node.ready();
       cutOff = node.isCutOff();
       if (node.mayStop()) {

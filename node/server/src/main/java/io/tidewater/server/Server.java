@@ -5,6 +5,7 @@ import io.tidewater.log.salvage.DivergedException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.server.runtime.SystemClock;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.storage.DataDirectory;
@@ -46,12 +47,22 @@ public final class Server implements AutoCloseable {
     return start(config, SystemClock::new);
   }
 
-  static Server start(ServerConfig config, Supplier<Clock> clocks) throws IOException {
+  /** Likewise, but until {@link #endWarming} it gets no role that another node can keep. */
+  public static Server startWarming(ServerConfig config) throws IOException {
+    return start(config, SystemClock::new, /* warming= */ true);
+  }
 
+  static Server start(ServerConfig config, Supplier<Clock> clocks) throws IOException {
+    return start(config, clocks, /* warming= */ false);
+  }
+
+  private static Server start(ServerConfig config, Supplier<Clock> clocks, boolean warming)
+      throws IOException {
     DataDirectory disk = DataDirectory.lock(config.data());
     try {
       Security security = new Security(config.tlsFolder(), config.tokensFile());
       Server server = new Server(config, security, disk, clocks);
+      server.life.setWarming(warming);
       Thread.ofPlatform().daemon().name("node").start(server::run);
       return server;
     } catch (IOException | RuntimeException e) {
@@ -128,6 +139,21 @@ public final class Server implements AutoCloseable {
   /** Whether the node has caught up and serves. */
   public boolean isReady() {
     return life.isReady() && !ended.isDone();
+  }
+
+  public void endWarming() {
+    life.setWarming(false);
+  }
+
+  /** Whether its cluster has a busy queue, and this node neither leads nor dispatches. */
+  public boolean standsBy() {
+    ClusterMap map = life.map();
+    int self = config.id();
+    return !map.seated().isEmpty()
+        && map.shards().stream().noneMatch(shard -> shard.leaderForNow() == self)
+        && map.seated().values().stream()
+            .flatMap(seating -> seating.seats().stream())
+            .noneMatch(seat -> seat.dispatcher() == self);
   }
 
   /** Completes when the node has stopped; exceptionally if a fault stopped it. */

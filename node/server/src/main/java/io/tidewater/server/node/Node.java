@@ -224,6 +224,11 @@ public final class Node implements Side {
     return shortage.isFelt();
   }
 
+  /** See {@link Control#setWarming}. */
+  public void setWarming(boolean isWarming) {
+    control.setWarming(isWarming);
+  }
+
   /** Caught up and serving. */
   public boolean ready() {
     return !stop.hasBegun() && control.ready() && !isCutOff();
