@@ -77,6 +77,11 @@ final class FakeShard {
 
   boolean recall;
 
+  /** It has more types than memory, so it names none unasked, and says so once. */
+  boolean overflows;
+
+  private boolean hasToldOfOverflow;
+
   /** How long ago a majority last followed its leader, which comes off each start lease. */
   long unconfirmedMillis;
 
@@ -482,7 +487,7 @@ final class FakeShard {
       line.leftToPulls = false;
       return;
     }
-    if (!open || scanning || line.streams) {
+    if (!open || scanning || overflows || line.streams) {
       return;
     }
     line.leftToPulls |= line.held && hasTenants;
@@ -532,9 +537,10 @@ final class FakeShard {
               List.of(),
               waiting,
               List.copyOf(listed),
-              false,
+              overflows && !hasToldOfOverflow,
               recall,
               predecessor == null ? null : predecessor.openLeases()));
+      hasToldOfOverflow = overflows;
       listed.clear();
       dropped.clear();
       verdicts = new ArrayList<>();

@@ -301,6 +301,17 @@ class SharingTest {
         .sum();
   }
 
+  @Test
+  void aDispatcherWithNoRecordOfAWideQueueStillFindsItsJobsAndAsksForWorkers() {
+    start(3);
+    addWorker(2, false);
+    rig.runMillis(1_000);
+    rig.shards.forEach(shard -> shard.overflows = true);
+    enqueue("10", 60);
+    rig.runMillis(15_000);
+    assertThat(slotMillis.get("10")).isEqualTo(600);
+  }
+
   private void start(int dispatchers) {
     rig = new Rig(1, 64_000_000, dispatchers, 6);
     rig.runMillis(10);

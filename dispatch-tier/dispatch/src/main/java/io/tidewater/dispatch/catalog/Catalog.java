@@ -383,6 +383,28 @@ public final class Catalog {
       leaving.forEach(type -> evict(type, now));
       forgetIfUnused(queue);
     }
+    if (asksForStranded) {
+      lookAgainAtForgottenQueues();
+    }
+  }
+
+  /**
+   * A wide queue's workers come only when they are asked for. One that has lost its record here,
+   * with its last type, would have nobody to ask for them.
+   */
+  private void lookAgainAtForgottenQueues() {
+    if (topology == null || sessions.all().stream().noneMatch(Session::missedTypes)) {
+      return;
+    }
+    for (String name : topology.map().seated().keySet()) {
+      JobQueue queue =
+          topology.widthOf(name) > 1 && !queues.containsKey(name)
+              ? queueWithoutWorkers(name)
+              : null;
+      if (queue != null) {
+        lookAgain(queue, null);
+      }
+    }
   }
 
   /**
