@@ -12,7 +12,7 @@ So on six real nodes, a dead node's copies went to one whose syncs had taken 5 s
 | Signal | Why this one |
 |---|---|
 | A write takes 2 s, and four times the median of the nodes with replicas | 2 s is where readiness already drew the line. Without the median, an overloaded cluster would copy itself onto its idle spares |
-| Behind on its replicas, though relieved | It catches a bad link. "Unready for 30 s" alone would replace every node that catches up on a large backlog |
+| Behind on its replicas, though relieved | It catches a bad link. "Unready for 30 s" alone would replace every node that catches up on a large backlog. For the same reason it counts only once the node has caught up since its start |
 
 A sick voter is not a lost one: it still votes, so a move that is under way is disturbed only if the sick node is the one arriving.
 

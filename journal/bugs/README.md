@@ -232,7 +232,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The autoscaling query gave 0 for a queue with a backlog](later-queue-scales-to-zero.md)
 - [The launcher changed variables of the commands that `work` ran](launcher-changes-variables.md)
 - [A leader whose entries reached nobody kept its shard](leader-that-cannot-commit-keeps-leading.md)
-- [One shard with no leader stopped every bulk change (K53, fixed in part)](leaderless-shard-stops-bulk-changes.md)
+- [One shard with no leader stopped every bulk change (K53)](leaderless-shard-stops-bulk-changes.md)
 - [A type that is to give up its record starts nothing for five seconds](leaving-type-starts-nothing.md)
 - [A concurrency that is set while a shard is silent did not count that shard's leases](limit-set-while-a-shard-is-silent.md)
 - [Thousands of leases under a concurrency stopped other queues](limited-leases-fill-dispatcher.md)
@@ -556,6 +556,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Two new nodes that died during a split could not be removed](split-child-lost-blocks-removal.md)
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](split-defeats-survival.md)
 - [A split put two of three copies in one zone](split-ignores-zones.md)
+- [A split that met a restart kept its range closed for a whole walk](restarted-split-keeps-range-closed.md)
 - [A split is outrun by a backlog that grows faster than it is copied](split-is-outrun.md)
 - [A split killed a node with a smaller quota than its peers](split-kills-node-with-smaller-quota.md)
 - [A table of results that was damaged after a split could not be mended](split-leaves-results-unmendable.md)

@@ -14,4 +14,7 @@ and in Python a thread for each batch.
 A second batch cannot go out, as its first serial must be the lowest that is open, so that needs a new header. A gateway could reply early, but only for a shard that it knows to have no leader, or a busy cluster would get resends.
 
 The second was then built. A gateway answers a numbered job `unknown` at once if it has found no leader for its shard in 2 s, and the client's next batch takes it along with new jobs (`LeaderlessShardTest`).
-That holds until the stopped shard's jobs fill a batch. The test above stays open, since its proxy holds the request itself. The rest needs the header, and a client that keeps an order key's jobs behind one that it has set aside.
+That alone held only until the stopped shard's jobs filled a batch. The header turned out not to be needed: a batch must start with the lowest open serial, but need not have them all. So once a node has answered, the Node.js and Python clients give resends half of a batch, and hold the rest.
+A new job that shares an ID, an order key or a batch with a held one is held too (`HttpMishapsTest.moreThanABatchOfSuchJobsHoldsUpOnlyThoseThatMustFollowThem`).
+
+**Still open.** The first test stays expected to fail, since its proxy holds the request itself. A single job of 1 MiB for the stopped shard also leaves no room beside it. The Go, Ruby and PHP clients were not changed.

@@ -11,12 +11,13 @@ That only starts the pings. The verdict is as before, a second with no answer fr
 
 **Rerun.** `/readyz` was 503, and all 24 enqueues got "cut off" at once.
 
+**Sooner.** A connection breaks only after 5 s of silence, so that took 6 to 7 s. A node that leads nothing now also starts the pings once a heartbeat to the control group has had no answer for 200 ms. My first try took any word of that group's leader for an answer, but the leader calls on a silent node unasked.
+The fear had been that a busy node would then turn clients away. But the verdict still takes a second with no pong from any majority, and pongs travel with the leaders' heartbeats. That was reasoned, and not tried on overloaded machines.
+
 **What is left.**
 
-- A connection breaks after 5 s of silence, so by those constants the node finds out after 6 to 7 s, where 2 s are promised. The rerun first looked after 8 s.
-  Unanswered heartbeats to the control group would tell sooner. They also go unanswered on busy machines, where a late ping would then turn clients away, so that was not tried.
 - `/v1/stats` at a healthy node gave 503 in 3 of 8 tries, as it had now and then before. By reading, a client asks any node for statistics, and the mute one answers with only its own. It should redirect a client that has another node to ask.
 
 **Cost.** A node without shards is now also not ready while it is cut off.
 
-**Test.** `CutOffTest.aNodeThatHearsItsPeersButCannotSendIsCutOffAndNotReadyUntilItCan`, which fails without the fix. `andSaysSoWithinTwoSeconds` is expected to fail.
+**Test.** `CutOffTest.aNodeThatHearsItsPeersButCannotSendIsCutOffAndNotReadyUntilItCan`, which fails without the fix. `andSaysSoWithinTwoSeconds` covers the time.

@@ -11,6 +11,9 @@ const BATCH_ITEMS_MAX = 1000;
 /** Of the whole body. A link that can carry the largest job in time can then carry a batch, and nginx allows this much. */
 const BATCH_BYTES_MAX = 1 << 20;
 
+/** Jobs that have one of these values in common must keep their order. */
+const TIES = ['id', 'order_key', 'batch', 'after'];
+
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };
 
@@ -32,6 +35,7 @@ interface Sending {
 interface Item extends Sending {
   json: string;
   serial: number;
+  ties: unknown[];
   deadline: number;
   mayBeDone: boolean;
   /** By the calendar, which also counts the time for which the machine was suspended. */
@@ -49,6 +53,9 @@ export class Batcher {
   #expiry: NodeJS.Timeout | undefined;
   /** What became of the last try, if it failed. */
   #trouble: TidewaterError | undefined;
+  /** Jobs that wait out this try, so that those of a stopped shard leave room for the others. */
+  #held: Item[] = [];
+  #wasAnswered = false;
   #taken = 0;
   #lastSerial = 0;
   /** The weight of the items that no node has answered for. One for a stopped shard soon counts no more. */
@@ -72,6 +79,7 @@ export class Batcher {
       item = {
         json,
         serial: ++this.#lastSerial,
+        ties: this.#fence ? TIES.flatMap((field) => (value as Record<string, unknown>)[field] ?? []) : [],
         deadline,
         mayBeDone: false,
         resendUntil: Infinity,
@@ -140,14 +148,27 @@ export class Batcher {
 
   async #settle(batch: Item[]): Promise<void> {
     let open = await this.#try(batch);
-    for (let failures = 1; open.length > 0; failures++) {
+    for (let failures = 1; open.length > 0 || this.#held.length > 0; failures++) {
       await sleep(pauseMs(failures));
-      // New jobs cannot go ahead of these, so they go with them.
-      if (this.#fence) this.#fill(open);
+      if (this.#fence) open = this.#nextTry(open);
       const count = open.length;
       open = await this.#try(open);
       if (open.length < count) failures = 0;
     }
+  }
+
+  /** The oldest jobs go first, as shards forget what is below a batch. If a node has answered, they leave half to new ones. */
+  #nextTry(again: Item[]): Item[] {
+    const batch = [...again, ...this.#held].filter((item) => this.#open.has(item)).sort((a, b) => a.serial - b.serial);
+    const share = this.#wasAnswered ? 2 : 1;
+    let bytes = this.#bodyOf([]).length;
+    const full = batch.findIndex((item, i) => {
+      bytes += bytesOf([item]);
+      return i > 0 && (i >= BATCH_ITEMS_MAX / share || bytes > BATCH_BYTES_MAX / share);
+    });
+    this.#held = full < 0 ? [] : batch.splice(full);
+    this.#fill(batch);
+    return batch;
   }
 
   /** The process may have stood still for so long that the shards have forgotten the earlier try. */
@@ -162,7 +183,14 @@ export class Batcher {
   #fill(batch: Item[]): boolean {
     const bytesMax = Math.min(BATCH_BYTES_MAX, (this.window?.size ?? Infinity) / 2);
     let bytes = bytesOf(batch) + this.#bodyOf([]).length;
+    const heldTies = new Set(this.#held.flatMap((item) => item.ties));
     for (const item of this.#waiting.slice(this.#taken, this.#taken + BATCH_ITEMS_MAX - batch.length)) {
+      if (item.ties.some((tie) => heldTies.has(tie))) {
+        for (const tie of item.ties) heldTies.add(tie);
+        this.#held.push(item);
+        this.#taken++;
+        continue;
+      }
       bytes += Buffer.byteLength(item.json) + 1;
       if (batch.length > 0 && bytes > bytesMax) break;
       batch.push(item);
@@ -178,7 +206,9 @@ export class Batcher {
   /** Returns the items that are to be sent again. */
   async #try(items: Item[]): Promise<Item[]> {
     const batch = items.filter((item) => (this.#fence ? !this.#giveUpIfLate(item) : this.#open.has(item)));
-    if (batch.length === 0) return [];
+    // No batch may start above a job that is held.
+    if (batch.length === 0 || (batch[0] as Item).serial > (this.#held[0]?.serial ?? Infinity)) return batch;
+    this.#wasAnswered = false;
     const sentAt = Date.now();
     let verdicts: (Result | TidewaterError)[];
     try {
@@ -206,6 +236,7 @@ export class Batcher {
   }
 
   #noteAnswered(batch: Item[], verdicts: (Result | TidewaterError)[]): void {
+    this.#wasAnswered = true;
     for (const item of batch) this.#discount(item);
     if (!this.window || verdicts.every(mayPass)) return;
     // The line moves, so those that wait in it lose no time.

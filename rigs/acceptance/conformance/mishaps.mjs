@@ -71,6 +71,11 @@ const cases = {
     await new Promise((resolve) => setTimeout(resolve, 200));
     await client.enqueue({ type: 't', queue });
   },
+  async crowded() {
+    const stuck = Array.from({ length: 1500 }, (_, i) => client.enqueue({ type: 't', queue, id: `stuck${i}`, orderKey: `key${i}` }));
+    const tied = client.enqueue({ type: 't', queue, id: 'tied', orderKey: 'key900' });
+    await Promise.all([...stuck, tied, client.enqueue({ type: 't', queue, id: 'other' })]);
+  },
   async listener() {
     process.on('uncaughtException', console.error);
     client.work(() => new Promise(() => {}), { queue, onWarning: () => JSON.parse('') });

@@ -74,6 +74,11 @@ match case:
         client.submit("t", queue=queue, id="stuck")
         threading.Event().wait(0.2)
         client.enqueue("t", queue=queue)
+    case "crowded":
+        for i in range(1500):
+            client.submit("t", queue=queue, id=f"stuck{i}", order_key=f"key{i}")
+        client.submit("t", queue=queue, id="tied", order_key="key900")
+        client.enqueue("t", queue=queue, id="other")
     case "breakdown":
         client.enqueue("t", queue=queue)
         with patch("tidewater._run.Run.tick", side_effect=MemoryError):

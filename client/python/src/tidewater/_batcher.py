@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from itertools import takewhile
+from itertools import accumulate, takewhile
 
 from ._errors import Json, NotDone, TidewaterError, Unknown
 from ._fence import RESEND_S_MAX, Fence
@@ -25,6 +25,9 @@ BUFFER_BYTES_MAX = 64 << 20
 
 # A node hangs up on a larger body, and http.client then reports a broken pipe in place of the refusal.
 ITEM_BYTES_MAX = (16 << 20) - 100
+
+# Jobs that have one of these values in common must keep their order.
+TIES = ("id", "order_key", "batch", "after")
 
 # Jobs go one batch at a time, which keeps them in order.
 SENDERS = {"jobs": 1, "outcomes": 2}
@@ -50,6 +53,7 @@ class _Item:
     patience: float
     # What it adds to the backlog.
     weight: int
+    ties: frozenset[str]
     may_be_done: bool = False
     has_ended: bool = False
     # By the calendar, which also counts the time for which the machine was suspended.
@@ -75,6 +79,9 @@ class Batcher:
         self._added = threading.Condition(lock)
         self._settled = threading.Condition(lock)
         self._waiting: deque[_Item] = deque()
+        # Jobs that wait out this try, so that those of a stopped shard leave room for the others.
+        self._held: list[_Item] = []
+        self._was_answered = False
         self._last_serial = 0
         self._open: dict[int, _Item] = {}
         # What became of the last try, if it failed.
@@ -105,6 +112,7 @@ class Batcher:
         if len(text) > ITEM_BYTES_MAX:
             done(NotDone("invalid", "it does not fit in a request of 16 MiB; a payload may have 1 MiB"))
             return
+        ties = frozenset(str(value[field]) for field in TIES if self._fence and value.get(field) is not None)
         with self._added:
             # A sender that waited for room would wait for itself.
             while self._open_bytes > BUFFER_BYTES_MAX and not isinstance(threading.current_thread(), _Sender):
@@ -113,7 +121,7 @@ class Batcher:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
             self._last_serial += 1
-            item = _Item(text, self._last_serial, time.monotonic() + self._timeout, done, written, patience, weight)
+            item = _Item(text, self._last_serial, time.monotonic() + self._timeout, done, written, patience, weight, ties)
             self.backlog += weight
             self._open[item.serial] = item
             self._waiting.append(item)
@@ -196,13 +204,20 @@ class Batcher:
 
     def _settle(self, batch: list[_Item]) -> None:
         failures = 0
-        while again := self._try(batch):
+        while (again := self._try(batch)) or self._held:
             failures = 1 if len(again) < len(batch) else failures + 1
             time.sleep(pause_s(failures))
-            batch = again
-            if self._fence:
-                # New jobs cannot go ahead of these, so they go with them.
-                self._fill(batch)
+            batch = self._next_try(again) if self._fence else again
+
+    def _next_try(self, again: list[_Item]) -> list[_Item]:
+        """The oldest jobs go first, as shards forget what is below a batch. If a node has answered, they leave half to new ones."""
+        jobs = sorted((item for item in again + self._held if not item.has_ended), key=lambda item: item.serial)
+        share = 2 if self._was_answered else 1
+        sizes = accumulate(len(item.text) + 1 for item in jobs[: BATCH_ITEMS_MAX // share])
+        size_max = BATCH_BYTES_MAX // share - len(self._body_of([]))
+        count = max(1, sum(size <= size_max for size in sizes))
+        self._held = jobs[count:]
+        return self._fill(jobs[:count], wait=False)
 
     def _without_late(self, batch: list[_Item]) -> list[_Item]:
         """The process may have stood still for so long that the shards have forgotten the earlier try."""
@@ -213,10 +228,15 @@ class Batcher:
     def _fill(self, batch: list[_Item], wait: bool = True) -> list[_Item]:
         """Adds waiting items as far as they fit. With `wait`, it stays empty only once the client is closed."""
         size = len(self._body_of(batch))
+        held_ties = {tie for item in self._held for tie in item.ties}
         with self._added:
             self._added.wait_for(lambda: not wait or batch or self._waiting or self._closed)
             size_max = min(BATCH_BYTES_MAX, self._window.size // 2) if self._window else BATCH_BYTES_MAX
             while self._waiting and len(batch) < BATCH_ITEMS_MAX:
+                if not held_ties.isdisjoint(self._waiting[0].ties):
+                    self._held.append(self._waiting.popleft())
+                    held_ties |= self._held[-1].ties
+                    continue
                 size += len(self._waiting[0].text) + 1
                 if batch and size > size_max:
                     break
@@ -226,8 +246,10 @@ class Batcher:
     def _try(self, batch: list[_Item]) -> list[_Item]:
         """Returns the items that are to be sent again."""
         batch = self._without_late(batch) if self._fence else [item for item in batch if not item.has_ended]
-        if not batch:
-            return []
+        # No batch may start above a job that is held.
+        if not batch or (self._held and batch[0].serial > self._held[0].serial):
+            return batch
+        self._was_answered = False
         sent_at = time.time()
         try:
             post = partial(self._post, batch)
@@ -256,6 +278,7 @@ class Batcher:
         return [item for item, word in words if word is None]
 
     def _note_answered(self, batch: list[_Item], verdicts: list[Verdict]) -> None:
+        self._was_answered = True
         with self._added:
             for item in batch:
                 self._discount(item)

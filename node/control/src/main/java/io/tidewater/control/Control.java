@@ -126,9 +126,13 @@ public final class Control implements Component {
 
   /**
    * Whether a shard here has a leader or, on a node without shards, the control group has. A leader
-   * speaks unasked, so one that this node cannot dial does not count.
+   * speaks unasked, so one that this node cannot dial does not count, and no other does while this
+   * node's own heartbeats go unanswered.
    */
   public boolean hasLeaderInReach() {
+    if (heartbeats.areUnanswered()) {
+      return replicas.leaders().containsValue(platform.self());
+    }
     return replicas.hasShards()
         ? !replicas.leaders().values().stream().allMatch(platform.network()::isBroken)
         : hearsControl() && !platform.network().isBroken(heartbeats.leader());

@@ -27,6 +27,9 @@ final class HealthWatch {
   private static final class History {
     long boot;
 
+    /** Until then it is behind for the time that it was down, which is no sickness. */
+    boolean hasCaughtUp;
+
     /** It runs down half as fast, so that bouts add up. */
     long ailingMillis;
 
@@ -48,6 +51,7 @@ final class HealthWatch {
       if (member.isSick()) {
         History history = historyOf(member.id());
         history.health = Health.SICK;
+        history.hasCaughtUp = true;
         history.ailedAtMillis = nowMillis;
       }
     }
@@ -81,8 +85,9 @@ final class HealthWatch {
       if (restarted || (!report.ready() && nowMillis - elapsed < history.awayUntilMillis)) {
         history.awayUntilMillis = nowMillis + probationMillis();
       }
-      boolean ails =
-          report.diskLagMillis() >= stalledMillis || (slow.contains(node) && !report.caughtUp());
+      history.hasCaughtUp = report.caughtUp() || (history.hasCaughtUp && !restarted);
+      boolean fallsBehind = slow.contains(node) && history.hasCaughtUp && !report.caughtUp();
+      boolean ails = fallsBehind || report.diskLagMillis() >= stalledMillis;
       history.ailedAtMillis = ails ? nowMillis : history.ailedAtMillis;
       history.ailingMillis =
           Math.clamp(history.ailingMillis + (ails ? elapsed : -elapsed / 2), 0, downMillis);

@@ -37,6 +37,7 @@ final class Heartbeats {
   private long compareAtMillis = Long.MIN_VALUE;
   private long sentAtMillis;
   private long dueAtMillis;
+  private long awaitedSinceMillis = Long.MAX_VALUE;
   private long spreadAtMillis = Long.MIN_VALUE;
   private int leader;
   private int unanswered;
@@ -80,6 +81,11 @@ final class Heartbeats {
   /** The control group's leader, if one has been heard of lately; else 0. */
   int leader() {
     return leader;
+  }
+
+  /** Whether a heartbeat's answer is late. The leader's call for one is no answer. */
+  boolean areUnanswered() {
+    return awaitedSinceMillis < platform.clock().monotonicMillis() - RETRY_MILLIS;
   }
 
   /** Whether a leader of this node's cluster has answered it in this life. */
@@ -138,6 +144,7 @@ final class Heartbeats {
         cache.note(update.formatWait());
       }
       unanswered = 0;
+      awaitedSinceMillis = update.wantsHeartbeat() ? awaitedSinceMillis : Long.MAX_VALUE;
       dueAtMillis = sentAtMillis + intervalMillis(cache.map());
       if (!behind) {
         cache.confirm();
@@ -158,6 +165,11 @@ final class Heartbeats {
     if (last == null) {
       seeds.stream().limit(SEEDS_ASKED_AT_START).forEach(this::sendTo);
     }
+    ControlMachine control = replicas.control();
+    if (leader == self.id() && control != null && control.group().leader() != leader) {
+      // It has given up the lead, perhaps as nobody hears it.
+      hurry();
+    }
     spreadFinishedSplits(nowMillis);
     if (nowMillis >= compareAtMillis) {
       compareAtMillis = nowMillis + RETRY_MILLIS;
@@ -168,6 +180,7 @@ final class Heartbeats {
       if (unanswered >= MISSES_MAX) {
         leader = 0;
       }
+      awaitedSinceMillis = Math.min(awaitedSinceMillis, nowMillis);
       deputies.choose(unanswered++);
       sendTo(leader != 0 ? leader : nextContact());
       long backoffMillis = RETRY_MILLIS * Math.max(1, unanswered / 5);

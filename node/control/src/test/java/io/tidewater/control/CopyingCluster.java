@@ -40,6 +40,9 @@ final class CopyingCluster {
     /** A copy to it makes no progress unless this is 0. */
     long diskLagMillis;
 
+    boolean caughtUp = true;
+    long boot = 1;
+
     private final List<Led> led = new ArrayList<>();
     private double intake;
     private boolean wiped;
@@ -238,7 +241,7 @@ final class CopyingCluster {
     return new Heartbeat(
         map.clusterId(),
         new Member(node, "node" + node, "", zoneOf(node), true, true),
-        1,
+        machine.boot,
         map.version(),
         ClusterMap.FORMAT_MAX,
         true,
@@ -256,7 +259,7 @@ final class CopyingCluster {
         List.of(),
         false,
         shardBytes,
-        true,
+        machine.caughtUp,
         machine.diskLagMillis,
         false);
   }

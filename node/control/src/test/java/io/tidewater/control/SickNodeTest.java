@@ -8,6 +8,8 @@ import io.tidewater.protocol.ClusterMap.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SickNodeTest {
   private final CopyingCluster cluster = clusterOf(6);
@@ -71,6 +73,21 @@ class SickNodeTest {
     cluster.run(2 * MINUTE);
     assertThat(sickOf(cluster)).containsExactly(7);
     assertThat(groupsOn(3) + groupsOn(7)).isZero();
+  }
+
+  @ParameterizedTest(name = "it has restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRelievedNodeThatStaysBehindIsReplacedUnlessItIsCatchingUpAfterARestart(boolean restarts) {
+    cluster.intake = 1_000;
+    cluster.run(MINUTE);
+    cluster.machine(2).lagMicros = 100_000;
+    cluster.run(10 * SECOND);
+    assertThat(cluster.map.members()).filteredOn(Member::isSlow).hasSize(1);
+    cluster.machine(2).caughtUp = false;
+    cluster.machine(2).boot += restarts ? 1 : 0;
+    cluster.run(MINUTE);
+    assertThat(sickOf(cluster)).hasSize(restarts ? 0 : 1);
+    assertThat(groupsOn(2) > 0).isEqualTo(restarts);
   }
 
   @Test

@@ -7,19 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** No odd argument or dead connection hangs or misleads an HTTP client. */
 @ExtendWith(SharedCluster.class)
@@ -283,6 +289,39 @@ class HttpMishapsTest {
         assertThat(others.await(5, TimeUnit.SECONDS)).isTrue();
       }
     }
+  }
+
+  /** The proxy answers as a gateway does beside a shard with no leader, until another job comes. */
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void moreThanABatchOfSuchJobsHoldsUpOnlyThoseThatMustFollowThem(Client client) throws Exception {
+    List<String> saved = new CopyOnWriteArrayList<>();
+    List<String> pastTheFloor = new CopyOnWriteArrayList<>();
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        boolean isStopped = !saved.contains("other");
+        long floor =
+            Long.parseLong(
+                post.headers().firstValue("Tidewater-Serials").orElseThrow().split(",")[0]);
+        Set<String> done = Set.copyOf(saved);
+        LongStream.range(0, Math.min(floor - 1, 1_500))
+            .mapToObj(job -> "stuck" + job)
+            .filter(id -> !done.contains(id))
+            .forEach(pastTheFloor::add);
+        List<String> results = new ArrayList<>();
+        for (JsonNode job : JsonMapper.shared().readTree(post.body()).get("jobs")) {
+          String id = job.get("id").asString();
+          boolean saves = !isStopped || id.equals("other");
+          saved.addAll(saves ? List.of(id) : List.of());
+          results.add(
+              "{\"id\":\"%s\",\"status\":\"%s\"}".formatted(id, saves ? "saved" : "unknown"));
+        }
+        return new FaultyProxy.Reply(200, "{\"results\":" + results + "}");
+      });
+      resultsOf(start(client, "crowded", proxy.address()));
+    }
+    assertThat(saved).hasSize(1_502).startsWith("other").containsSubsequence("stuck900", "tied");
+    assertThat(pastTheFloor).isEmpty();
   }
 
   @Test

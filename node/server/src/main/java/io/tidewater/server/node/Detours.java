@@ -78,7 +78,8 @@ final class Detours implements Network {
 
   /**
    * The rest stay direct. Raft, the relay and passed-on requests for shards turn to another node
-   * when one is silent, and pings and clock readings measure the link itself.
+   * when one is silent, and pings and clock readings measure the link itself. A pong says that its
+   * ping arrived, whichever way it comes back.
    */
   private static boolean mayGoRound(Message message) {
     return message instanceof LimitMessage
@@ -86,6 +87,7 @@ final class Detours implements Network {
         || message instanceof LogMessage
         || message instanceof QuotaMessage
         || message instanceof BatchMessage
+        || message instanceof RouteMessage.Pong
         || message instanceof ControlMessage.Beat
         || message instanceof ControlMessage.Via
         || message instanceof ControlMessage.Forward
@@ -107,9 +109,14 @@ final class Detours implements Network {
   public void send(int node, Message message) {
     direct.send(node, message);
     // A negative number is an address, and means nothing to a carrier.
-    if (node > 0 && node != self && mayGoRound(message)) {
+    if (node > 0 && node != self && mayGoRound(message) && !awaitsBreak(node, message)) {
       copyIfInDoubt(node, message);
     }
+  }
+
+  /** To doubt a link takes pings, and a pong must not set those off. */
+  private boolean awaitsBreak(int node, Message message) {
+    return message instanceof RouteMessage.Pong && !direct.isBroken(node);
   }
 
   @Override

@@ -84,9 +84,6 @@ class CutOffTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "mute-node-stays-ready-and-hangs-calls",
-      withExceptions = AssertionError.class)
   void andSaysSoWithinTwoSeconds() {
     SmallCluster cluster = new SmallCluster(1);
     cluster.world.runFor(3_000);
@@ -115,9 +112,6 @@ class CutOffTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "two-one-way-cuts-turn-clients-away",
-      withExceptions = AssertionError.class)
   void butNotOneThatCanStillServeThroughAPeer() {
     for (int id = 1; id <= 3; id++) {
       for (int turn = 1; turn <= 2; turn++) {
