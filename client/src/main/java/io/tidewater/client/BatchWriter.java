@@ -18,6 +18,7 @@ public final class BatchWriter {
   private final Engine engine;
   private final Receipt finalJob;
   private final String handle;
+  private final BatchHandle batch;
   private final ArrayDeque<CompletableFuture<Receipt>> unanswered = new ArrayDeque<>();
   private int parts;
 
@@ -30,6 +31,7 @@ public final class BatchWriter {
     this.engine = engine;
     this.finalJob = finalJob;
     handle = finalJob.batch();
+    batch = parse(handle);
   }
 
   static BatchHandle parse(String handle) {
@@ -51,13 +53,13 @@ public final class BatchWriter {
   /** Sends the next part, and returns its number. It throws if an earlier one was not saved. */
   public int add(JobRequest part) {
     awaitAllBut(UNANSWERED_MAX);
-    unanswered.add(client.enqueueAsync(part.partOf(handle, parts)));
+    unanswered.add(client.enqueueAsync(part.partOf(batch, handle, parts)));
     return parts++;
   }
 
   /** Adds a part that is the final job of a batch of its own. Waits until that is saved. */
   public BatchWriter addBatch(JobRequest finalJobOfPart) {
-    BatchWriter inner = client.batch(finalJobOfPart.partOf(handle, parts));
+    BatchWriter inner = client.batch(finalJobOfPart.partOf(batch, handle, parts));
     parts++;
     return inner;
   }
@@ -70,7 +72,6 @@ public final class BatchWriter {
    */
   public void finish() {
     awaitAllBut(0);
-    BatchHandle batch = parse(handle);
     if (batch.parts() == Awaits.OPEN) {
       engine.await(() -> engine.call(core -> core.closeBatch(batch, parts)));
     } else if (batch.parts() != parts) {

@@ -7,6 +7,7 @@ import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Priority;
 import io.tidewater.protocol.Standing;
 import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -135,7 +136,12 @@ public final class JobRequest {
 
   /** Makes it this part of a batch, counted from 0. That gives it its ID, so it must have none. */
   public JobRequest partOf(String batch, int part) {
-    require(job.id().isEmpty() ? PartId.check(batch, part) : "a part takes no id or order_key");
+    return partOf(BatchWriter.parse(batch), batch, part);
+  }
+
+  /** For a caller that has the handle in both forms. */
+  JobRequest partOf(BatchHandle parsed, String batch, int part) {
+    require(job.id().isEmpty() ? parsed.checkPart(part) : "a part takes no id or order_key");
     return new JobRequest(job.withId(PartId.of(batch, part)), false);
   }
 

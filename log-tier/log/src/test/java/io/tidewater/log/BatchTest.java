@@ -257,12 +257,17 @@ class BatchTest {
     assertThat(restored.cluster.jobsOn(1)).isZero();
   }
 
-  @Test
-  void anEndThatNobodyHeardIsToldByTheNextLeader() {
-    String batch = open("f", Awaits.of(1));
+  @ParameterizedTest(name = "completed: {0}")
+  @ValueSource(booleans = {true, false})
+  void anEndThatNobodyHeardIsToldByTheNextLeader(boolean isCompleted) {
+    String batch = open("f", new Awaits(1, Awaits.After.FINISHED, HOUR));
     boolean[] isCut = {true};
     cluster.world.network().tap((_, _, each) -> !(isCut[0] && each instanceof BatchMessage));
-    cluster.complete(add(batch, 0));
+    if (isCompleted) {
+      cluster.complete(add(batch, 0));
+    } else {
+      cluster.cancel(add(batch, 0));
+    }
     assertThat(cluster.lookUp(PartId.of(batch, 0))).isEmpty();
     assertThat(show("f").state()).isEqualTo(State.AWAITING);
 
@@ -290,6 +295,22 @@ class BatchTest {
 
     assertThat(restored.contents()).containsExactly("final WAITING");
     assertThat(cluster.jobsOn(1)).isOne();
+  }
+
+  @Test
+  void aBackupBeginsOnlyOnceEarlierCompletionsAreCounted() {
+    boolean[] isCut = {true};
+    cluster.world.network().tap((_, _, each) -> !(isCut[0] && each instanceof BatchMessage));
+    cluster.complete(add(open("f", Awaits.of(1)), 0));
+    List<Message> replies = new ArrayList<>();
+    cluster.host(1).connect(replies::add).send(new ShardRequest.HoldEnds(1, 1, 0, 42, HOUR, false));
+    cluster.world.runFor(1_000);
+    assertThat(replies).isEmpty();
+
+    isCut[0] = false;
+    cluster.world.await("the hold", () -> !replies.isEmpty(), 1_000);
+
+    assertThat(user.contents()).containsExactly("final WAITING");
   }
 
   @Test

@@ -6,6 +6,8 @@ import io.tidewater.log.store.entry.Note.EndsHeld;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Keeps parts' debts while a backup is taken. It reads shards one after another, so a part could
@@ -19,6 +21,9 @@ final class EndHolds {
 
   /** The debts that their batches have confirmed. */
   private final SequenceBits kept = new SequenceBits();
+
+  /** An export lacks the {@link Note.EndsOwed}, so a hold begins only once those are confirmed. */
+  private final List<Runnable> beginning = new ArrayList<>();
 
   EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
     this.proposals = proposals;
@@ -46,7 +51,12 @@ final class EndHolds {
     var reply =
         new ShardReply.EndsHeld(
             call.id(), hashRange.served().last(), request.renews() && earlier == null);
-    proposals.afterCommit(() -> call.reply(reply));
+    Runnable answer = () -> proposals.afterCommit(() -> call.reply(reply));
+    if (request.renews() || !proposals.owesCompletions()) {
+      answer.run();
+    } else {
+      beginning.add(answer);
+    }
   }
 
   /** Whether a confirmed debt must stay, in which case it is {@link #released} later. */
@@ -60,17 +70,21 @@ final class EndHolds {
     return false;
   }
 
-  /** Ends the holds that have run out, and gives some of the debts that no hold is left for. */
+  /** Some of the debts that no hold is left for. */
   long[] released(int count) {
+    return kept.isEmpty() || proposals.notes().holdsEnds() ? new long[0] : kept.take(count);
+  }
+
+  void tick() {
+    if (!beginning.isEmpty() && !proposals.owesCompletions()) {
+      beginning.forEach(Runnable::run);
+      beginning.clear();
+    }
     for (EndsHeld hold : proposals.notes().endsHeld()) {
       if (hold.untilMillis() <= clock.wallMillis()) {
         end(hold.backup());
       }
     }
-    if (kept.isEmpty() || !proposals.notes().endsHeld().isEmpty()) {
-      return new long[0];
-    }
-    return kept.take(count);
   }
 
   private void end(long backup) {

@@ -142,6 +142,7 @@ public final class Proposals {
 
   private final SequenceSet finishing = new SequenceSet();
   private final ShardTables notes;
+  private final CompletedParts completedParts;
   private final Supplier<Policies> policies;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
@@ -180,6 +181,7 @@ public final class Proposals {
     forgetWhoSucceedsWhom();
     range = store.range();
     notes = store.notes().copyWithoutFences();
+    completedParts = new CompletedParts(store, notes);
     lastOrderSequence = notes.numberedBelow();
   }
 
@@ -407,6 +409,24 @@ public final class Proposals {
     if (job.isInLine()) {
       fronts.left(job);
     }
+  }
+
+  /** Logs a part's completion with the change before it, unless its status must owe that. */
+  boolean tryNoteCompletion(JobRef part) {
+    int bytes = completedParts.tryAdd(part);
+    open().statusBytes += bytes;
+    return bytes > 0;
+  }
+
+  /** Its batches have confirmed all of it. */
+  void forget(Note.EndsOwed row) {
+    completedParts.forget(row);
+    note(Note.EndsOwed.none(row.number()));
+  }
+
+  /** Whether any completion that is logged so, or is about to be, is not yet confirmed. */
+  boolean owesCompletions() {
+    return completedParts.hasAny();
   }
 
   /** A walk over all records may have come to it before its job. */
@@ -735,6 +755,10 @@ public final class Proposals {
     if (open != null) {
       if ((fronts.turnsShared() & ~notes.turnsShared()) != 0) {
         note(new Note.TurnsShared(fronts.turnsShared()));
+      }
+      Note.EndsOwed owed = completedParts.take();
+      if (owed != null) {
+        note(owed);
       }
       if (!open.ended.isEmpty()) {
         open.notes.add(new Note.Ended(open.ended, nextFinished));

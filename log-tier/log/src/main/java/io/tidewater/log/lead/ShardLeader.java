@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.batch.BatchMessage;
+import io.tidewater.log.batch.Teller;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.ImportRules.Source;
 import io.tidewater.log.life.JobEvent.TimeUp;
@@ -149,6 +150,8 @@ public final class ShardLeader implements Issuer.Host {
   private final FollowUps followUps;
   private final EndHolds endHolds;
   private final PartDebts partDebts;
+  private final NotedDebts notedDebts;
+  private final Teller teller;
   private final BatchCounts batchCounts;
   private final Lookups lookups;
   private final EndWaits endWaits;
@@ -308,9 +311,9 @@ public final class ShardLeader implements Issuer.Host {
     followUps =
         new FollowUps(store, proposals, transitions, hashRange, this::relay, admission, clock);
     endHolds = new EndHolds(proposals, hashRange, clock);
-    partDebts =
-        new PartDebts(
-            store, proposals, transitions, hashRange, policies, endHolds, platform, clock);
+    teller = new Teller(shard, platform, this::topology);
+    partDebts = new PartDebts(store, proposals, transitions, hashRange, endHolds, teller, clock);
+    notedDebts = new NotedDebts(store, proposals, teller);
     batchCounts =
         new BatchCounts(
             store,
@@ -463,7 +466,7 @@ public final class ShardLeader implements Issuer.Host {
     if (relay != null && !policies().isClosed()) {
       switch (message) {
         case BatchMessage.Tell tell -> batchCounts.receive(from, tell);
-        case BatchMessage.Counted counted -> partDebts.receive(counted);
+        case BatchMessage.Counted counted -> teller.receive(counted);
       }
     }
   }
@@ -501,6 +504,8 @@ public final class ShardLeader implements Issuer.Host {
       expiry.tick();
       aging.tick();
       partDebts.tick();
+      endHolds.tick();
+      teller.tick();
     }
     if (relay != null) {
       turns.tick();
@@ -528,6 +533,7 @@ public final class ShardLeader implements Issuer.Host {
     }
     if (relay != null && !policies().isClosed()) {
       partDebts.flush();
+      notedDebts.flush();
     }
     proposals.flush();
   }

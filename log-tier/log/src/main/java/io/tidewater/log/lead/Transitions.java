@@ -243,10 +243,11 @@ final class Transitions {
   }
 
   private void propose(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts facts) {
-    if (!decision.change().isTraceless()
-        || (MadeId.mayBePart(job.hash()) && decision.change() instanceof Exit)) {
+    if (!decision.change().isTraceless()) {
       Invariants.check(job.state(), decision.change());
       proposals.beginChangeOf(job);
+    } else if (MadeId.mayBePart(job.hash()) && decision.change() instanceof Exit) {
+      proposals.beginChange();
     }
     carryOut(job, decision, standIn, facts);
   }
@@ -268,7 +269,8 @@ final class Transitions {
         if (facts.state() != null && decision.count() != Count.NOTHING) {
           dropBlocks(facts);
         }
-        leave(job, exit, standIn, facts.owed());
+        boolean isNoted = partEnd == PartEnd.COMPLETED && proposals.tryNoteCompletion(job);
+        leave(job, exit, standIn, isNoted ? null : facts.owed());
       }
     }
     LeaseEnd end = decision.leaseEnd();

@@ -1,6 +1,7 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.SqsMessage;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -30,6 +31,7 @@ public sealed interface Note
         Note.Imported,
         Note.Used,
         Note.EndsHeld,
+        Note.EndsOwed,
         Note.Numbered {
   /**
    * How far the tries under one name of a bulk call have got.
@@ -67,6 +69,17 @@ public sealed interface Note
   record EndsHeld(long backup, long belowSequence, long untilMillis) implements Note {
     public static EndsHeld none(long backup) {
       return new EndsHeld(backup, 0, 0);
+    }
+  }
+
+  /** Parts that one entry has completed, until their batches confirm that. With none, they have. */
+  @Tag(5605)
+  record EndsOwed(long number, List<Parts> batches) implements Note {
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    public record Parts(BatchHandle batch, long[] parts) {}
+
+    public static EndsOwed none(long number) {
+      return new EndsOwed(number, List.of());
     }
   }
 

@@ -32,6 +32,10 @@ final class KeyedTable<K extends Comparable<K>, R extends Note> implements Shard
     return row != null ? row : tombstoneOf.apply(key);
   }
 
+  boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
   @Override
   public List<R> rows() {
     return List.copyOf(byKey.values());

@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Note.EndsHeld;
+import io.tidewater.log.store.entry.Note.EndsOwed;
 import io.tidewater.log.store.entry.Note.Imported;
 import io.tidewater.log.store.entry.Note.Numbered;
 import io.tidewater.log.store.entry.Note.TimePassed;
@@ -61,6 +62,8 @@ public final class ShardTables {
       new KeyedTable<>(Used::queue, row -> row.atMillis() == 0, queue -> new Used(queue, 0));
   private final KeyedTable<Long, EndsHeld> endsHeld =
       new KeyedTable<>(EndsHeld::backup, row -> row.untilMillis() == 0, EndsHeld::none);
+  private final KeyedTable<Long, EndsOwed> endsOwed =
+      new KeyedTable<>(EndsOwed::number, row -> row.batches().isEmpty(), EndsOwed::none);
   private final NumberTable<TimePassed> passed =
       new NumberTable<>(TimePassed::millis, TimePassed::new, (_, later) -> later);
   private final NumberTable<Numbered> numbered =
@@ -93,6 +96,7 @@ public final class ShardTables {
             new Listed<>(Allowance.class, allowances, STAY),
             new Listed<>(Used.class, uses, COPY),
             new Listed<>(EndsHeld.class, endsHeld, COPY),
+            new Listed<>(EndsOwed.class, endsOwed, STAY),
             new Listed<>(TimePassed.class, passed, COPY),
             new Listed<>(Numbered.class, numbered, COPY),
             new Listed<>(Imported.class, imported, STAY),
@@ -210,6 +214,14 @@ public final class ShardTables {
 
   public List<Used> uses() {
     return uses.rows();
+  }
+
+  public List<EndsOwed> endsOwed() {
+    return endsOwed.rows();
+  }
+
+  public boolean holdsEnds() {
+    return !endsHeld.isEmpty();
   }
 
   public List<EndsHeld> endsHeld() {

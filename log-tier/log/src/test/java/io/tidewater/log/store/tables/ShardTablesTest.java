@@ -13,6 +13,7 @@ import io.tidewater.log.store.resend.RecentBulkCalls;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.SlowStart;
+import io.tidewater.protocol.batch.BatchHandle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,7 @@ class ShardTablesTest {
           new Allowance("gone", 100, new Hashes(0, 9), 0, 10, null),
           new Note.Used("gone", 5),
           new Note.EndsHeld(1, 5, 9),
+          owed(1),
           new Note.TimePassed(5),
           new Note.Numbered(5),
           new Note.Imported(5),
@@ -50,12 +52,19 @@ class ShardTablesTest {
           new Note.Used("q", 6),
           Note.EndsHeld.none(1),
           new Note.EndsHeld(2, 5, 9),
+          Note.EndsOwed.none(1),
+          owed(2),
           new Note.TimePassed(6),
           new Note.Numbered(6),
           new Note.Imported(6),
           new Note.TurnsShared(2));
 
   private final ShardTables notes = after(List.of());
+
+  private static Note owed(long number) {
+    return new Note.EndsOwed(
+        number, List.of(new Note.EndsOwed.Parts(new BatchHandle("q", 1, 2, 3), new long[] {0, 2})));
+  }
 
   private static ShardTables after(List<? extends Note> log) {
     var tables = new ShardTables(new StillClock(), 256);
@@ -103,7 +112,10 @@ class ShardTablesTest {
   void theChildOfASplitGetsAllButWhatIsAboutItsParentAlone() {
     List<Note> expected = after(LOG).rows();
     expected.removeIf(row ->
-        row instanceof Changes.Holders || row instanceof Allowance || row instanceof Note.Imported);
+        row instanceof Changes.Holders
+            || row instanceof Allowance
+            || row instanceof Note.EndsOwed
+            || row instanceof Note.Imported);
 
     assertThat(after(after(LOG).rowsForChildOfSplit()).rows())
         .usingRecursiveComparison()

@@ -1,0 +1,83 @@
+package io.tidewater.log.batch;
+
+import io.tidewater.log.batch.BatchMessage.Ends;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Sends parts' ends to their batches' shards, once, and reports which are confirmed. */
+public final class Teller {
+  /** Each round costs both shards an entry, and each batch a status. */
+  public static final long ROUND_MILLIS = 10;
+
+  /** What has no answer after so long is to be told again. */
+  public static final long RESEND_MILLIS = 250;
+
+  /** An answer that comes later than this is taken as lost. */
+  private static final long ANSWER_MILLIS_MAX = 2_000;
+
+  /** {@code counted} may run more than once. */
+  public record Item(Ends ends, Runnable counted) {}
+
+  private record Sent(long atMillis, List<Item> items) {}
+
+  private final int shard;
+  private final Platform platform;
+  private final Supplier<Topology> topology;
+  private final SequencedMap<Long, Sent> sent = new LinkedHashMap<>();
+
+  public Teller(int shard, Platform platform, Supplier<Topology> topology) {
+    this.shard = shard;
+    this.platform = platform;
+    this.topology = topology;
+  }
+
+  /** A split's child is told too, as it serves its range before the map says so. */
+  public void tell(List<Item> items, long asOfMillis) {
+    Topology now = topology.get();
+    Map<Integer, List<Item>> byShard = new TreeMap<>();
+    for (Item item : items) {
+      long hash = item.ends.batch().hash();
+      byShard
+          .computeIfAbsent(Objects.requireNonNull(now.shardOf(hash)).id(), _ -> new ArrayList<>())
+          .add(item);
+      for (ClusterMap.Split split : now.map().splits()) {
+        if (hash >= split.firstHash() && hash <= split.lastHash()) {
+          byShard.computeIfAbsent(split.child(), _ -> new ArrayList<>()).add(item);
+        }
+      }
+    }
+    byShard.forEach((to, own) -> {
+      long id = platform.random().nextLong();
+      sent.put(id, new Sent(platform.clock().monotonicMillis(), own));
+      var tell =
+          new BatchMessage.Tell(to, shard, id, asOfMillis, own.stream().map(Item::ends).toList());
+      ClusterMap.Shard listed = now.shard(to);
+      for (int node : listed == null ? List.<Integer>of() : listed.replicas()) {
+        platform.network().send(node, tell);
+      }
+    });
+  }
+
+  public void receive(BatchMessage.Counted answer) {
+    Sent message = sent.remove(answer.id());
+    if (message != null) {
+      answer.places().forEach(place -> message.items.get(place).counted.run());
+    }
+  }
+
+  public void tick() {
+    long now = platform.clock().monotonicMillis();
+    while (!sent.isEmpty() && now - sent.firstEntry().getValue().atMillis > ANSWER_MILLIS_MAX) {
+      sent.pollFirstEntry();
+    }
+  }
+}

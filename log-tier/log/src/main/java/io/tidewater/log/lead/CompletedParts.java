@@ -1,0 +1,88 @@
+package io.tidewater.log.lead;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note.EndsOwed;
+import io.tidewater.log.store.tables.ShardTables;
+import io.tidewater.protocol.batch.BatchHandle;
+import io.tidewater.protocol.batch.PartId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the hot parts that one entry completes into one {@link EndsOwed}, so that their records
+ * can go at once like any job's. That table is in memory, so past a bound the parts keep their
+ * debts in their statuses instead, as those do that end otherwise.
+ */
+final class CompletedParts {
+  /** About what each takes in memory. */
+  private static final int PART_BYTES = Long.BYTES;
+
+  private static final int BATCH_BYTES = 256;
+
+  private final ShardStore store;
+  private final ShardTables notes;
+  private final Map<String, BatchHandle> handles = new HashMap<>();
+  private final Map<BatchHandle, LongArrayList> gathered = new LinkedHashMap<>();
+  private long bytes;
+
+  /** {@code notes} are the leader's own. */
+  CompletedParts(ShardStore store, ShardTables notes) {
+    this.store = store;
+    this.notes = notes;
+    notes.endsOwed().forEach(row -> bytes += bytesOf(row));
+  }
+
+  /** Returns about how many bytes it adds to the entry, or 0 if it cannot take the part. */
+  int tryAdd(JobRef part) {
+    if (bytes >= store.storage().fileBytesMax() / 32
+        || notes.holdsEnds()
+        || !store.hot().contains(part.sequence())) {
+      return 0;
+    }
+    String id = new String(store.hot().get(part.sequence()).id(), UTF_8);
+    PartId name = PartId.parse(id, text -> handles.computeIfAbsent(text, BatchHandle::parse));
+    if (name == null) {
+      return 0;
+    }
+    LongArrayList parts = gathered.computeIfAbsent(name.batch(), _ -> new LongArrayList());
+    int added = parts.isEmpty() ? BATCH_BYTES + PART_BYTES : PART_BYTES;
+    parts.addLong(name.part());
+    bytes += added;
+    return added;
+  }
+
+  /** For the entry that is being sealed. Null if it has completed none. */
+  @Nullable EndsOwed take() {
+    if (gathered.isEmpty()) {
+      return null;
+    }
+    List<EndsOwed.Parts> batches = new ArrayList<>();
+    gathered.forEach((batch, parts) -> batches.add(new EndsOwed.Parts(batch, parts.toLongArray())));
+    gathered.clear();
+    handles.clear();
+    return new EndsOwed(store.storage().platform().random().nextLong(), batches);
+  }
+
+  /** The row has left the table. */
+  void forget(EndsOwed row) {
+    bytes -= bytesOf(row);
+  }
+
+  private static long bytesOf(EndsOwed row) {
+    return row.batches().stream()
+        .mapToLong(each -> BATCH_BYTES + (long) PART_BYTES * each.parts().length)
+        .sum();
+  }
+
+  boolean hasAny() {
+    return bytes > 0;
+  }
+}
