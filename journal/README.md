@@ -167,6 +167,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How do moves and splits copy as little as they can? | [one-plan](one-plan.md) |
 | How do 1,000 nodes avoid connecting to one another? | [circles](circles.md) |
 | How does one queue use several dispatchers? | [wide-queues](wide-queues.md) |
+| Who decides where a queue is dispatched, and how is that handed over? | [seats](seats.md) |
 | Where does a worker go, and how wide is a queue? | [placing-workers](placing-workers.md) |
 | How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
 | How was scale first measured? | [scale](scale.md) |

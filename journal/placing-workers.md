@@ -2,6 +2,8 @@
 
 This replaces the rules in [wide-queues.md](wide-queues.md) for who tells whom, for idle workers and for when to widen.
 
+[seats.md](seats.md) has since replaced the one dispatcher that decides, and the places that clients worked out.
+
 ## The problem
 
 Measurements on separate machines found four faults with one root: nobody knew how many workers a queue had or where they should be.

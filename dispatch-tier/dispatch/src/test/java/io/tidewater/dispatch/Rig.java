@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import java.util.function.BiConsumer;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
@@ -56,6 +57,9 @@ final class Rig implements Clock {
 
   /** Whether messages get from one dispatcher to another. */
   BiPredicate<Integer, Integer> carries = (_, _) -> true;
+
+  /** Sees each of those, and who sends it. */
+  BiConsumer<Integer, DispatchMessage> onPeerMessage = (_, _) -> {};
 
   /** An HTTP worker waits for the answer to its report before it polls again. */
   long pollGapNanos = 4 * Nanos.MILLI;
@@ -242,6 +246,7 @@ final class Rig implements Clock {
     @Override
     public void send(int to, Message message) {
       if (message instanceof DispatchMessage between) {
+        onPeerMessage.accept(id, between);
         if (carries.test(id, to)) {
           after(HOP, () -> node(to).handle(other -> other.receive(id, between)));
         }

@@ -69,19 +69,14 @@ final class InterimLeaders {
           .findFirst()
           .orElse(0);
     }
-    boolean isItsTurn = survey.keepsUp(preferred) && !occupied.contains(preferred);
-    if (canStandIn(present, shard) && !isItsTurn && !isNoWorse(preferred, present)) {
+    if (canStandIn(present, shard)
+        && (occupied.contains(preferred) || !survey.mayRelieve(preferred, present))) {
       return present;
     }
     if (present != preferred) {
       occupied.add(preferred);
     }
     return 0;
-  }
-
-  /** Where every node lags, waiting for one that does not would leave the load uneven for good. */
-  private boolean isNoWorse(int node, int other) {
-    return !occupied.contains(node) && survey.trends().lagging().contains(other);
   }
 
   private boolean canStandIn(int node, Shard shard) {

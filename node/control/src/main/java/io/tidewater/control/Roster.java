@@ -21,10 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class Roster {
   private static final long RESEND_MILLIS = 200;
   private static final int MISSES_MAX = 3;
+  private static final double LAG_HALVES_MILLIS = 500;
+
+  /** A busy node's heartbeats show within this time what a further shard costs it. */
+  private static final long SETTLE_MILLIS_MAX = 2_000;
 
   private static final class Entry {
     @Nullable Heartbeat last;
     long heardAtMillis;
+    long lagMicros;
+    long tookLeadAtMillis = Long.MIN_VALUE / 2;
     long toldVersion;
     long toldAtMillis;
 
@@ -121,6 +127,11 @@ final class Roster {
             || before.dispatching() != heartbeat.dispatching();
     urgent |= heartbeat.stopping() || !heartbeat.finishedSplits().isEmpty();
     urgent |= !heartbeat.load().arriving().isEmpty();
+    double kept = Math.pow(0.5, (nowMillis - entry.heardAtMillis) / LAG_HALVES_MILLIS);
+    entry.lagMicros = Math.max(heartbeat.load().lagMicros(), (long) (entry.lagMicros * kept));
+    if (before != null && heartbeat.led().size() > before.led().size()) {
+      entry.tookLeadAtMillis = nowMillis;
+    }
     entry.last = heartbeat;
     entry.heardAtMillis = nowMillis;
     entry.toldVersion = topology.map().version();
@@ -173,6 +184,7 @@ final class Roster {
         .removeIf(node ->
             !members.contains(node)
                 && (map.removed().contains(node) || !isResponsive(node, map, nowMillis)));
+    long settleMillis = settleMillis();
     Map<Integer, Survey.Node> responsive = new TreeMap<>();
     Map<Integer, Long> silentMillis = new TreeMap<>();
     Map<Integer, Report> reports = new HashMap<>();
@@ -198,7 +210,7 @@ final class Roster {
               last.warming(),
               last.dispatching(),
               last.shardsKept() > 0,
-              last.shardBytes()));
+              last.shardBytes(), entry.lagMicros, nowMillis - entry.tookLeadAtMillis < settleMillis));
       heartbeats.put(node, last);
       finishedSplits.addAll(last.finishedSplits());
       calledOffSplits.addAll(Objects.requireNonNullElse(last.calledOffSplits(), List.of()));
@@ -266,6 +278,17 @@ final class Roster {
   /** Until then a node may be silent only because it has yet to find this leader. */
   private boolean hasAwaitedAll(ClusterMap map, long nowMillis) {
     return nowMillis - start.atMillis() >= MISSES_MAX * Heartbeats.intervalMillis(map);
+  }
+
+  /** A millisecond for each job that a leader takes in a second, as a light shard costs little. */
+  private long settleMillis() {
+    double intake =
+        entries.values().stream()
+            .mapToLong(entry -> entry.last == null ? 0 : entry.last.load().intake())
+            .filter(jobs -> jobs > 0)
+            .average()
+            .orElse(0);
+    return Math.min(SETTLE_MILLIS_MAX, (long) intake);
   }
 
   /** Every voter must know the target too, or one could be elected and lead the group back. */

@@ -152,13 +152,11 @@ final class SeatPlan {
     return new Seat(seat.firstHash(), from, 0, aim, 0);
   }
 
-  /** Where every node lags, waiting for one that does not would leave a queue on a single node. */
   private boolean mayReceive(int node, Seat seat) {
     int from = seat.dispatcher();
     return able.contains(node)
-        && (survey.keepsUp(node)
-            || !able.contains(from)
-            || (survey.isResponsive(node) && survey.trends().lagging().contains(from)));
+        && (!able.contains(from)
+            || (isIdle() ? survey.isResponsive(node) : survey.mayRelieve(node, from)));
   }
 
   /** With so few jobs there is nothing to hand over, and a crowd of workers may be waiting. */

@@ -38,7 +38,12 @@ record Survey(
     long calmMillis,
     long watchedMillis,
     Pacing pacing) {
-  /** A node as it describes itself. */
+  /**
+   * A node as it describes itself.
+   *
+   * @param lagMicros the worst lag of its threads in the last seconds
+   * @param settling it has taken up a lead so lately that its lag does not yet show the cost
+   */
   record Node(
       Member member,
       long boot,
@@ -49,7 +54,9 @@ record Survey(
       boolean warming,
       boolean dispatching,
       boolean keepsJobs,
-      Map<Integer, Long> shardBytes) {
+      Map<Integer, Long> shardBytes,
+      long lagMicros,
+      boolean settling) {
     /** The part of its quota that it would use with that many bytes more. */
     double fullness(long moreBytes) {
       return (double) (diskBytes + moreBytes) / Math.max(1, diskQuotaBytes);
@@ -178,6 +185,23 @@ record Survey(
         && !node(node).warming()
         && healthOf(node) == Health.WELL
         && !trends.lagging().contains(node);
+  }
+
+  /**
+   * Whether a role may pass now to the node, from a holder that could as well keep it. Where all are
+   * cold or all lag, it is enough that the node is no worse, or their loads would never even out.
+   */
+  boolean mayRelieve(int node, int holder) {
+    if (!isResponsive(node) || !isResponsive(holder)) {
+      return keepsUp(node);
+    }
+    Node heir = node(node);
+    return !heir.stopping()
+        && !heir.settling()
+        && healthOf(node) == Health.WELL
+        && (!heir.warming() || node(holder).warming())
+        && (!trends.lagging().contains(node) || trends.lagging().contains(holder))
+        && heir.lagMicros() <= 2 * Math.max(SlowNodes.LAG_MICROS_MIN, node(holder).lagMicros());
   }
 
   /** A group with no majority cannot change its members, and would only hold up other moves. */

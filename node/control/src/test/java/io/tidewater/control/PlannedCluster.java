@@ -24,6 +24,7 @@ final class PlannedCluster {
   final Map<Integer, Member> running = new TreeMap<>();
   final Map<Integer, Long> silentMillis = new TreeMap<>();
   final Map<Integer, Long> boots = new TreeMap<>();
+  final Map<Integer, Long> lagMicros = new TreeMap<>();
   final Map<Integer, Long> diskBytes = new TreeMap<>();
   final Map<String, Survey.Queue> queues = new TreeMap<>();
   final Set<Integer> slow = new TreeSet<>();
@@ -139,7 +140,7 @@ final class PlannedCluster {
                 warming.contains(id),
                 false,
                 false,
-                shardBytes.getOrDefault(id, Map.of()))));
+                shardBytes.getOrDefault(id, Map.of()), lagMicros.getOrDefault(id, 0L), false)));
     Set<Integer> settled = new TreeSet<>();
     Set<Integer> finished = new TreeSet<>();
     if (ordersComplete) {

@@ -99,6 +99,22 @@ final class SeatPlanTest {
   }
 
   @Test
+  void aNodeThatLagsUnderItsFirstShardGetsNoMoreUntilItHasCaughtUp() {
+    cluster.widthAt(45_000, 3_000, 12_000);
+    cluster.away.add(2);
+    cluster.settle();
+    cluster.away.clear();
+    cluster.step();
+    cluster.lagMicros.put(2, 100_000L);
+
+    assertThat(cluster.step()).isFalse();
+    assertThat(workersByNode()).doesNotContainKey(2);
+    cluster.lagMicros.clear();
+    cluster.settle();
+    assertThat(workersByNode()).containsKey(2);
+  }
+
+  @Test
   void aHandOverIsCalledOffIfItsReceiverFails() {
     cluster.widthAt(45_000, 3_000, 12_000);
     cluster.away.add(2);
