@@ -1,6 +1,5 @@
 package io.tidewater.dispatch;
 
-import java.util.function.BiConsumer;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

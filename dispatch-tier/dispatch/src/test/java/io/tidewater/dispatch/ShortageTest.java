@@ -3,6 +3,7 @@ package io.tidewater.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.protocol.message.DispatchMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,11 +25,17 @@ class ShortageTest {
     rig.shards.forEach(shard -> enqueue(shard, "a", 2_000));
     rig.runMillis(1_000);
     Map<Integer, Integer> sent = new HashMap<>();
-    rig.carries = (from, _) -> sent.merge(from, 1, Integer::sum) > 0;
+    rig.onPeerMessage =
+        (from, message) ->
+            sent.merge(from, message instanceof DispatchMessage.Shortage ? 1 : 0, Integer::sum);
     rig.runMillis(1_000);
 
     assertThat(sent).hasSize(width);
-    assertThat(Collections.max(sent.values())).isLessThanOrEqualTo(25);
+    assertThat(sent.values().stream().mapToInt(count -> count).average().orElseThrow())
+        .isLessThan(22);
+    assertThat(Collections.max(sent.values()))
+        .as("one that has caught up for a moment passes a shortage to two others")
+        .isLessThanOrEqualTo(60);
   }
 
   @ParameterizedTest(name = "{0} dispatchers, polling: {1}")

@@ -210,7 +210,9 @@ final class Roster {
               last.warming(),
               last.dispatching(),
               last.shardsKept() > 0,
-              last.shardBytes(), entry.lagMicros, nowMillis - entry.tookLeadAtMillis < settleMillis));
+              last.shardBytes(),
+              entry.lagMicros,
+              nowMillis - entry.tookLeadAtMillis < settleMillis));
       heartbeats.put(node, last);
       finishedSplits.addAll(last.finishedSplits());
       calledOffSplits.addAll(Objects.requireNonNullElse(last.calledOffSplits(), List.of()));

@@ -188,8 +188,9 @@ record Survey(
   }
 
   /**
-   * Whether a role may pass now to the node, from a holder that could as well keep it. Where all are
-   * cold or all lag, it is enough that the node is no worse, or their loads would never even out.
+   * Whether a role may pass now to the node, from a holder that could as well keep it. Where all
+   * are cold or all lag, it is enough that the node is no worse, or their loads would never even
+   * out.
    */
   boolean mayRelieve(int node, int holder) {
     if (!isResponsive(node) || !isResponsive(holder)) {

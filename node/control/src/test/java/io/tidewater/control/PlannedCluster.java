@@ -140,7 +140,9 @@ final class PlannedCluster {
                 warming.contains(id),
                 false,
                 false,
-                shardBytes.getOrDefault(id, Map.of()), lagMicros.getOrDefault(id, 0L), false)));
+                shardBytes.getOrDefault(id, Map.of()),
+                lagMicros.getOrDefault(id, 0L),
+                false)));
     Set<Integer> settled = new TreeSet<>();
     Set<Integer> finished = new TreeSet<>();
     if (ordersComplete) {

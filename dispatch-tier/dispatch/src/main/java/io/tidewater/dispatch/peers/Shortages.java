@@ -14,9 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +42,12 @@ public final class Shortages {
   /** Jobs that wait are news to a peer that needs a briefing, even if they need no workers. */
   private static final int ROUNDS_A_REMINDER = 5;
 
+  /** A shortage comes and goes from round to round, and counts as shared for so many after. */
+  private static final int ROUNDS_SHARED = 6;
+
   private record Group(int pool, int supply) {}
+
+  private record ShortPool(String queue, int pool) {}
 
   private final int self;
   private final Network network;
@@ -52,8 +55,8 @@ public final class Shortages {
   private final Catalog catalog;
   private final Lender lender;
 
-  /** The pools that were short of workers when each queue was last looked at. */
-  private final Map<JobQueue, Set<Integer>> shortPools = new HashMap<>();
+  /** In which round each was last short of workers. */
+  private final Map<ShortPool, Integer> shortPools = new HashMap<>();
 
   private final Map<String, Integer> passedOn = new HashMap<>();
   private long toldAt = Nanos.NEVER;
@@ -75,7 +78,7 @@ public final class Shortages {
     toldAt = now;
     rounds++;
     passedOn.clear();
-    shortPools.keySet().removeIf(queue -> !queue.equals(catalog.find(queue.name())));
+    shortPools.values().removeIf(round -> rounds - round > ROUNDS_SHARED);
     for (JobQueue queue : catalog.queues()) {
       int everyRounds = 1 + queue.types().size() / TYPES_LOOKED_AT_PER_ROUND;
       if (rounds % everyRounds == 0) {
@@ -95,8 +98,10 @@ public final class Shortages {
     List<Need> needs = shortage.needs();
     if (queue != null) {
       lender.hear(queue, shortage, now);
-      Set<Integer> own = shortPools.getOrDefault(queue, Set.of());
-      needs = needs.stream().filter(need -> !own.contains(need.pool())).toList();
+      needs =
+          needs.stream()
+              .filter(need -> !shortPools.containsKey(new ShortPool(queue.name(), need.pool())))
+              .toList();
       stranded = stranded.stream().filter(name -> !isStranded(queue, name, now)).toList();
     }
     if (shortage.onward() > 0
@@ -111,7 +116,6 @@ public final class Shortages {
   }
 
   private void tell(JobQueue queue, int turn, long now) {
-    shortPools.remove(queue);
     List<String> stranded = new ArrayList<>();
     Map<Group, List<String>> groups = new LinkedHashMap<>();
     if (queue.peers().mayHaveWorkersBeside(self)) {
@@ -124,7 +128,9 @@ public final class Shortages {
     if (stranded.isEmpty() && groups.isEmpty() && !reminds) {
       return;
     }
-    shortPools.put(queue, groups.keySet().stream().map(Group::pool).collect(Collectors.toSet()));
+    groups
+        .keySet()
+        .forEach(group -> shortPools.put(new ShortPool(queue.name(), group.pool()), rounds));
     List<Need> needs = new ArrayList<>();
     for (Group group : partOf(List.copyOf(groups.keySet()), NEEDS_TOLD_MAX, random.nextInt())) {
       List<String> types = groups.getOrDefault(group, List.of());

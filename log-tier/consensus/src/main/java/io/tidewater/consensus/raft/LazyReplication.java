@@ -26,6 +26,9 @@ final class LazyReplication {
   /** Those entries go out together this often, on a beat. */
   private static final long LUMP_MILLIS = DELAY_MILLIS / 2;
 
+  /** So that a log which is only just thick does not keep changing its spare. */
+  private static final long DEPUTY_LINGER_MILLIS = 10_000;
+
   private static final long LATE_SLACK_NANOS = 3_000_000;
 
   /** A strained spare is worth calling on only for more than its own slow writes would cost. */
@@ -52,7 +55,7 @@ final class LazyReplication {
   private long lastLump;
   private long reviewAtNanos;
   private long pausedUntilMillis;
-  private long thickUntilMillis;
+  private long thickUntilMillis = Long.MIN_VALUE / 2;
   private boolean holding;
   private boolean hadStrainedSpare;
   private int heldTicks;
@@ -72,7 +75,7 @@ final class LazyReplication {
     neededFirst =
         Comparator.comparing(Progress::owesPayloads)
             .thenComparing(peer -> peer.node() != replica.preferredLeader())
-            .thenComparing(peer -> peer.node() != replica.deputy())
+            .thenComparing(peer -> favoursDeputy() && peer.node() != replica.deputy())
             .thenComparingLong(peer -> Integer.toUnsignedLong(peer.node() - host.self()));
   }
 
@@ -197,6 +200,15 @@ final class LazyReplication {
   /** Whether it was busy enough for bytes to matter when the entries now due were appended. */
   boolean wasThick() {
     return host.now() < thickUntilMillis;
+  }
+
+  /**
+   * A node's shards have different deputies, so it then needs both of its neighbours every beat. A
+   * thin log would pay for that with half as many messages again (journal/seats.md), so there the
+   * deputy may trail, and is handed the lead by the winner of the election.
+   */
+  private boolean favoursDeputy() {
+    return host.now() < thickUntilMillis + DEPUTY_LINGER_MILLIS;
   }
 
   private boolean isThick() {
