@@ -25,6 +25,19 @@ tests:
         eval_time: 30m
         exp_samples: []
 
+  - name: payloads are owed for 20 minutes, and then paid
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'tidewater_copies_owed_age_seconds{instance="a"}', values: 0+60x20 0x9}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="TidewaterCopiesOwed",severity="warning"}', value: 1}
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+
   - name: one node is down
     interval: 1m
     input_series:

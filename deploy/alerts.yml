@@ -94,6 +94,13 @@ groups:
           summary: "Cluster time is {{ $value | humanizeDuration }} away from the machines' clocks, and so are schedules"
           runbook: docs/operating/runbooks.md#tidewaterclockgap
 
+      - alert: TidewaterCopiesOwed
+        expr: tidewater_copies_owed_age_seconds > 15 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has put off writing payloads for over 15 minutes, as its disk is the limit"
+          runbook: docs/operating/runbooks.md#tidewatercopiesowed
+
       - alert: TidewaterDiskFilling
         expr: >
           predict_linear(tidewater_disk_room_bytes[15m], 3600) < 0

@@ -25,7 +25,7 @@ A compressed job's record is about 2.7 KB, so three copies are 8.1 of the 9.7 KB
 | Option | KB a job | |
 |---|---|---|
 | Reserve the ballast with `fallocate`, where it was written as noise | 0.58, by arithmetic | Yes, on ext4 and XFS. ZFS accepts the call and reserves nothing. `scripts/full-disk` with another program gave no wrong answer on ext4, and XFS was not run |
-| Let the third copy fall behind while the disk is slow | 2.7, owed later | No. A backlog would have two copies, and it helps only nodes that share a disk |
+| Let the third copy fall behind while the disk is slow | 2.7, owed later | No. A backlog would have two copies, and it helps only nodes that share a disk. The second was wrong, as each node is some shard's spare, and it was [built later](owed-payloads.md) |
 
 That leaves about 1.13 times the floor.
 

@@ -9,7 +9,7 @@ was mostly written for jobs that nobody would ever read.
 ## The options
 
 - **Two replicas and a witness.** It saves a third for good, but a backlog would have two copies, and losing a node would need a copy of the whole backlog before
-  the next fault. Not built.
+  the next fault. Not built. The spare now [owes payloads](owed-payloads.md) while its disk is the limit.
 - **Erasure coding.** Less still to write, but a commit would need every node or a second mode, and a new leader would have to fetch before it relays. Not built.
 - **Let the spare follower trail, and leave out what has finished.** Built. Every unfinished job still reaches three disks, 80 ms later.
 

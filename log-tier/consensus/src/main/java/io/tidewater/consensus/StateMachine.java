@@ -72,9 +72,14 @@ public interface StateMachine {
     return null;
   }
 
-  /** Whether it owes or has damaged a payload that it still needs, and that a peer may have. */
-  default boolean lacksPayloads() {
+  /** Whether it owes a payload that it still needs, and that a peer may have. */
+  default boolean owesPayloads() {
     return false;
+  }
+
+  /** Likewise, and counting the payloads that are damaged here. */
+  default boolean lacksPayloads() {
+    return owesPayloads();
   }
 
   /** This replica leads, and has applied every entry of earlier terms. */

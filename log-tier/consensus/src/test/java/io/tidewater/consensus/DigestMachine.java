@@ -94,6 +94,7 @@ public final class DigestMachine implements StateMachine {
       owed.add(index);
       cluster.world.count("payload put off");
     }
+    cluster.history(id).hashes.add(hashOf(data));
     digest = digest * 1_000_003 + hashOf(data) + index;
     cluster.history(id).applied(platform.self(), index, group.applied().term(), digest);
     if (walPosition == UNWRITTEN) {
@@ -129,11 +130,14 @@ public final class DigestMachine implements StateMachine {
     if (!cluster.cutsEntries || data.length <= CUT_BYTES) {
       return null;
     }
+    assertThat(cluster.history(id).hashes.contains(hashOf(data)))
+        .as("only a committed proposal is cut")
+        .isTrue();
     return ByteBuffer.allocate(CUT_BYTES).putLong(CUT_MARK).putInt(hashOf(data)).array();
   }
 
   @Override
-  public boolean lacksPayloads() {
+  public boolean owesPayloads() {
     return !owed.isEmpty();
   }
 

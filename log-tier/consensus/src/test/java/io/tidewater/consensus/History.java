@@ -13,6 +13,10 @@ public final class History {
   private final int group;
   private final TreeMap<Long, Applied> applied = new TreeMap<>();
   private final Map<Long, Integer> leaders = new HashMap<>();
+
+  /** The hashes of the proposals that have been applied. */
+  final Set<Integer> hashes = new HashSet<>();
+
   private final Set<Integer> ignored = new HashSet<>();
 
   History(int group) {

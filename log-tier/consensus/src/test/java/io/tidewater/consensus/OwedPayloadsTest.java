@@ -89,6 +89,28 @@ class OwedPayloadsTest {
   }
 
   @Seeds
+  void aReturningHolderThatIsPassedCutEntriesIsInTroubleUntilItHasPaid(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    cluster.startLoad(5, 20_000);
+    var old = cluster.host(2).drive().snapshot();
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(SLOW_MICROS));
+    cluster.machine(3, 1).paying = false;
+    cluster.await("node 3 owes", () -> cluster.machine(3, 1).owedCount() > 10, 5_000);
+    cluster.stopLoad();
+    cluster.host(2).crash();
+    cluster.consensus(1).handOver();
+    cluster.await("node 3 leads", () -> cluster.leader(1) == 3, 5_000);
+
+    cluster.restart(2, drive -> drive.rollBackTo(old));
+    cluster.machine(2, 1).paying = false;
+    cluster.world.runFor(3_000);
+    assertThat(cluster.machine(2, 1).lastIndex).isEqualTo(cluster.history(1).last());
+    assertThat(cluster.replica(2).trouble()).contains("fetching payloads");
+    cluster.machine(2, 1).paying = true;
+    cluster.await("it is well", () -> cluster.replica(2).trouble().isEmpty(), 1_000);
+  }
+
+  @Seeds
   void aHolderIsNotVotedOutWhileItIsNeededForAMajorityOfCopies(long seed) {
     Cluster cluster = inDebt(seed, 4);
     cluster.machine(3, 1).paying = false;

@@ -18,6 +18,7 @@ import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.limits.StoppedIssuer;
 import io.tidewater.log.salvage.LostFinishes;
 import io.tidewater.log.salvage.SalvagerLink;
+import io.tidewater.log.store.Debt;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.checkpoint.Checkpointer;
@@ -186,6 +187,17 @@ final class Replica implements StateMachine {
   @Override
   public byte[] abridge(byte[] data) {
     return LogEntry.of(data).abridge(store::contains);
+  }
+
+  @Override
+  public byte @Nullable [] cut(byte[] abridged) {
+    LogEntry entry = LogEntry.of(abridged);
+    return Debt.isWorthIt(entry) ? entry.cut(store::contains) : null;
+  }
+
+  @Override
+  public boolean owesPayloads() {
+    return store.debt().isPayable();
   }
 
   @Override

@@ -64,6 +64,10 @@ final class Applier {
     return machine().cut(abridged);
   }
 
+  boolean owesPayloads() {
+    return machine().owesPayloads();
+  }
+
   boolean lacksPayloads() {
     return machine().lacksPayloads();
   }

@@ -57,6 +57,7 @@ public final class Replica implements Group {
   private long unreadableThrough;
   private @Nullable Long lacksBeforeEpoch;
   private long lastBeat;
+  private boolean hasRejoined;
   private boolean closed;
 
   public Replica(RaftNode host, GroupStore store) {
@@ -282,6 +283,7 @@ public final class Replica implements Group {
     }
     lastBeat = beat;
     recovery.noteIfCaughtUp();
+    noteIfRejoined();
     recovery.endAcceptanceIfOver();
     if (leadership != null) {
       leadership.tick(beat);
@@ -706,6 +708,29 @@ public final class Replica implements Group {
 
   @Override
   public String trouble() {
+    String trouble = troubleWithLog();
+    return trouble.isEmpty() && !hasRejoined && hasUncoveredDebt()
+        ? "catching up: it has the log, and is fetching payloads"
+        : trouble;
+  }
+
+  /**
+   * An operator takes the next disk once a node that came back reports no trouble. A leader in debt
+   * passes its cut entries on, so having the log does not show that it has what its old disk had.
+   */
+  private void noteIfRejoined() {
+    hasRejoined =
+        hasRejoined
+            || (store.applied() >= store.hardState().floor().index()
+                && troubleWithLog().isEmpty()
+                && !hasUncoveredDebt());
+  }
+
+  private boolean hasUncoveredDebt() {
+    return applier.owesPayloads() && !mayOwePayloads();
+  }
+
+  private String troubleWithLog() {
     if (host.wal().isBusy() && host.wal().lagMillis() >= STUCK_WRITE_MILLIS) {
       return "a write to its log has waited for %d s".formatted(host.wal().lagMillis() / 1000);
     }

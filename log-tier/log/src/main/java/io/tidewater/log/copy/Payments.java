@@ -9,6 +9,7 @@ import io.tidewater.log.store.files.PaymentTurn;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.protocol.NodeStats;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pays a replica's {@link Debt}, a spill at a time: it fetches the owed records, and a checkpoint
- * writes the spill anew. It does so once the debt has stopped growing, and at once when the other
+ * writes the spill anew. It does so once the debt has stopped changing, and at once when the other
  * replicas are no majority with every payload.
  */
 public final class Payments {
@@ -26,6 +27,12 @@ public final class Payments {
 
   /** A leader holds no entries back for some seconds when that saves little. */
   private static final long STEADY_MILLIS = 3_000;
+
+  /** A debt that loses one part in so many in that time would be gone in a minute. */
+  private static final int LAPSING_PARTS = 20;
+
+  /** Checking a spill's records in one turn would hold up enqueues. */
+  private static final int RECORDS_PER_TURN = 512;
 
   /** An election also leaves a replica without its leader's word for a moment. */
   private static final long URGENT_AFTER_MILLIS = 500;
@@ -66,6 +73,9 @@ public final class Payments {
   private @Nullable Payment payment;
   private @Nullable Missing missing;
   private boolean announced;
+  private boolean isSteady;
+  private long watchedFromMillis;
+  private long watchedCount;
   private long coveredAtMillis;
   private long notBeforeMillis = Long.MIN_VALUE;
   private long cursor = Long.MAX_VALUE;
@@ -81,6 +91,7 @@ public final class Payments {
     fetches = new OwedFetches(store, group, damage, replyBytes);
     debt.fetchFrom(fetches);
     coveredAtMillis = store.nowMillis();
+    watchedFromMillis = coveredAtMillis;
   }
 
   /** Empty unless a payload may be on fewer disks than a majority because of this replica. */
@@ -128,9 +139,21 @@ public final class Payments {
     if (payment != null) {
       endIfWritten(payment);
     }
-    boolean isDue = isUrgent() || now >= debt.grewAtMillis() + STEADY_MILLIS;
-    if (payment == null && isDue && now >= notBeforeMillis && debt.isPayable()) {
+    watchDebt(now);
+    boolean isDue = (isUrgent() || isSteady) && now >= notBeforeMillis && debt.isPayable();
+    if (payment == null && isDue && turn.take(now)) {
       begin(now);
+    }
+  }
+
+  /** A debt that a drain is taking away would be paid for nothing, and in the drain's way. */
+  private void watchDebt(long now) {
+    boolean grew = debt.grewAtMillis() >= watchedFromMillis;
+    if (grew || now >= watchedFromMillis + STEADY_MILLIS) {
+      boolean lapses = (watchedCount - debt.count()) * LAPSING_PARTS > watchedCount;
+      isSteady = !grew && (isSteady || !lapses);
+      watchedFromMillis = now;
+      watchedCount = debt.count();
     }
   }
 
@@ -155,7 +178,8 @@ public final class Payments {
     SpillFile file = nextFile();
     if (file == null) {
       notBeforeMillis = now + RETRY_MILLIS;
-    } else if (turn.take(now)) {
+      turn.end(now);
+    } else {
       cursor = file.first();
       payment = new Payment(file, group.strain().slowWrites());
       long silences = fetches.silences();
@@ -194,15 +218,30 @@ public final class Payments {
     }
     LOG.debug(
         "Shard {} has fetched {} of {} owed records", store.shard(), records.size(), wanted.length);
-    payment.writingSinceMillis = store.nowMillis();
-    records.values().forEach(damage::mend);
-    checkpointer.hurry();
+    debt.setGathering(true);
+    adopt(records.values().iterator());
     if (records.isEmpty()) {
       notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
     }
     if (missing == null && allAnswered && records.size() < wanted.length) {
       long[] left = Arrays.stream(wanted).filter(each -> !records.containsKey(each)).toArray();
       missing = new Missing(left, store.nowMillis());
+    }
+  }
+
+  private void adopt(Iterator<byte[]> records) {
+    if (payment == null) {
+      return;
+    }
+    for (int i = 0; i < RECORDS_PER_TURN && records.hasNext(); i++) {
+      damage.mend(records.next());
+    }
+    if (records.hasNext()) {
+      store.storage().platform().background().later(() -> adopt(records));
+    } else {
+      payment.writingSinceMillis = store.nowMillis();
+      checkpointer.hurry();
+      debt.setGathering(false);
     }
   }
 

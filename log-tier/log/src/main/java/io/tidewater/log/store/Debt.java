@@ -25,6 +25,7 @@ public final class Debt {
   private final SequenceBits owed = new SequenceBits();
   private final SequenceBits ruined;
   private Holders holders = (_, done) -> done.accept(Map.of());
+  private boolean gathering;
   private long count;
   private long last;
   private long sinceMillis;
@@ -76,6 +77,15 @@ public final class Debt {
 
   public static long[] owedIn(SpillFile file) {
     return file.sequencesOf(RoaringBitmap.and(file.owed(), file.live()));
+  }
+
+  /** Whether a spill's fetched records are being taken in, so that writing it should wait. */
+  public boolean isGathering() {
+    return gathering;
+  }
+
+  public void setGathering(boolean isUnderWay) {
+    gathering = isUnderWay;
   }
 
   public boolean contains(long sequence) {

@@ -19,7 +19,8 @@ final class Compaction {
     for (long mended : store.loose().between(0, store.durable().coldBelow() - 1)) {
       SpillFile file = store.cold().fileOf(mended);
       if (file != null) {
-        if (store.storage().space().canWrite(bytesToWrite(store, file))) {
+        if (!store.debt().isGathering()
+            && store.storage().space().canWrite(bytesToWrite(store, file))) {
           return List.of(file);
         }
         break;
