@@ -170,6 +170,10 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Who decides where a queue is dispatched, and how is that handed over? | [seats](seats.md) |
 | Where does a worker go, and how wide is a queue? | [placing-workers](placing-workers.md) |
 | How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
+| When is a node that still answers replaced? | [sick-nodes](sick-nodes.md) |
+| How is a leader elected on slow disks? | [slow-votes](slow-votes.md) |
+| What if nobody reads the log? | [unread-log](unread-log.md) |
+| How do large jobs share a full link? | [full-links](full-links.md) |
 | How was scale first measured? | [scale](scale.md) |
 | What happened at ten times the load? | [scale-out](scale-out.md) |
 | Why did a job cost more on more nodes? | [cost-of-size](cost-of-size.md) |
