@@ -52,6 +52,11 @@ public interface Background {
     return 0;
   }
 
+  /** The mean length of the round in progress, over the time since the last call. */
+  default long takeMeanRoundNanos() {
+    return 0;
+  }
+
   /** For work whose failure stops the node. */
   default <T> void run(Pool pool, Task<T> task, Consumer<T> done) {
     run(

@@ -3,7 +3,10 @@ package io.tidewater.relay;
 import io.tidewater.protocol.Clock;
 import io.tidewater.relay.PullLine.Waiting;
 
-/** Keeps the jobs that a node pulls out of its backlog to a rate, while it has been given one. */
+/**
+ * Keeps the jobs that a node pulls out of its backlog to a rate, while it has been given one. It
+ * also counts what the choice of that rate goes by.
+ */
 public final class DrainMeter {
   public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -15,6 +18,8 @@ public final class DrainMeter {
   private double allowance;
   private long filledAtNanos;
   private long pulledJobs;
+  private long addedJobs;
+  private long finishedJobs;
 
   DrainMeter(Clock clock) {
     this.clock = clock;
@@ -29,6 +34,24 @@ public final class DrainMeter {
   /** Since the node started. */
   public long pulledJobs() {
     return pulledJobs;
+  }
+
+  /** Likewise, the new jobs that the shards led here have taken. */
+  public long addedJobs() {
+    return addedJobs;
+  }
+
+  void jobAdded() {
+    addedJobs++;
+  }
+
+  /** Likewise, the jobs whose last run has been reported to those shards. */
+  public long finishedJobs() {
+    return finishedJobs;
+  }
+
+  void jobFinished() {
+    finishedJobs++;
   }
 
   /** Runs the pull in its turn. It is charged for all that it may take, until {@link #took}. */

@@ -92,6 +92,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public void expectJobOf(String queue) {
+    drainMeter.jobAdded();
     lanes.queue(queue).findTarget();
   }
 

@@ -16,12 +16,14 @@ final class Reports {
   private final Session session;
   private final ShardLeader leader;
   private final InFlight inFlight;
+  private final DrainMeter meter;
   private final LongPredicate holds;
 
-  Reports(Session session, ShardLeader leader, InFlight inFlight) {
+  Reports(Session session, ShardLeader leader, InFlight inFlight, DrainMeter meter) {
     this.session = session;
     this.leader = leader;
     this.inFlight = inFlight;
+    this.meter = meter;
     holds = sequence -> inFlight.heldBy(session, sequence) != null;
   }
 
@@ -43,6 +45,7 @@ final class Reports {
       Dispatched out = held[i];
       if (out != null && completes) {
         out.markCompleting();
+        meter.jobFinished();
         JobRef job = out.job();
         if (job != null && leader.settlement().tryComplete(job)) {
           completions.add(new RelayMessage.Verdict(report.id(), Outcome.Status.OK));
@@ -77,8 +80,17 @@ final class Reports {
       Outcome.Status verdict = status == Outcome.Status.OK ? status : Outcome.Status.STALE;
       session.answer(List.of(new RelayMessage.Verdict(report.id(), verdict)));
       if (report.outcome().action() != Outcome.Action.EXTEND) {
-        inFlight.takeBack(session, report.outcome().lease().key().sequence());
+        long sequence = report.outcome().lease().key().sequence();
+        countIfDead(inFlight.heldBy(session, sequence));
+        inFlight.takeBack(session, sequence);
       }
+    }
+  }
+
+  private void countIfDead(@Nullable Dispatched out) {
+    JobRef job = out == null ? null : out.job();
+    if (job != null && job.isDead()) {
+      meter.jobFinished();
     }
   }
 }

@@ -76,7 +76,7 @@ final class Session {
     leader = relay.leader();
     platform = relay.platform();
     inFlight = relay.inFlight();
-    reports = new Reports(this, leader, inFlight);
+    reports = new Reports(this, leader, inFlight, relay.drainMeter());
     drops = new Drops(inherited);
     map = new DispatcherMap(leader.loggedMapVersion());
     startLease = new StartLease(platform.clock(), detector);

@@ -107,7 +107,7 @@ final class Life implements AutoCloseable {
         OwnAddress.checkVacant(book, peers);
       }
 
-      clients = new Clients(log, dispatch, loops, limits);
+      clients = new Clients(log, dispatch, loops, () -> node().enqueueTurns(), limits);
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
       open(loops.front().listen(Addresses.parse(config.listen()), listening, acceptor));
@@ -222,7 +222,6 @@ final class Life implements AutoCloseable {
         loop.stop();
       }
       chores.tick();
-      clients.govern(node);
       if (!isAtRest()) {
         lagProbe.send();
       }
@@ -230,12 +229,7 @@ final class Life implements AutoCloseable {
 
     @Override
     public void flush() {
-      clients.serveEnqueues();
       node.logSide().flush();
-      // Answers have made room.
-      if (clients.serveEnqueues()) {
-        node.logSide().flush();
-      }
     }
 
     @Override

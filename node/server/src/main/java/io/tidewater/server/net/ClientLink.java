@@ -2,7 +2,6 @@ package io.tidewater.server.net;
 
 import io.netty.util.NetUtil;
 import io.tidewater.platform.Component;
-import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.protocol.message.ControlRequest;
@@ -11,10 +10,10 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.Routing;
-import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.node.load.EnqueueTurns;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Audit;
 import io.tidewater.server.security.Guard;
@@ -44,7 +43,7 @@ final class ClientLink implements Link {
   private static final long AWAITED = -3;
 
   /** What a request takes of the enqueue budget, {@link #LARGE_REPLY} or {@link #AWAITED}. */
-  private record Charge(long requestId, long bytes) {}
+  private record Charge(long requestId, long bytes, EnqueueTurns.@Nullable Ticket ticket) {}
 
   private final Desk desk;
   private final ByteBudget enqueues;
@@ -95,7 +94,8 @@ final class ClientLink implements Link {
     };
   }
 
-  void receive(Message message) {
+  /** {@code charge} is its {@link #chargeOf}, which the thread that decoded it finds cheaply. */
+  void receive(Message message, long charge) {
     if (!(message instanceof Request request)) {
       passesOn |= message instanceof Routing.PassOn;
       deliver(message);
@@ -103,7 +103,7 @@ final class ClientLink implements Link {
       waiting.add(request);
       startWaiting();
     } else {
-      start(request, precedesStart(request) ? AWAITED : chargeOf(request));
+      start(request, precedesStart(request) ? AWAITED : charge);
     }
     if (!backedUp && isBackedUp()) {
       backedUp = true;
@@ -163,10 +163,14 @@ final class ClientLink implements Link {
           "Closing {}, which reused the number of an open request", connection.remoteAddress());
       close();
     } else {
-      unanswered.add(request.requestId(), new Charge(request.requestId(), charge));
-      // What is passed on waits for other nodes, which says nothing about the load of this one.
-      if (request instanceof ShardRequest.Enqueue enqueue && !passesOn) {
-        sender().add(enqueue, charge);
+      // What is passed on takes its turn at the leader.
+      EnqueueTurns.Ticket ticket =
+          request instanceof ShardRequest.Enqueue enqueue && !passesOn
+              ? sender().ticketFor(enqueue, charge, this::deliverInTurn)
+              : null;
+      unanswered.add(request.requestId(), new Charge(request.requestId(), charge, ticket));
+      if (ticket != null) {
+        ticket.queue();
       } else {
         deliver(request);
       }
@@ -175,9 +179,14 @@ final class ClientLink implements Link {
 
   private EnqueueTurns.Sender sender() {
     if (sender == null) {
-      sender = desk.turns.new Sender(this::deliver, this::readOnIfCaughtUp);
+      sender = desk.turns.get().new Sender();
     }
     return sender;
+  }
+
+  private void deliverInTurn(ShardRequest.Enqueue request) {
+    deliver(request);
+    readOnIfCaughtUp();
   }
 
   private void admit(Link from, Message message) {
@@ -237,24 +246,18 @@ final class ClientLink implements Link {
   }
 
   private long answer(Message message) {
-    if (!(message instanceof Reply reply)) {
+    return message instanceof Reply reply ? takeCharge(reply.requestId(), reply) : NOT_OPEN;
+  }
+
+  private long takeCharge(long requestId, @Nullable Reply reply) {
+    Charge charge = unanswered.remove(requestId);
+    if (charge == null) {
       return NOT_OPEN;
     }
-    if (sender != null) {
-      sender.answered(reply.requestId(), isSaved(reply));
+    if (charge.ticket() != null) {
+      charge.ticket().end(reply);
     }
-    return takeCharge(reply.requestId());
-  }
-
-  private long takeCharge(long requestId) {
-    Charge charge = unanswered.remove(requestId);
-    return charge == null ? NOT_OPEN : charge.bytes();
-  }
-
-  private static boolean isSaved(Reply reply) {
-    return reply instanceof ShardReply.Enqueued enqueued
-        && !enqueued.results().isEmpty()
-        && enqueued.results().getFirst().status() == EnqueueResult.Status.SAVED;
+    return charge.bytes();
   }
 
   private void largeReplyGone() {
@@ -294,7 +297,7 @@ final class ClientLink implements Link {
     stalledTicks = 0;
     waiting.clear();
     if (sender != null) {
-      sender.leave().forEach(request -> release(takeCharge(request.requestId())));
+      sender.leave().forEach(request -> release(takeCharge(request.requestId(), null)));
     }
 
     desk.watch(this);
@@ -335,10 +338,7 @@ final class ClientLink implements Link {
     if (ended) {
       // Its requests still fill memory, so reconnecting must not be a way around the budget.
       if (++stalledTicks > PATIENCE_TICKS) {
-        unanswered.values().forEach(charge -> release(takeCharge(charge.requestId())));
-        if (sender != null) {
-          sender.forgetStarted();
-        }
+        unanswered.values().forEach(charge -> release(takeCharge(charge.requestId(), null)));
       }
       return unanswered.size() > 0;
     }

@@ -102,9 +102,11 @@ final class ClientSession implements Receiver, Pipe.End {
   private void serve(List<Message> messages, int bytes) {
     long enqueueBytes = 0;
     int forDispatch = 0;
-    for (Message message : messages) {
-      forDispatch += DispatchSide.takesFromClient(message) ? 1 : 0;
-      enqueueBytes += ClientLink.chargeOf(message);
+    long[] charges = new long[messages.size()];
+    for (int i = 0; i < charges.length; i++) {
+      forDispatch += DispatchSide.takesFromClient(messages.get(i)) ? 1 : 0;
+      charges[i] = ClientLink.chargeOf(messages.get(i));
+      enqueueBytes += charges[i];
     }
     if (forDispatch > 0 && dispatchLink == null) {
       dispatchLink = links.apply(clients.dispatchDesk);
@@ -118,14 +120,14 @@ final class ClientSession implements Receiver, Pipe.End {
       ClientLink link = Objects.requireNonNull(dispatchLink);
       dispatchLoop()
           .executeDraining(() -> {
-            messages.forEach(link::receive);
+            receive(link, messages, charges, true);
             link.handled(bytes);
           });
     } else {
       inTurn(
-          link -> receive(link, messages, true),
+          link -> receive(link, messages, charges, true),
           () -> {
-            receive(logLink, messages, false);
+            receive(logLink, messages, charges, false);
             logLink.handled(bytes);
           });
     }
@@ -174,10 +176,11 @@ final class ClientSession implements Receiver, Pipe.End {
     }
   }
 
-  private static void receive(ClientLink link, List<Message> messages, boolean isDispatchSide) {
-    for (Message message : messages) {
-      if (DispatchSide.takesFromClient(message) == isDispatchSide) {
-        link.receive(message);
+  private static void receive(
+      ClientLink link, List<Message> messages, long[] charges, boolean isDispatchSide) {
+    for (int i = 0; i < charges.length; i++) {
+      if (DispatchSide.takesFromClient(messages.get(i)) == isDispatchSide) {
+        link.receive(messages.get(i), charges[i]);
       }
     }
   }

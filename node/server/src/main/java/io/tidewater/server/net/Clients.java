@@ -3,9 +3,7 @@ package io.tidewater.server.net;
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.relay.DrainMeter;
-import io.tidewater.server.node.Node;
-import io.tidewater.server.runtime.DrainGovernor;
+import io.tidewater.server.node.load.EnqueueTurns;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
@@ -16,6 +14,7 @@ import io.tidewater.transport.TransportException;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's clients and what they share. */
@@ -28,19 +27,19 @@ public final class Clients {
   private final Loops loops;
   private final NetLimits limits;
   private final Seats seats;
-  private final DrainGovernor governor = new DrainGovernor();
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
   private final ByteBudget proxied;
   private final SpareTurn spareFrame = new SpareTurn();
   private final Set<ClientLink> open = ConcurrentHashMap.newKeySet();
 
-  private long ticks;
   private long stallTicksMax = STALL_TICKS_AT_FIRST;
 
-  public Clients(Strand log, Strand dispatch, Loops loops, NetLimits limits) {
-    logDesk = new Desk(log, log.loop()::beatNanos, limits.largeReplies(), _ -> {});
-    dispatchDesk = new Desk(dispatch, dispatch.loop()::beatNanos, 0, loops.slack()::delivered);
+  public Clients(
+      Strand log, Strand dispatch, Loops loops, Supplier<EnqueueTurns> turns, NetLimits limits) {
+    logDesk = new Desk(log, log.loop()::beatNanos, turns, limits.largeReplies(), _ -> {});
+    dispatchDesk =
+        new Desk(dispatch, dispatch.loop()::beatNanos, turns, 0, loops.slack()::delivered);
     seats = new Seats(limits.connectionsMax(), () -> System.nanoTime() / 1_000_000);
     this.loops = loops;
     this.limits = limits;
@@ -80,30 +79,6 @@ public final class Clients {
   public void tickLogSide() {
     closeStalledSenders();
     logDesk.tick();
-  }
-
-  /** Starts the enqueues whose turn has come, and returns whether there were any. */
-  public boolean serveEnqueues() {
-    return logDesk.turns.serve();
-  }
-
-  /** Balances the node's intake and its drain. Call it at each tick. */
-  public void govern(Node node) {
-    long unfinished = node.unfinishedLed();
-    logDesk.turns.tick(node.isShortOfCpu(), unfinished);
-    if (++ticks % DrainGovernor.TICKS_PER_REVIEW == 0) {
-      EnqueueTurns.Saved saved = logDesk.turns.takeSaved();
-      DrainMeter meter = node.drainMeter();
-      meter.limit(
-          governor.review(
-              new DrainGovernor.Reading(
-                  System.nanoTime(),
-                  saved.jobs(),
-                  saved.queuedNanos() + saved.jobs() * loops.main().takeMeanRoundNanos(),
-                  meter.pulledJobs(),
-                  unfinished)));
-      logDesk.turns.setDrainAhead(governor.hasSurplus());
-    }
   }
 
   /** Whether no client's patience is being counted in ticks. */

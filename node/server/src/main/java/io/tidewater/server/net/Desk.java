@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.tidewater.server.node.load.EnqueueTurns;
 import io.tidewater.server.runtime.Strand;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** What the client links of one strand share. For that strand's thread. */
 final class Desk {
@@ -16,7 +18,7 @@ final class Desk {
 
   final Strand strand;
   final LongSupplier beatNanos;
-  final EnqueueTurns turns = new EnqueueTurns(System::nanoTime);
+  final Supplier<EnqueueTurns> turns;
 
   /** Is told each delivery's slack. */
   final IntConsumer delivered;
@@ -26,7 +28,13 @@ final class Desk {
   private long ticks;
   private int largeRepliesFree;
 
-  Desk(Strand strand, LongSupplier beatNanos, int largeReplies, IntConsumer delivered) {
+  Desk(
+      Strand strand,
+      LongSupplier beatNanos,
+      Supplier<EnqueueTurns> turns,
+      int largeReplies,
+      IntConsumer delivered) {
+    this.turns = turns;
     this.delivered = delivered;
     this.strand = strand;
     this.beatNanos = beatNanos;
@@ -52,7 +60,7 @@ final class Desk {
   }
 
   boolean isAtRest() {
-    return watched.isEmpty() && flushes.isEmpty() && !turns.isAnyWaiting();
+    return watched.isEmpty() && flushes.isEmpty();
   }
 
   void watch(ClientLink link) {

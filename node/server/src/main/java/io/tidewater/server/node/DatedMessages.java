@@ -11,6 +11,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -79,6 +80,9 @@ final class DatedMessages {
   }
 
   void flush() {
+    if (isAtRest()) {
+      return;
+    }
     release(ofClients, /* waitsWhileLeading= */ true);
     release(ofDispatchers, /* waitsWhileLeading= */ false);
     if (!isAtRest()) {
@@ -115,10 +119,19 @@ final class DatedMessages {
 
   private boolean isDated(ShardRequest request) {
     return switch (request) {
-      case ShardRequest.Enqueue enqueue -> enqueue.jobs().stream().anyMatch(this::isDated);
+      case ShardRequest.Enqueue enqueue -> isAnyDated(enqueue.jobs());
       case ShardRequest.Settle settle -> settle.outcomes().stream().anyMatch(this::isDated);
       default -> true;
     };
+  }
+
+  private boolean isAnyDated(List<NewJob> jobs) {
+    for (NewJob job : jobs) {
+      if (isDated(job)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isDated(RelayMessage.Report report) {

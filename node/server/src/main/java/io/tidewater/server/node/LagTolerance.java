@@ -24,7 +24,7 @@ final class LagTolerance {
    * Where slow jobs hold most slots, few end, and senders must not be held to that rate. The quick
    * ones beside them meet the lag several times, and must still start within a second.
    */
-  private static final double SLOW_SLOTS_MILLIS_MAX = 250;
+  private static final long SLOW_SLOTS_MILLIS_MAX = 250;
 
   private final Clock clock;
   private final Dispatcher dispatcher;
@@ -37,6 +37,11 @@ final class LagTolerance {
     this.clock = clock;
     this.dispatcher = dispatcher;
     reviewedAtMillis = clock.monotonicMillis();
+  }
+
+  /** For a node with no dispatcher, which cannot know how long jobs run. */
+  static long nanosOfSlowJobs() {
+    return SLOW_SLOTS_MILLIS_MAX * 1_000_000;
   }
 
   /** Without limit where no job finishes. For any thread. */
@@ -65,6 +70,6 @@ final class LagTolerance {
     double ofSlots = SLOT_TIME_SHARE * slots * elapsedMillis / ended;
     double millis = Math.max(ofRuns, Math.clamp(ofSlots, MILLIS_MIN, SPARE_SLOTS_MILLIS_MAX));
     double ofRunning = SLOT_TIME_SHARE * dispatcher.medianRunAgeNanos(clock.monotonicNanos()) / 1e6;
-    nanos = (long) (Math.max(millis, Math.min(ofRunning, SLOW_SLOTS_MILLIS_MAX)) * 1e6);
+    nanos = (long) (Math.max(millis, Math.min(ofRunning, (double) SLOW_SLOTS_MILLIS_MAX)) * 1e6);
   }
 }

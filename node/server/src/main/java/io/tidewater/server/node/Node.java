@@ -14,6 +14,7 @@ import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Salvage;
+import io.tidewater.platform.Background;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
@@ -34,6 +35,8 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.relay.DrainMeter;
 import io.tidewater.relay.RelayTier;
+import io.tidewater.server.node.load.EnqueueTurns;
+import io.tidewater.server.node.load.Governor;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -85,6 +88,9 @@ public final class Node implements Side {
   private final Router router;
   private final RoutedCalls routedCalls;
   private final CpuShortage shortage;
+  private final Governor governor;
+  private final EnqueueTurns turns;
+  private final Background background;
   private final GracefulStop stop;
 
   /** Recovers from the disk, and so blocks. */
@@ -130,8 +136,12 @@ public final class Node implements Side {
             platform, control::topology, control::hearsControl, this::tellDispatcherOfReach);
     router = new Router(platform, control::topology, witness);
     dated = new DatedMessages(self, clock, control::topology, consensus::leaderOf);
-    routedCalls = new RoutedCalls(platform, this::takeForShard, settings.logMemoryBytes() / 4);
-    shortage = new CpuShortage(platform, control::topology, dispatcher::lagNanosBorne);
+    background = platform.background();
+    governor = new Governor(clock);
+    turns = new EnqueueTurns(clock, governor);
+    routedCalls =
+        new RoutedCalls(platform, turns, this::takeForShard, settings.logMemoryBytes() / 4);
+    shortage = new CpuShortage(platform, control::topology, this::lagNanosBorne);
     stop = new GracefulStop(platform.clock(), consensus, dispatcher, this::hasOtherDispatcher);
     // Opens the replicas that the cached map lists, before any message for them arrives.
     control.flush();
@@ -219,9 +229,9 @@ public final class Node implements Side {
     shortage.lagged(nanos);
   }
 
-  /** Whether more enqueues here would cost deliveries. For the log's side. */
-  public boolean isShortOfCpu() {
-    return shortage.isFelt();
+  /** What lets clients' enqueues in. For the log's side. */
+  public EnqueueTurns enqueueTurns() {
+    return turns;
   }
 
   /** See {@link Control#setWarming}. */
@@ -311,6 +321,27 @@ public final class Node implements Side {
     dated.pass(client, request, () -> log.receive(client, request));
   }
 
+  private long lagNanosBorne() {
+    return settings.dispatch() || !governor.seesJobsFinish()
+        ? dispatcher.lagNanosBorne()
+        : LagTolerance.nanosOfSlowJobs();
+  }
+
+  private void govern() {
+    DrainMeter meter = relays.drainMeter();
+    long limitBefore = governor.drainPerSecond();
+    governor.review(
+        new Governor.Reading(
+            meter.addedJobs(),
+            meter.finishedJobs(),
+            meter.pulledJobs(),
+            background.takeMeanRoundNanos(),
+            shortage.isFelt()));
+    if (governor.drainPerSecond() != limitBefore) {
+      meter.limit(governor.drainPerSecond());
+    }
+  }
+
   private Reply acceptClocks(long requestId) {
     ClusterMap map = topology().map();
     return clock.acceptMachineClocks(map)
@@ -352,7 +383,8 @@ public final class Node implements Side {
           && witness.isAtRest()
           && reach.isAtRest()
           && isolation.isAtRest()
-          && shortage.isAtRest();
+          && shortage.isAtRest()
+          && !turns.isAnyWaiting();
     }
 
     @Override
@@ -440,10 +472,20 @@ public final class Node implements Side {
       isolation.tick();
       router.tick();
       shortage.tick();
+      govern();
     }
 
     @Override
     public void flush() {
+      turns.serve();
+      flushMachines();
+      // Answers have made room.
+      if (turns.serve()) {
+        flushMachines();
+      }
+    }
+
+    private void flushMachines() {
       while (clock.isAgreed() && !awaitingTime.isEmpty()) {
         awaitingTime.remove().run();
       }

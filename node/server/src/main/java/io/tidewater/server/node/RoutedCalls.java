@@ -5,12 +5,14 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.server.node.load.EnqueueTurns;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that other nodes' {@link Router}s have brought to the shards here. */
 final class RoutedCalls {
@@ -20,17 +22,23 @@ final class RoutedCalls {
 
   private final Platform platform;
   private final BiConsumer<Link, ShardRequest> shards;
+  private final EnqueueTurns turns;
   private final long bytesMax;
   private final Set<Key> open = new HashSet<>();
 
   /** By boot. A request that the network repeats must not cancel a later job of the same ID. */
   private final Map<Long, Long> lastNumbers = new HashMap<>();
 
+  /** A router takes turns as one sender, for all of its clients. */
+  private final Map<Integer, EnqueueTurns.Sender> senders = new HashMap<>();
+
   private long epoch;
   private long openBytes;
 
   /** Enqueues beyond {@code bytesMax} go back, since no socket can hold back just their senders. */
-  RoutedCalls(Platform platform, BiConsumer<Link, ShardRequest> shards, long bytesMax) {
+  RoutedCalls(
+      Platform platform, EnqueueTurns turns, BiConsumer<Link, ShardRequest> shards, long bytesMax) {
+    this.turns = turns;
     this.platform = platform;
     this.shards = shards;
     this.bytesMax = bytesMax;
@@ -57,7 +65,9 @@ final class RoutedCalls {
     long bytes = ask.request() instanceof ShardRequest.Enqueue enqueue ? enqueue.heapBytes() : 0;
     boolean hasRoom = bytes == 0 || openBytes < bytesMax;
     Caller caller = new Caller(from, new Key(ask.boot(), ask.number()), bytes);
-    if (hasRoom) {
+    if (hasRoom && ask.request() instanceof ShardRequest.Enqueue enqueue) {
+      caller.queue(enqueue);
+    } else if (hasRoom) {
       shards.accept(caller, ask.request());
     } else {
       caller.send(new Refusal.Redirect(ask.request().requestId(), platform.self(), 0));
@@ -77,6 +87,7 @@ final class RoutedCalls {
     private final int node;
     private final Key key;
     private final long bytes;
+    private EnqueueTurns.@Nullable Ticket ticket;
 
     Caller(int node, Key key, long bytes) {
       this.node = node;
@@ -86,9 +97,15 @@ final class RoutedCalls {
       openBytes += bytes;
     }
 
+    void queue(ShardRequest.Enqueue request) {
+      EnqueueTurns.Sender router = senders.computeIfAbsent(node, _ -> turns.new Sender());
+      ticket = router.ticketFor(request, bytes, each -> shards.accept(this, each));
+      ticket.queue();
+    }
+
     @Override
     public void send(Message reply) {
-      close();
+      end(reply);
       platform.network().send(node, RouteMessage.Answer.of(key.boot(), key.number(), reply));
     }
 
@@ -100,6 +117,13 @@ final class RoutedCalls {
 
     @Override
     public void close() {
+      end(null);
+    }
+
+    private void end(@Nullable Message reply) {
+      if (ticket != null) {
+        ticket.end(reply);
+      }
       if (open.remove(key)) {
         openBytes -= bytes;
       }

@@ -67,6 +67,11 @@ public final class Pools implements Background, AutoCloseable {
   }
 
   @Override
+  public long takeMeanRoundNanos() {
+    return loop.takeMeanRoundNanos();
+  }
+
+  @Override
   public boolean isGathering() {
     return loop.isGathering();
   }

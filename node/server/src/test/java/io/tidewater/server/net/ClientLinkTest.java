@@ -1,6 +1,7 @@
 package io.tidewater.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -33,7 +34,13 @@ class ClientLinkTest {
       @Nullable Boolean precedesStart, String expected) {
     try (Loops loops = new Loops(1)) {
       Side side = recording(Side.class);
-      var desk = new Desk(new Strand(loops.dispatch(), () -> side), () -> BEAT_NANOS, 0, _ -> {});
+      var desk =
+          new Desk(
+              new Strand(loops.dispatch(), () -> side),
+              () -> BEAT_NANOS,
+              () -> fail("no enqueue comes"),
+              0,
+              _ -> {});
       var budget = new ByteBudget(1);
       var link =
           new ClientLink(
@@ -43,10 +50,12 @@ class ClientLinkTest {
               new ReadGate(_ -> {}, 1, budget, budget, new SpareTurn(), ""),
               null);
       link.receive(
-          new WorkerRequest.Subscribe(1, "q", List.of(), 1, 0, List.of(), null, null, null, null));
+          new WorkerRequest.Subscribe(1, "q", List.of(), 1, 0, List.of(), null, null, null, null),
+          0);
       link.receive(
           new WorkerRequest.Report(
-              2, List.of(new Outcome(LEASE, Outcome.Action.EXTEND, "", 1_000, precedesStart))));
+              2, List.of(new Outcome(LEASE, Outcome.Action.EXTEND, "", 1_000, precedesStart))),
+          0);
       calls.clear();
 
       link.send(new WorkerReply.Settled(2, List.of(Outcome.Status.OK)));

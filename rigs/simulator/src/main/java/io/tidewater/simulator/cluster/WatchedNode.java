@@ -9,11 +9,13 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
+import io.tidewater.server.node.load.TurnTaker;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.Witness;
 import io.tidewater.world.Program;
 import java.io.IOException;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** One life of a real node, with a witness on each client connection. */
@@ -21,10 +23,12 @@ public final class WatchedNode implements Program {
   /** Gathering a node's figures costs more than its tick. */
   private static final int TICKS_PER_CHECK = 10;
 
+  private record Client(Link watched, TurnTaker turns) {}
+
   private final Node node;
   private final Audits audits;
   private final Witness witness;
-  private final IdentityHashMap<Link, Link> watchedLinks = new IdentityHashMap<>();
+  private final IdentityHashMap<Link, Client> clients = new IdentityHashMap<>();
   private final Consumer<Node> afterTick;
   private final long memoryBytesMax;
   private long ticks;
@@ -66,16 +70,22 @@ public final class WatchedNode implements Program {
 
   @Override
   public void receive(Link client, Message message) {
-    Link watched = watchedLinks.computeIfAbsent(client, WatchedLink::new);
-    witness.heard(watched, message);
-    node.receive(watched, message);
+    Client known = clients.computeIfAbsent(client, this::watch);
+    witness.heard(known.watched(), message);
+    known.turns().receive(message);
+  }
+
+  private Client watch(Link client) {
+    Link watched = new WatchedLink(client);
+    return new Client(watched, new TurnTaker(watched, node.enqueueTurns(), node::receive));
   }
 
   @Override
   public void closed(Link client) {
-    Link watched = watchedLinks.remove(client);
-    audits.relays().closed(watched == null ? client : watched);
-    node.closed(watched == null ? client : watched);
+    Client known = Objects.requireNonNullElseGet(clients.remove(client), () -> watch(client));
+    audits.relays().closed(known.watched());
+    known.turns().closed();
+    node.closed(known.turns());
   }
 
   @Override

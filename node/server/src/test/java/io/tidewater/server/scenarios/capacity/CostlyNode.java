@@ -4,11 +4,9 @@ import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.Reply;
-import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.server.net.EnqueueTurns;
 import io.tidewater.server.node.Node;
+import io.tidewater.server.node.load.TurnTaker;
 import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.Program;
@@ -16,7 +14,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A node behind a server's {@link EnqueueTurns}, to which each job that it stores costs time. */
+/** A node whose clients take turns, and to which each job that it stores costs time. */
 final class CostlyNode implements Program {
   private static final int LEADER_MICROS_A_JOB = 400;
   private static final int FOLLOWER_BYTES_A_MICRO = 2;
@@ -27,17 +25,15 @@ final class CostlyNode implements Program {
   long neighbourLagNanos;
 
   private final Host<?> host;
-  private final EnqueueTurns turns;
-  private final Map<Link, Producer> producers = new HashMap<>();
+  private final Map<Link, TurnTaker> clients = new HashMap<>();
 
   CostlyNode(Platform machine, Host<?> host) throws IOException {
-    this(machine, host, HostedNode.on(machine).node());
+    this(host, HostedNode.on(machine).node());
   }
 
-  CostlyNode(Platform machine, Host<?> host, Node node) {
+  CostlyNode(Host<?> host, Node node) {
     this.host = host;
     this.node = node;
-    turns = new EnqueueTurns(machine.clock()::monotonicNanos);
   }
 
   @Override
@@ -50,16 +46,25 @@ final class CostlyNode implements Program {
 
   @Override
   public void receive(Link client, Message message) {
+    clients
+        .computeIfAbsent(client, _ -> new TurnTaker(client, node.enqueueTurns(), this::take))
+        .receive(message);
+  }
+
+  private void take(Link client, Message message) {
     if (message instanceof ShardRequest.Enqueue enqueue) {
-      producers.computeIfAbsent(client, Producer::new).sender.add(enqueue, enqueue.heapBytes());
-    } else {
-      node.receive(client, message);
+      host.spendMicros((long) LEADER_MICROS_A_JOB * enqueue.jobs().size());
     }
+    node.receive(client, message);
   }
 
   @Override
   public void closed(Link client) {
-    node.closed(client);
+    TurnTaker taker = clients.remove(client);
+    if (taker != null) {
+      taker.closed();
+    }
+    node.closed(taker == null ? client : taker);
   }
 
   @Override
@@ -70,44 +75,10 @@ final class CostlyNode implements Program {
   @Override
   public void tick() {
     node.tick();
-    turns.tick(node.isShortOfCpu(), node.unfinishedLed());
   }
 
   @Override
   public void flush() {
-    turns.serve();
     node.flush();
-  }
-
-  private final class Producer implements Link {
-    final EnqueueTurns.Sender sender = turns.new Sender(this::start, () -> {});
-    private final Link client;
-
-    Producer(Link client) {
-      this.client = client;
-    }
-
-    private void start(ShardRequest.Enqueue request) {
-      host.spendMicros((long) LEADER_MICROS_A_JOB * request.jobs().size());
-      node.receive(this, request);
-    }
-
-    @Override
-    public void send(Message message) {
-      send(message, () -> {});
-    }
-
-    @Override
-    public void send(Message message, Runnable gone) {
-      if (message instanceof Reply reply) {
-        sender.answered(reply.requestId(), reply instanceof ShardReply.Enqueued);
-      }
-      client.send(message, gone);
-    }
-
-    @Override
-    public void close() {
-      client.close();
-    }
   }
 }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that lags takes in no more jobs than finish, whatever its roles and their way to it. */
 class HeldSendersTest {
@@ -35,13 +34,11 @@ class HeldSendersTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lag-holds-slow-types-senders", withExceptions = AssertionError.class)
   void alsoOneThatAnotherNodePassesOn() {
     checkThatABurstIsHeldBack(true, WITHOUT_SHARDS);
   }
 
   @Test
-  @ExpectedToFail(value = "lag-holds-slow-types-senders", withExceptions = AssertionError.class)
   void alsoIfItOnlyKeepsTheLog() {
     checkThatABurstIsHeldBack(false, LAGGING);
   }
@@ -86,7 +83,6 @@ class HeldSendersTest {
             LAGGING,
             machine ->
                 new CostlyNode(
-                    machine,
                     Objects.requireNonNull(world.host(LAGGING)),
                     HostedNode.in("", QUOTA_BYTES, /* log= */ true, dispatches, machine).node()));
     host.start();

@@ -1,7 +1,9 @@
-package io.tidewater.server.net;
+package io.tidewater.server.node.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,17 +18,19 @@ class EnqueueTurnsTest {
 
   private record Answer(long atNanos, Runnable give) {}
 
+  private final ManualClock clock = new ManualClock();
   private long now;
   private long logFreeAt;
   private long lastId;
   private long commitNanos;
-  private final EnqueueTurns turns = new EnqueueTurns(() -> now);
+  private final EnqueueTurns turns = new EnqueueTurns(clock, new Governor(clock));
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
 
   private final class Client {
     final long requestBytes;
-    final EnqueueTurns.Sender sender = turns.new Sender(this::start, () -> {});
+    final EnqueueTurns.Sender sender = turns.new Sender();
     final ArrayDeque<Long> sentAt = new ArrayDeque<>();
+    final ArrayDeque<EnqueueTurns.Ticket> tickets = new ArrayDeque<>();
     long savedBytes;
     long slowestNanos;
 
@@ -36,7 +40,9 @@ class EnqueueTurnsTest {
 
     void send() {
       sentAt.add(now);
-      sender.add(new ShardRequest.Enqueue(++lastId, 1, 1, 1, new long[0], List.of()), requestBytes);
+      var request = new ShardRequest.Enqueue(++lastId, 1, 1, 1, new long[0], List.of());
+      tickets.add(sender.ticketFor(request, requestBytes, this::start));
+      tickets.getLast().queue();
     }
 
     void start(ShardRequest.Enqueue request) {
@@ -45,7 +51,10 @@ class EnqueueTurnsTest {
           new Answer(
               logFreeAt + commitNanos,
               () -> {
-                sender.answered(request.requestId(), true);
+                tickets
+                    .remove()
+                    .end(
+                        new ShardReply.Enqueued(request.requestId(), List.of(EnqueueResult.SAVED)));
                 savedBytes += requestBytes;
                 slowestNanos = Math.max(slowestNanos, now - sentAt.remove());
               }));
@@ -63,6 +72,7 @@ class EnqueueTurnsTest {
     }
 
     for (; now < 60_000 * MILLI; now += MILLI / 10) {
+      clock.nanos = now;
       while (!answers.isEmpty() && answers.element().atNanos() <= now) {
         answers.remove().give().run();
       }

@@ -1,8 +1,7 @@
-package io.tidewater.server;
+package io.tidewater.server.node.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.server.runtime.DrainGovernor;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,10 +10,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that can do 100,000 things a second. Left alone, its drain takes 80,000 of them. */
-class DrainGovernorTest {
+class GovernorTest {
   private static final long CAPACITY = 100_000;
   private static final long DRAIN_MAX = 80_000;
   private static final int REVIEWS_A_SECOND = 20;
+
+  private final ManualClock clock = new ManualClock();
+  private final Governor governor = new Governor(clock);
+  private long savedEver;
+
+  /** Returns the drain's limit. Every job that is pulled finishes. */
+  private long review(long savedNow, long queuedNanos, long pulledEver) {
+    clock.nanos += 1_000_000_000 / REVIEWS_A_SECOND;
+    savedEver += savedNow;
+    governor.answered((int) savedNow, (int) savedNow, queuedNanos);
+    governor.review(new Governor.Reading(savedEver, pulledEver, pulledEver, 0, false));
+    return governor.drainPerSecond();
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -24,8 +36,6 @@ class DrainGovernorTest {
   })
   void theDrainYieldsOnlyItsSurplusAndOnlyToEnqueuesThatWait(
       long offered, long savedMin, long drainedMin) {
-    DrainGovernor governor = new DrainGovernor();
-    long nanos = System.nanoTime();
     long limit = Long.MAX_VALUE;
     long waiting = 0;
     long saved = 0;
@@ -37,11 +47,8 @@ class DrainGovernorTest {
       waiting -= savedNow;
       saved += savedNow;
       pulled += drainedNow;
-      nanos += 1_000_000_000 / REVIEWS_A_SECOND;
-      long queuedNanos = savedNow * (waiting * 1_000_000_000 / offered);
-      limit =
-          governor.review(
-              new DrainGovernor.Reading(nanos, savedNow, queuedNanos, pulled, saved - pulled));
+      long queuedNanos = waiting * 1_000_000_000 / offered;
+      limit = review(savedNow, queuedNanos, pulled);
     }
     assertThat(saved / 100).isGreaterThanOrEqualTo(savedMin * 995 / 1_000);
     assertThat(pulled / 100).isGreaterThanOrEqualTo(drainedMin);
@@ -49,8 +56,6 @@ class DrainGovernorTest {
 
   @Test
   void aHiccupAtTheStartOfADrainDoesNotExcuseItsLaterDelays() {
-    DrainGovernor governor = new DrainGovernor();
-    long nanos = System.nanoTime();
     long savedNow = 10_000 / REVIEWS_A_SECOND;
     long pulled = 0;
     long limit = 0;
@@ -58,11 +63,7 @@ class DrainGovernorTest {
       // Each 1,000 jobs a second over 30,000 add a millisecond.
       long queuedNanos = review <= 10 ? 100_000_000 : Math.max(0, limit - 30_000) * 1_000;
       pulled += limit / REVIEWS_A_SECOND;
-      nanos += 1_000_000_000 / REVIEWS_A_SECOND;
-      limit =
-          governor.review(
-              new DrainGovernor.Reading(
-                  nanos, savedNow, savedNow * queuedNanos, pulled, review * savedNow - pulled));
+      limit = review(savedNow, queuedNanos, pulled);
     }
     assertThat(limit).isBetween(28_000L, 38_000L);
   }
@@ -71,12 +72,9 @@ class DrainGovernorTest {
    * The limits for a drain that could go at once from nothing to its full speed, beside 10,000
    * enqueues a second that have always been queued for so long.
    */
-  private static List<Long> limitsAfterStall(long queuedMillis) {
-    DrainGovernor governor = new DrainGovernor();
+  private List<Long> limitsAfterStall(long queuedMillis) {
     List<Long> limits = new ArrayList<>();
-    long nanos = System.nanoTime();
     long savedNow = 10_000 / REVIEWS_A_SECOND;
-    long saved = 0;
     long pulled = 0;
     long limit = 0;
     for (int review = -10 * REVIEWS_A_SECOND; review < 3 * REVIEWS_A_SECOND; review++) {
@@ -84,12 +82,8 @@ class DrainGovernorTest {
         limits.add(limit);
         pulled += Math.min(limit, DRAIN_MAX) / REVIEWS_A_SECOND;
       }
-      saved += savedNow;
-      nanos += 1_000_000_000 / REVIEWS_A_SECOND;
-      long queuedNanos = savedNow * queuedMillis * 1_000_000;
-      limit =
-          governor.review(
-              new DrainGovernor.Reading(nanos, savedNow, queuedNanos, pulled, saved - pulled));
+      long queuedNanos = queuedMillis * 1_000_000;
+      limit = review(savedNow, queuedNanos, pulled);
     }
     return limits;
   }
