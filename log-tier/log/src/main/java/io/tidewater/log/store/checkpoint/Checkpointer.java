@@ -395,6 +395,7 @@ public final class Checkpointer {
         freed -> store.countDeleting(-freed));
   }
 
+  @SuppressWarnings("ReferenceEquality") // A later pass may end at the same place, with more jobs.
   private void release(Checkpoint place, @Nullable Checkpoint installing) {
     if (afterStop != null) {
       return;
@@ -402,7 +403,7 @@ public final class Checkpointer {
     if (installing == null) {
       releasedIndex = place.index();
       group.checkpointed(releasedIndex);
-    } else if (installing.equals(toInstall)) {
+    } else if (installing == toInstall) {
       toInstall = null;
       releasedIndex = place.index();
       group.install(place);
