@@ -9,6 +9,7 @@ import io.tidewater.log.store.entry.Position;
 import io.tidewater.log.store.resend.SortedLongs;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   /** A smaller error in its age is not worth a message. */
   static final long AGE_ERROR_MILLIS_MAX = 1_000;
-
-  /** Older than a failover would leave the jobs of a healthy type. */
-  private static final long YOUNG_MILLIS = 2_500;
 
   private static final long NOT_YOUNG = Long.MAX_VALUE;
 
@@ -443,7 +441,7 @@ final class Lane {
   }
 
   void reviewYouth(long nowMillis) {
-    long since = Math.min(youngSinceMillis, nowMillis - YOUNG_MILLIS);
+    long since = Math.min(youngSinceMillis, nowMillis - RelayMessage.OLD_MILLIS);
     youngSinceMillis =
         due && !held && !leftToPulls && isNoneOlderThan(since, nowMillis) ? since : NOT_YOUNG;
   }
@@ -498,6 +496,11 @@ final class Lane {
     }
     long oldest = oldestDueAtMillis(nowMillis);
     return oldest > 0 && oldest < toldDueAtMillis - AGE_ERROR_MILLIS_MAX;
+  }
+
+  /** For one that is due. */
+  boolean mayBeOld(long nowMillis) {
+    return isUnread() || oldestDueAtMillis(nowMillis) < nowMillis - RelayMessage.OLD_MILLIS;
   }
 
   private boolean isUnread() {

@@ -9,6 +9,7 @@ import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,7 +32,7 @@ final class Lanes {
   private static final int BYTES_PER_LANE = 850;
 
   /** Spreads out the work of a change that concerns every lane. */
-  private static final int REVIEWS_PER_FLUSH = 4_096;
+  private static final int REVIEWS_PER_FLUSH = 1_024;
 
   private static final int QUEUES_KEPT_MIN = 256;
   private static final long TIDY_MILLIS = 5_000;
@@ -54,6 +55,13 @@ final class Lanes {
   /** The one that changed longest ago comes first. */
   private final SequencedSet<Lane> forgettable = new LinkedHashSet<>();
 
+  /**
+   * Old backlogs whose dispatcher has yet to be told. A new round names them only as fast as it
+   * answers, since all at once could stall it for so long that the round would end again.
+   */
+  private final SequencedSet<Lane> unannounced = new LinkedHashSet<>();
+
+  private int announcementsLeft;
   private long forgettableBytes;
   private boolean overflowing;
   private int tidyAtQueues = QUEUES_KEPT_MIN;
@@ -218,12 +226,19 @@ final class Lanes {
     return store.coldTypeCount() * (BYTES_PER_LANE + 2 * Limits.NAME_BYTES_MAX) <= bytes;
   }
 
+  void heardFromDispatcher() {
+    announcementsLeft = RelayMessage.BACKLOGS_AT_ONCE;
+  }
+
   /** Streams or announces the lanes that have fallen due, and keeps to the budget. */
   void flush() {
-    if (changed.isEmpty()) {
+    if (changed.isEmpty() && unannounced.isEmpty()) {
       return;
     }
     long now = clock.wallMillis();
+    for (int left = announcementsLeft; left > 0 && !unannounced.isEmpty(); left--) {
+      review(unannounced.removeFirst(), now);
+    }
     for (int left = REVIEWS_PER_FLUSH; left > 0 && !changed.isEmpty(); left--) {
       review(changed.removeFirst(), now);
     }
@@ -231,7 +246,7 @@ final class Lanes {
       Lane lane = forgettable.getFirst();
       setForgettable(lane, false);
       // Its review may still have something to tell a dispatcher, and will list it here again.
-      if (!changed.contains(lane)) {
+      if (!changed.contains(lane) && !unannounced.contains(lane)) {
         evict(lane, now);
       }
     }
@@ -263,12 +278,15 @@ final class Lanes {
     }
   }
 
-  private static void announce(Lane lane, @Nullable Session target, long nowMillis) {
+  private void announce(Lane lane, @Nullable Session target, long nowMillis) {
     boolean due = lane.isDue();
     boolean isNews =
         due != lane.isAnnounced()
             || (due && (lane.hasReturned() || lane.isOlderThanTold(nowMillis)));
     if (isNews && target != null && lane.queue().feeds(target)) {
+      if (due && !lane.isAnnounced() && lane.mayBeOld(nowMillis) && !takeTurnToAnnounce(lane)) {
+        return;
+      }
       lane.setAnnounced(due);
       if (due) {
         target.announce(lane.tell(nowMillis));
@@ -279,6 +297,15 @@ final class Lanes {
       lane.setAnnounced(false);
     }
     lane.forgetReturned();
+  }
+
+  private boolean takeTurnToAnnounce(Lane lane) {
+    if (announcementsLeft == 0) {
+      unannounced.add(lane);
+      return false;
+    }
+    announcementsLeft--;
+    return true;
   }
 
   private void setForgettable(Lane lane, boolean is) {
@@ -312,6 +339,7 @@ final class Lanes {
     alarms.cancel(lane);
     peeks.review(lane, false);
     changed.remove(lane);
+    unannounced.remove(lane);
     byHotName.remove(lane.swapHotName(null));
     lane.queue().forget(lane);
   }

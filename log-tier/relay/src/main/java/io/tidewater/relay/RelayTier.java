@@ -89,6 +89,7 @@ public final class RelayTier implements Component {
     Session session = relay == null ? null : relay.sessions().with(from);
     if (relay != null && session != null) {
       session.receive(message);
+      relay.lanes().heardFromDispatcher();
       relay.rerouteIfChanged();
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,7 @@ class JobStreamTest {
   private static final String FIRST = OrderedId.whole("key", "first");
   private static final String SECOND = OrderedId.whole("key", "second");
 
-  private final RelayRig rig = new RelayRig();
+  private final RelayRig rig = new RelayRig(/* memoryFactor= */ 100);
 
   @Test
   void aJobThatGetsItsTurnNeedsNoPull() {
@@ -54,6 +55,24 @@ class JobStreamTest {
 
     assertThat(rig.first.program().jobIds).containsExactlyElementsOf(young);
     assertThat(rig.first.program().waiting).containsExactly(backlog);
+  }
+
+  @Test
+  void oldBacklogsAreNamedOnlyAsFastAsTheDispatcherAnswers() {
+    int types = 2 * RelayMessage.BACKLOGS_AT_ONCE + 1;
+    idsOfOneShard(types).forEach(id -> rig.enqueue(id, new TypeName(RelayRig.QUEUE, id), 0));
+    rig.world.runFor(3_000);
+    StubDispatcher dispatcher = rig.first.program();
+    dispatcher.waiting.clear();
+    dispatcher.messages.clear();
+
+    rig.ask(rig.first, StubDispatcher::reopen);
+
+    assertThat(dispatcher.messages)
+        .filteredOn(RelayMessage.Feed.class::isInstance)
+        .extracting(feed -> ((RelayMessage.Feed) feed).waiting().size())
+        .allMatch(named -> named <= RelayMessage.BACKLOGS_AT_ONCE);
+    assertThat(dispatcher.waiting).hasSize(types);
   }
 
   @Test

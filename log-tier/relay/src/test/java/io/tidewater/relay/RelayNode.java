@@ -34,13 +34,13 @@ final class RelayNode implements Program {
   private final RelayTier relays;
   private final List<Group> groups = new ArrayList<>();
 
-  RelayNode(Platform bare, Topology topology) throws IOException {
+  RelayNode(Platform bare, Topology topology, int memoryFactor) throws IOException {
     bare.disk().syncAll();
     Ballast ballast = new Ballast(bare, QUOTA_BYTES);
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(QUOTA_BYTES));
-    relays = new RelayTier(platform, LANE_BYTES);
-    log = new LogTier(platform, consensus, ballast, QUOTA_BYTES, LOG_MEMORY_BYTES, this::attach);
+    relays = new RelayTier(platform, memoryFactor * LANE_BYTES);
+    log = new LogTier(platform, consensus, ballast, QUOTA_BYTES, memoryFactor * LOG_MEMORY_BYTES, this::attach);
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     for (ClusterMap.Shard shard : topology.map().shards()) {

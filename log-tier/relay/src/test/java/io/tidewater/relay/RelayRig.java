@@ -39,6 +39,11 @@ final class RelayRig {
   private long serials;
 
   RelayRig() {
+    this(1);
+  }
+
+  /** With a factor of 1 the node has memory for only a few dozen types. */
+  RelayRig(int memoryFactor) {
     List<Integer> copies = List.of(LOG_NODE);
     topology =
         new Topology(
@@ -67,7 +72,7 @@ final class RelayRig {
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);
     standby = world.addHost(ranked.get(1), StubDispatcher::new);
-    node = world.addHost(LOG_NODE, platform -> new RelayNode(platform, topology));
+    node = world.addHost(LOG_NODE, platform -> new RelayNode(platform, topology, memoryFactor));
     first.start();
     standby.start();
     startNode();

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * one it returns what is buffered and pulls nothing, but the round and its running jobs go on. The
  * shard passes on a silent dispatcher's jobs only once that lease is over.
  *
+ * <p>Jobs are sent unasked, against credit, unless their type is held or has a backlog older than
+ * {@link #OLD_MILLIS}. The others are said to wait, and are pulled.
+ *
  * <p>Holds, pulls and what is said to wait are for one {@linkplain TypeName lane} of a type.
  *
  * <p>Either side may have more types than memory. The relay says once that a type has jobs waiting.
@@ -41,6 +44,12 @@ public sealed interface RelayMessage extends Message {
    * by a heartbeat in each direction.
    */
   long START_LEASE_MILLIS = SILENCE_MILLIS + 2 * HEARTBEAT_MILLIS;
+
+  /** Older than a failover would leave the jobs of a healthy type. */
+  long OLD_MILLIS = 2_500;
+
+  /** A relay names so many old backlogs, and then no more until it has heard from a dispatcher. */
+  int BACKLOGS_AT_ONCE = 256;
 
   /** A leader's rounds count up from here. */
   static long firstRoundOf(long term) {
@@ -113,7 +122,7 @@ public sealed interface RelayMessage extends Message {
    *
    * @param startsUntilMillis the end of the start lease, on the dispatcher's clock
    * @param dropped jobs to forget, leases included
-   * @param fresh jobs sent against credit, each costing its {@link Job#weightBytes}
+   * @param fresh young jobs sent against credit, each costing its {@link Job#weightBytes}
    * @param replaced jobs that have a newer payload or have been removed. Each is to be returned or,
    *     if it has started, to have its lease recorded
    * @param emptied types that were waiting, and whose jobs have gone without a pull

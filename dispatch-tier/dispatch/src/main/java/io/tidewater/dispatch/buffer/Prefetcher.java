@@ -3,7 +3,6 @@ package io.tidewater.dispatch.buffer;
 import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
-import io.tidewater.dispatch.state.Backlog;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobType;
@@ -12,6 +11,7 @@ import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Priority;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +27,16 @@ public final class Prefetcher {
   private static final long RECENT_MILLIS = 1_000;
 
   private static final long UNBLOCK_EVERY = 50 * Nanos.MILLI;
+
+  /** Unblocking visits every lane in line, and among very many it would take the whole thread. */
+  private static final long UNBLOCK_GAP_PER_LANE = UNBLOCK_EVERY / 4_096;
+
+  /** Pulls of small jobs take little memory, but each is work that a shard must keep in line. */
+  private static final int OPEN_PULLS_MAX = 8_192;
+
+  /** A shard takes up one message's pulls in one go, while its enqueues wait. */
+  private static final int PULLS_PER_FLUSH_MAX = 512;
+
   private static final long STALE_AFTER = 100 * Nanos.MILLI;
 
   /** Open pulls or unsent jobs may be stuck, and others must still start within their second. */
@@ -53,6 +63,8 @@ public final class Prefetcher {
   private final SequencedSet<Lane> deferred = new LinkedHashSet<>();
 
   private long unblockedAt = Nanos.NEVER;
+  private int openPulls;
+  private int pullsInFlush;
 
   /** A worker is idle for its next job, which needs most of the buffer. Others wait. */
   private @Nullable Lane clearingFor;
@@ -119,6 +131,7 @@ public final class Prefetcher {
   }
 
   public void pull(long now) {
+    pullsInFlush = 0;
     if (clearingFor != null) {
       if (now - unblockedAt < CLEARS_FOR
           && needsClearing(clearingFor, now)
@@ -133,7 +146,8 @@ public final class Prefetcher {
         && pullFor(ordinary, memory.bufferBytesMax() * 3 / 4, now)) {
       return;
     }
-    if (now - unblockedAt >= UNBLOCK_EVERY) {
+    long inLine = (long) thin.size() + urgent.size() + ordinary.size();
+    if (now - unblockedAt >= Math.max(UNBLOCK_EVERY, inLine * UNBLOCK_GAP_PER_LANE)) {
       unblockedAt = now;
       unblock(now);
     }
@@ -164,7 +178,7 @@ public final class Prefetcher {
    * would have to catch up by small pulls, among those of the slow types.
    */
   private boolean isCatchingUp(Lane lane, long now) {
-    return lane.oldestDueAtMillis() > clock.wallMillis() - Backlog.OLD_MILLIS
+    return lane.oldestDueAtMillis() > clock.wallMillis() - RelayMessage.OLD_MILLIS
         && memory.bytesOf(Use.BUFFER) <= memory.bufferBytesMax() / 2
         && isUnsuspected(lane.type(), now);
   }
@@ -197,6 +211,12 @@ public final class Prefetcher {
     lane.scouts().forEach(this::evict);
   }
 
+  /** The pull has been answered, or its round has ended. */
+  public void closed(Pull pull) {
+    openPulls--;
+    memory.free(Use.BUFFER, pull.bytesMax());
+  }
+
   /** Forgets a buffered job without telling its shard. */
   public void discard(BufferedJob job) {
     job.type().remove(job);
@@ -211,7 +231,7 @@ public final class Prefetcher {
 
   /** Returns false if some type has to wait for memory. */
   private boolean pullFor(SequencedSet<Lane> lanes, long bufferBytesMax, long now) {
-    while (!lanes.isEmpty()) {
+    while (!lanes.isEmpty() && openPulls < OPEN_PULLS_MAX && pullsInFlush < PULLS_PER_FLUSH_MAX) {
       Lane lane = lanes.getFirst();
       if (wantsPull(lane) && !defers(lane, now)) {
         Pull pull = lane.nextPull(memory.bufferBytesMax());
@@ -233,6 +253,8 @@ public final class Prefetcher {
 
   private void send(Lane lane, Pull pull, long now) {
     memory.take(Use.BUFFER, pull.bytesMax());
+    openPulls++;
+    pullsInFlush++;
     Session session = catalog.sessionAt(lane.backlog().open(pull));
     session.pull(pull);
     if (lane.backlog().held() && staysHeld(lane, now)) {

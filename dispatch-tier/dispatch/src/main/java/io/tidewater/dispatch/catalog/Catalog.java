@@ -375,7 +375,7 @@ public final class Catalog {
       List<JobType> leaving = new ArrayList<>();
       for (JobType type : queue.types().values()) {
         boolean idle =
-            type.isIdle(now) && (type.claims().isEmpty() || now - type.activeAt() > linger);
+            (now - type.activeAt() > linger || type.claims().isEmpty()) && type.isIdle(now);
         if (idle || (surplus && !type.isPinned(now))) {
           leaving.add(type);
         }

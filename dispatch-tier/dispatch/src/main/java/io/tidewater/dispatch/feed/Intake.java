@@ -9,7 +9,6 @@ import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
-import io.tidewater.dispatch.state.Backlog;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.BufferedJob.Way;
 import io.tidewater.dispatch.state.HeldJob;
@@ -23,6 +22,7 @@ import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Listed;
 import io.tidewater.protocol.message.RelayMessage.Pull;
@@ -294,7 +294,7 @@ public final class Intake {
     type.queue().countOpenPulls(-1);
     Lane lane = type.lane(pull.name().priority());
     lane.backlog().close(pull);
-    memory.free(Use.BUFFER, pull.bytesMax());
+    prefetcher.closed(pull);
     return lane;
   }
 
@@ -370,7 +370,7 @@ public final class Intake {
     }
     JobType type = catalog.type(session, waiting.name(), victims, now);
     if (type != null) {
-      boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > Backlog.OLD_MILLIS;
+      boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > RelayMessage.OLD_MILLIS;
       if (old && type.startedAt() == Nanos.NEVER) {
         type.claims().forEach(claim -> claim.pool().controller().inherited(claim.flow(), now));
       }

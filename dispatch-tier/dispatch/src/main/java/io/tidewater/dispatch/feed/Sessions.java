@@ -116,7 +116,7 @@ public final class Sessions {
             leases.mayBeFedElsewhere(now);
           }
           // It stays a while, so that a late copy of its opening is known to be old.
-          leaveRound(session);
+          leaveRound(session, now);
           intake.forgetAll(session, now);
           session.close(close.round());
         }
@@ -264,7 +264,7 @@ public final class Sessions {
     if (session == null) {
       return;
     }
-    leaveRound(session);
+    leaveRound(session, now);
     if (session.epoch() != open.epoch()) {
       intake.forgetAll(session, now);
     } else if (RelayMessage.termOf(open.round()) == RelayMessage.termOf(session.round())) {
@@ -318,7 +318,8 @@ public final class Sessions {
         endRound(session, now);
       } else if (feed.dropped().length > 0 || !feed.replaced().isEmpty()) {
         session.confirmFeeds();
-      } else if (credit.isLow(session)) {
+      } else if (credit.isLow(session)
+          || feed.waiting().size() >= RelayMessage.BACKLOGS_AT_ONCE / 2) {
         session.speak();
       }
     }
@@ -334,16 +335,16 @@ public final class Sessions {
   }
 
   private void endRound(Session session, long now) {
-    leaveRound(session);
+    leaveRound(session, now);
     intake.forgetBuffered(session, now);
     network.send(session.relay(), new Reopen(session.shard(), session.round()));
   }
 
-  private void leaveRound(Session session) {
+  private void leaveRound(Session session, long now) {
     if (session.inRound()) {
       session.leaveRound();
       credit.revoke(session);
-      inheritance.forget(session);
+      inheritance.roundEnded(session, now);
       intake.forgetBacklog(session);
     }
   }

@@ -5,6 +5,7 @@ import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Adoptions;
 import io.tidewater.dispatch.state.JobQueue;
+import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
@@ -23,10 +24,14 @@ import java.util.stream.Collectors;
 public final class Inheritance {
   private static final int BYTES_PER_TYPE = 128;
 
+  /** By then a shard's next leader has found its leases, and has named any that are open. */
+  private static final long OUTLASTS_ROUND_BY = 500 * Nanos.MILLI;
+
   private final Memory memory;
   private final Catalog catalog;
   private final Map<Session, List<ForeignLeases>> told = new LinkedHashMap<>();
   private final Map<Pool, Adoptions> adoptions = new LinkedHashMap<>();
+  private final Map<Session, Long> forgetAt = new LinkedHashMap<>();
   private long bytes;
   private long poolsSeen;
   private boolean changed;
@@ -47,7 +52,15 @@ public final class Inheritance {
     }
   }
 
-  public void forget(Session session) {
+  /** The session's buffered jobs may start in its next round before that has told anything. */
+  public void roundEnded(Session session, long now) {
+    if (told.containsKey(session)) {
+      forgetAt.put(session, now + OUTLASTS_ROUND_BY);
+    }
+  }
+
+  private void forget(Session session) {
+    forgetAt.remove(session);
     List<ForeignLeases> old = told.remove(session);
     if (old != null) {
       bytes -= bytesOf(old);
@@ -71,6 +84,9 @@ public final class Inheritance {
 
   /** Precedes the scheduler, which would give a hung type the free polls at once. */
   public void flush(long now) {
+    if (!forgetAt.isEmpty()) {
+      forgetAt.keySet().stream().filter(session -> now >= forgetAt.getOrDefault(session, now)).toList().forEach(this::forget);
+    }
     if ((told.isEmpty() && adoptions.isEmpty()) || (!changed && poolsSeen == catalog.poolsMade())) {
       return;
     }

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch.state;
 
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * shards can run to millions.
  */
 public final class Backlog {
-  /** Older than a failover would leave the jobs of a healthy type. */
-  public static final long OLD_MILLIS = 2_500;
-
   /** Jobs are of like age within one part in so many, so that a drain reads many disks at once. */
   private static final int AGE_PARTS = 8;
 
@@ -124,7 +122,7 @@ public final class Backlog {
     long oldest = heads.oldestMillis();
     return !hasTenants
         && dueAtMillis > oldest
-        && dueAtMillis - oldest > Math.max(OLD_MILLIS, (wallMillis - oldest) / AGE_PARTS);
+        && dueAtMillis - oldest > Math.max(RelayMessage.OLD_MILLIS, (wallMillis - oldest) / AGE_PARTS);
   }
 
   private boolean isAhead(int session, long wallMillis) {
