@@ -40,7 +40,14 @@ final class RelayNode implements Program {
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(QUOTA_BYTES));
     relays = new RelayTier(platform, memoryFactor * LANE_BYTES);
-    log = new LogTier(platform, consensus, ballast, QUOTA_BYTES, memoryFactor * LOG_MEMORY_BYTES, this::attach);
+    log =
+        new LogTier(
+            platform,
+            consensus,
+            ballast,
+            QUOTA_BYTES,
+            memoryFactor * LOG_MEMORY_BYTES,
+            this::attach);
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     for (ClusterMap.Shard shard : topology.map().shards()) {

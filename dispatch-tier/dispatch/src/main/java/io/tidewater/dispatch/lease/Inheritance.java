@@ -85,7 +85,10 @@ public final class Inheritance {
   /** Precedes the scheduler, which would give a hung type the free polls at once. */
   public void flush(long now) {
     if (!forgetAt.isEmpty()) {
-      forgetAt.keySet().stream().filter(session -> now >= forgetAt.getOrDefault(session, now)).toList().forEach(this::forget);
+      forgetAt.keySet().stream()
+          .filter(session -> now >= forgetAt.getOrDefault(session, now))
+          .toList()
+          .forEach(this::forget);
     }
     if ((told.isEmpty() && adoptions.isEmpty()) || (!changed && poolsSeen == catalog.poolsMade())) {
       return;

@@ -122,7 +122,8 @@ public final class Backlog {
     long oldest = heads.oldestMillis();
     return !hasTenants
         && dueAtMillis > oldest
-        && dueAtMillis - oldest > Math.max(RelayMessage.OLD_MILLIS, (wallMillis - oldest) / AGE_PARTS);
+        && dueAtMillis - oldest
+            > Math.max(RelayMessage.OLD_MILLIS, (wallMillis - oldest) / AGE_PARTS);
   }
 
   private boolean isAhead(int session, long wallMillis) {

@@ -31,6 +31,7 @@ class ResentEndingTest {
           if (!(message instanceof RelayMessage.Feed feed)) {
             return true;
           }
+          relayed.addAll(feed.fresh());
           feed.pulled().forEach(pull -> relayed.addAll(pull.jobs()));
           if (deafUntilMillis == 0 && !feed.verdicts().isEmpty()) {
             deafUntilMillis = cluster.world.nowMillis() + deafMillis;
