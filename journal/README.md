@@ -77,6 +77,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How do jobs run in order, with no memory for a key? | [order-keys](order-keys.md) |
 | How are dead letters aged out? | [keep-dead](keep-dead.md) |
 | Where are finished jobs and their results kept? | [finished-jobs](finished-jobs.md) |
+| Where does a shard keep its small kinds of state? | [shard-tables](shard-tables.md) |
+| How are a batch's parts counted exactly, and follow-ups made once? | [batches](batches.md) |
 | What may a replica show once it has missed records of finished jobs? | [missed-records](missed-records.md) |
 
 ## The disk

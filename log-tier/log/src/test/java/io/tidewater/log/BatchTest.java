@@ -22,6 +22,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -276,6 +277,27 @@ class BatchTest {
     user.show("f");
 
     assertThat(show("f").state()).isEqualTo(State.WAITING);
+  }
+
+  @Test
+  void aShardThatHasGivenABatchAwayDoesNotConfirmItsEnds() {
+    int[] lastShardTold = {0};
+    cluster
+        .world
+        .network()
+        .tap((_, _, each) ->
+            !(each instanceof BatchMessage.Tell tell && tell.shard() > lastShardTold[0]));
+    List<String> finals = IntStream.range(0, 16).mapToObj(i -> "f" + i).toList();
+    finals.forEach(id -> cluster.complete(add(open(id, Awaits.of(1)), 0)));
+    cluster.startSplit();
+    cluster.world.runFor(5_000);
+
+    lastShardTold[0] = 1;
+    cluster.world.runFor(1_000);
+    lastShardTold[0] = Integer.MAX_VALUE;
+    cluster.finishSplit();
+
+    assertThat(finals).allMatch(id -> show(id).state() == State.WAITING);
   }
 
   @Test

@@ -1,0 +1,41 @@
+# Batches and chains
+
+## The problem
+
+Users fanned in with a counter in their own database. Jobs run at least once, so such a counter counts some parts twice, and a step that enqueues the next one may do so twice or not at all.
+[The internals page](../docs/internals/batches.md) has the design. Jobs in no batch had to cost nothing more.
+
+## Choices
+
+All alternatives but the third were turned down from reading.
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| How does a shard know a part? | Twenty fixed bits of its ID's hash | A flag in each record or row. Every job would carry it, and a cold job would be read for it |
+| Where are a batch's bits? | In the final job's status, in blocks of 65,536 parts | A table of its own on disk, which splits, catch-ups and the quota would each have to learn |
+| Where is a completion owed? | In one note for each entry, while the part is hot and the table has room | Only in the part's status. See below |
+| A death and a redrive race | The sender says what holds now, with its time | A version for each part, which takes more than its two bits |
+| A backup reads shards in turn | Each shard keeps its debts meanwhile | Reading final jobs last. Parts and final jobs share shards, and a tree needs one pass for each level |
+| What are follow-ups' IDs? | Made from the lease, on the parent's shard | IDs of the user's choice. They fall on other shards, so one entry could not make them |
+| Who answers a repeated completion? | A bit among the recent outcomes, for two minutes | Looking for the follow-ups, which may have finished |
+
+## The rate
+
+Three nodes and the load shared four cores of a busy machine, with their data in memory. Each run enqueued and completed 200,000 jobs of 200 bytes, and runs of plain jobs and of parts alternated.
+
+| Completions are owed | Plain jobs a second | Parts a second | Share |
+|---|---|---|---|
+| In statuses | 115,000 to 128,000 | 66,000 to 81,000 | About 60% |
+| In notes | 115,000 to 142,000 | 98,000 to 128,000 | 85% to 100% in four pairs, after one to warm up |
+
+A status cost each part a decoded row on three replicas, a read of its record and a second entry to remove it. Parts that were spilled, or that end during a backup, still pay that.
+The final job began 16 to 47 ms after the last part.
+
+## What the checks found
+
+The simulator found that a look-up by handle answered "gone" while a redrive was moving the final job. It catches five of the six bugs that were planted for this work, each within eight seeds.
+The sixth is a shard that confirms ends after a split has taken their batch. Fifty seeds missed it, and `BatchTest` has it.
+
+## What is left
+
+The model judges batches and chains from the simulator's histories, and its own scripts have none. Neither knows `max_delay_ms`.
