@@ -28,12 +28,14 @@ public final class OriginGuard {
       throw refusal("this node has no tokens, so Host must be localhost or an IP address");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String site = headers.get("sec-fetch-site");
+    // A browser's own word needs no Host, which a proxy may have changed.
     if (origin != null
+        && !"same-origin".equals(site)
         && !origin.equalsIgnoreCase("http://" + host)
         && !origin.equalsIgnoreCase("https://" + host)) {
-      throw refusal("a request from a web page of another Origin is not allowed");
+      throw refusal("a request from a web page of another Origin than Host is not allowed");
     }
-    String site = headers.get("sec-fetch-site");
     if (site != null
         && !site.equals("same-origin")
         && !site.equals("none")
@@ -44,7 +46,7 @@ public final class OriginGuard {
 
   private static boolean followsLinkToDashboard(HttpRequest head) {
     return head.method().equals(HttpMethod.GET)
-        && head.uri().equals("/")
+        && PercentCoding.pathOf(head.uri()).equals("/")
         && "document".equals(head.headers().get("sec-fetch-dest"));
   }
 

@@ -110,7 +110,10 @@ final class SignatureV4 {
       throw SqsError.of(
           403,
           "SignatureDoesNotMatch",
-          "the signature is wrong; the secret key must be the token's secret");
+          "the signature is wrong; the secret key must be the token's secret, and a proxy must keep"
+              + " the Host and path, which arrived as "
+              + head.headers().get("host")
+              + PercentCoding.pathOf(head.uri()));
     }
     return token;
   }

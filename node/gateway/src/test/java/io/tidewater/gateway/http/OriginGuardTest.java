@@ -19,6 +19,8 @@ class OriginGuardTest {
         "POST /v1/jobs host=127.0.0.1:7000",
         "POST /v1/jobs host=[::1]:7000",
         "POST /v1/jobs host=localhost:7000 origin=http://localhost:7000 sec-fetch-site=same-origin",
+        "PUT /v1/policies/q/t host=localhost origin=https://q.example sec-fetch-site=same-origin",
+        "GET /?x=1 host=localhost sec-fetch-site=cross-site sec-fetch-dest=document",
         "GET / host=localhost sec-fetch-site=cross-site sec-fetch-dest=document"
       })
   void programsAndTheDashboardPass(String request) {
@@ -33,6 +35,7 @@ class OriginGuardTest {
         "GET /v1/dead host=localhost:7000 sec-fetch-site=same-site",
         "GET / host=localhost sec-fetch-site=cross-site sec-fetch-dest=iframe",
         "POST /v1/jobs host=rebound.example:7000 origin=http://rebound.example:7000",
+        "POST /v1/jobs host=rebound.example origin=http://rebound.example sec-fetch-site=same-origin",
         "GET /v1/dead host=127.0.0.1.rebound.example"
       })
   void pagesOfOtherOriginsAreRefused(String request) {
