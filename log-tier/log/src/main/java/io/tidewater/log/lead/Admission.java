@@ -210,10 +210,7 @@ final class Admission {
     }
 
     EnqueueResult ofOtherTry = sqsRetries.recognise(request, i, next.sqsCalls());
-    if (ofOtherTry != null) {
-      return ofOtherTry;
-    }
-    EnqueueResult earlier = resends.recognise(request, i);
+    EnqueueResult earlier = ofOtherTry != null ? ofOtherTry : resends.recognise(request, i);
     if (earlier != null) {
       LOG.debug("shard {} recognised a resend", request.shard());
       if (job.runsAgain()) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * gives them its answer.
  */
 final class SqsRetries {
+  /** A job that is no SQS message has no name, so any name in its record marks a duplicate. */
+  private static final Name DUPLICATE = Name.AS_SENT;
+
   private final SqsCalls applied;
   private final Proposals proposals;
   private final OwnedNumbers numbers;
@@ -56,9 +59,11 @@ final class SqsRetries {
       return null;
     }
     Name name = send == null ? null : send.answer();
-    return request.jobs().get(i).sqs() == null
-        ? EnqueueResult.SAVED
-        : EnqueueResult.SAVED.named(name != null ? name : Name.BY_JOB_ID);
+    NewJob job = request.jobs().get(i);
+    if (job.sqs() == null) {
+      return name == null ? EnqueueResult.SAVED : EnqueueResult.duplicateOf(job.queue(), job.type());
+    }
+    return EnqueueResult.SAVED.named(name != null ? name : Name.BY_JOB_ID);
   }
 
   /** An SDK may sign a retry with another token, so a call belongs to its queue. */
@@ -87,7 +92,7 @@ final class SqsRetries {
    */
   void answered(Enqueue request, int i, @Nullable Name name) {
     if (request.originOf(i).isOfCall()) {
-      file(proposals.skipSequence(), callOf(request, i).owned(), name);
+      file(proposals.skipSequence(), callOf(request, i).owned(), name != null ? name : DUPLICATE);
     }
   }
 

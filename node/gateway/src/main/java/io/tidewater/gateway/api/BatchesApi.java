@@ -1,5 +1,10 @@
 package io.tidewater.gateway.api;
 
+import io.tidewater.client.Receipt;
+import io.tidewater.client.Receipt.Status;
+import io.tidewater.gateway.cluster.Cluster;
+import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
@@ -33,6 +38,26 @@ final class BatchesApi {
           }
           return Response.json(out -> out.writeNumberProperty("parts", parts));
         });
+  }
+
+  /**
+   * For a count among a request's jobs, which lets a client resend it as it does those. A batch that
+   * is gone may have had it from an earlier try.
+   */
+  static CompletableFuture<Receipt> close(Cluster cluster, JobReader.Count count) {
+    String id = count.batch();
+    CompletableFuture<Boolean> closed =
+        BatchHandle.parse(id) == null
+            ? CompletableFuture.failedFuture(HttpError.invalid(BatchHandle.MALFORMED))
+            : cluster.admin().closeBatch(id, count.parts());
+    return closed.handle((isThere, failure) -> {
+      if (failure == null) {
+        return new Receipt(id, isThere ? Status.SAVED : Status.DUPLICATE, "", "", "", "");
+      }
+      HttpError error = Failures.explain(failure);
+      Status status = error.status() < 500 ? Status.NOT_SAVED : Status.UNKNOWN;
+      return new Receipt(id, status, "", "", error.code(), error.message());
+    });
   }
 
   private static int readCount(JsonInput in) {

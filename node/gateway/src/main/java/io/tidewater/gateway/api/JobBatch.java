@@ -1,5 +1,6 @@
 package io.tidewater.gateway.api;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.Receipt;
@@ -25,7 +26,9 @@ final class JobBatch {
 
   private final Slices<JobReader.Item> slices;
   private final List<Origin> origins;
+  private final boolean isShortLived;
   private final BiFunction<List<NewJob>, List<Origin>, CompletableFuture<List<Receipt>>> cluster;
+  private final Function<JobReader.Count, CompletableFuture<Receipt>> counts;
   private final BooleanSupplier isOutOfTime;
   private final List<Receipt> receipts;
 
@@ -35,10 +38,14 @@ final class JobBatch {
   JobBatch(
       Slices<JobReader.Item> slices,
       List<Origin> origins,
+      boolean isShortLived,
       BiFunction<List<NewJob>, List<Origin>, CompletableFuture<List<Receipt>>> cluster,
+      Function<JobReader.Count, CompletableFuture<Receipt>> counts,
       BooleanSupplier isOutOfTime) {
+    this.counts = counts;
     this.slices = slices;
     this.origins = origins;
+    this.isShortLived = isShortLived;
     this.cluster = cluster;
     this.isOutOfTime = isOutOfTime;
     receipts = new ArrayList<>(slices.size());
@@ -46,8 +53,26 @@ final class JobBatch {
 
   /** The first slice is sent before this returns. Later ones are read by {@code heavyWork}. */
   CompletableFuture<List<Receipt>> save(Executor heavyWork) {
-    CompletableFuture<List<Receipt>> saved = saveSlice(slices.next()).thenApply(this::note);
+    List<JobReader.Item> items = slices.next();
+    CompletableFuture<List<Receipt>> saved = withCounts(items, saveSlice(items)).thenApply(this::note);
     return slices.hasNext() ? saved.thenComposeAsync(_ -> save(heavyWork), heavyWork) : saved;
+  }
+
+  /** A count is no valid job. Its own result takes the place of that refusal. */
+  private CompletableFuture<List<Receipt>> withCounts(
+      List<JobReader.Item> items, CompletableFuture<List<Receipt>> ofJobs) {
+    CompletableFuture<List<Receipt>> all = ofJobs;
+    for (int i = 0; i < items.size(); i++) {
+      JobReader.Count count = items.get(i).count();
+      int place = i;
+      if (count != null) {
+        all = all.thenCombine(counts.apply(count), (results, own) -> {
+          results.set(place, own);
+          return results;
+        });
+      }
+    }
+    return all;
   }
 
   private List<Receipt> note(List<Receipt> more) {
@@ -71,8 +96,13 @@ final class JobBatch {
           List<NewJob> jobs = Batches.map(valid, i -> items.get(i).job());
           return ended
               ? completedFuture(Batches.map(jobs, JobBatch::unsent))
-              : cluster.apply(jobs, Batches.map(valid, own::get));
+              : cluster.apply(jobs, Batches.map(valid, i -> originOf(items.get(i).job(), own.get(i))));
         });
+  }
+
+  /** Only a sender's mark can keep the handle that a final job's resend must get. */
+  private Origin originOf(NewJob job, Origin numbered) {
+    return isShortLived && job.awaits() == null ? Origins.asCall(numbered) : numbered;
   }
 
   /** An earlier try may have saved it. */

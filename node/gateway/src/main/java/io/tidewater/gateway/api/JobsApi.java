@@ -45,7 +45,9 @@ final class JobsApi {
     return new JobBatch(
             slices,
             Origins.of(call.request(), slices.size()),
+            Origins.isShortLived(call.request()),
             call.cluster()::passOn,
+            count -> BatchesApi.close(call.cluster(), count),
             () -> System.nanoTime() - endNanos > 0)
         .save(heavyWork)
         .thenApply(results -> BatchForms.reply("jobs", results, JobsApi::formOf, Failures::of));

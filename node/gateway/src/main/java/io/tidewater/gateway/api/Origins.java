@@ -15,6 +15,10 @@ final class Origins {
   private static final String SENDER = "tidewater-sender";
   private static final String SERIALS = "tidewater-serials";
   private static final String RESENT = "tidewater-resent";
+  private static final String SHORT_LIVED = "tidewater-short-lived";
+
+  /** Odd, so that no two serials of a sender give one number. */
+  private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
   /** Shards could have forgotten a later copy of a request that has waited for much longer. */
   private static final long AGE_MILLIS_MAX = 60_000;
@@ -51,6 +55,16 @@ final class Origins {
           new Origin(id, floor, serial, i < resentJobs ? Origin.Doubt.THIS_JOB : ofNewJobs));
     }
     return origins;
+  }
+
+  /** Whether the sender ends with its web request, and so is one of too many to keep in memory. */
+  static boolean isShortLived(Request request) {
+    return request.header(SHORT_LIVED) != null && request.header(SENDER) != null;
+  }
+
+  /** Shards record such a job on disk, as they do an SQS call, and keep no mark of its sender. */
+  static Origin asCall(Origin numbered) {
+    return Origin.ofCall(numbered.sender() + numbered.serial() * SPREAD);
   }
 
   static boolean isTooOld(Request request, long nowMillis) {

@@ -1,5 +1,6 @@
 package io.tidewater.gateway.api;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.client.Leases;
@@ -28,14 +29,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes workers' outcomes. */
 final class OutcomesApi {
-  /** An outcome, or else why the item is not one. */
-  private record Item(@Nullable Outcome outcome, List<NewJob> followUps, String problem) {
+  /** How long a job waits for room for its follow-ups, if its worker leaves that to the node. */
+  private static final long NO_ROOM_SNOOZE_MILLIS = 10_000;
+
+  /**
+   * An outcome, or else why the item is not one. Where it has both, the problem is its follow-ups'.
+   *
+   * @param settlesIfRefused whether a refusal of the follow-ups is to end the lease
+   */
+  private record Item(
+      @Nullable Outcome outcome, List<NewJob> followUps, boolean settlesIfRefused, String problem) {
     Item(@Nullable Outcome outcome, String problem) {
-      this(outcome, List.of(), problem);
+      this(outcome, List.of(), false, problem);
     }
   }
 
-  private record Result(String status, @Nullable HttpError error, @Nullable Completed made) {}
+  private record Result(String status, @Nullable HttpError error, @Nullable Completed made) {
+    boolean isUnknown() {
+      return status.equals("unknown");
+    }
+  }
 
   private OutcomesApi() {}
 
@@ -87,15 +100,37 @@ final class OutcomesApi {
         int place = plainSoFar++;
         results.add(ofPlain.thenApply(all -> all.get(place)).exceptionally(OutcomesApi::resultOf));
       } else {
-        results.add(
-            leases
-                .complete(requireNonNull(item.outcome()), item.followUps())
-                .thenApply(done -> resultOf(done.status(), done))
-                .exceptionally(OutcomesApi::resultOf));
+        results.add(completeWithFollowUps(leases, item));
       }
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> Batches.map(results, CompletableFuture::join));
+  }
+
+  private static CompletableFuture<Result> completeWithFollowUps(Leases leases, Item item) {
+    Outcome completion = requireNonNull(item.outcome());
+    CompletableFuture<Completed> made =
+        item.problem().isEmpty()
+            ? leases.complete(completion, item.followUps())
+            : CompletableFuture.failedFuture(HttpError.invalid(item.problem()));
+    return made.thenApply(done -> resultOf(done.status(), done))
+        .exceptionally(OutcomesApi::resultOf)
+        .thenCompose(result ->
+            item.settlesIfRefused() && result.error() != null && !result.isUnknown()
+                ? settle(leases, completion.lease(), result)
+                : CompletableFuture.completedFuture(result));
+  }
+
+  /** The worker is told of the refusal only once the lease has ended, and else sends it again. */
+  private static CompletableFuture<Result> settle(Leases leases, LeaseToken lease, Result refusal) {
+    String reason = requireNonNull(refusal.error()).message();
+    Outcome instead =
+        refusal.status().equals("quota_exhausted")
+            ? new Outcome(lease, Action.RELEASE, "", NO_ROOM_SNOOZE_MILLIS)
+            : new Outcome(lease, Action.FAIL, reason, Outcome.BY_POLICY);
+    return send(leases, List.of(new Item(instead, "")))
+        .thenApply(results -> results.getFirst().isUnknown() ? results.getFirst() : refusal)
+        .exceptionally(OutcomesApi::resultOf);
   }
 
   private static Result resultOf(Outcome.Status status, @Nullable Completed made) {
@@ -154,6 +189,7 @@ final class OutcomesApi {
     long retryMillis = Outcome.BY_POLICY;
     long leaseMillis = Outcome.BY_POLICY;
     boolean permanent = false;
+    boolean settlesIfRefused = false;
     byte[] result = null;
     String badResult = null;
     Boolean precedesStart = null;
@@ -166,6 +202,7 @@ final class OutcomesApi {
         case "retry_in_ms" -> retryMillis = in.integer(0, Limits.DELAY_MILLIS_MAX);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
         case "enqueue" -> followUps = in.list(BatchForms.ITEMS_MAX, jobs::read);
+        case "settle_if_refused" -> settlesIfRefused = in.bool();
         case "permanent" -> permanent = in.bool();
         case "precedes_start" -> precedesStart = in.bool() ? true : null;
         case "result", "result_base64" -> {
@@ -193,13 +230,10 @@ final class OutcomesApi {
     if (badResult != null) {
       return new Item(null, badResult);
     }
-    if (!followUps.isEmpty()) {
-      String problem =
-          action.equals("complete") ? problemOf(followUps) : "enqueue goes only with complete";
-      if (problem != null) {
-        return new Item(null, problem);
-      }
+    if (!followUps.isEmpty() && !action.equals("complete")) {
+      return new Item(null, "enqueue goes only with complete");
     }
+    String badFollowUps = followUps.isEmpty() ? "" : requireNonNullElse(problemOf(followUps), "");
     boolean fails = action.equals("fail");
     if (retryMillis != Outcome.BY_POLICY && (permanent || !(fails || action.equals("release")))) {
       return new Item(
@@ -232,7 +266,7 @@ final class OutcomesApi {
               ? "action must be complete, fail, extend or release"
               : Limits.check(outcome);
       return problem == null
-          ? new Item(outcome, Batches.map(followUps, JobReader.Item::job), "")
+          ? new Item(outcome, Batches.map(followUps, JobReader.Item::job), settlesIfRefused, badFollowUps)
           : new Item(null, problem);
     } catch (IllegalArgumentException e) {
       return new Item(null, String.valueOf(e.getMessage()));

@@ -62,6 +62,13 @@ final class BatchFields {
         : PartId.check(batch, part);
   }
 
+  /** What they say if they stand alone, or null. */
+  JobReader.@Nullable Count count() {
+    return batch == null || parts == null || isOpen || parts < 0 || parts > Awaits.PARTS_MAX
+        ? null
+        : new JobReader.Count(batch, parts.intValue());
+  }
+
   /** They must pass {@link #check}. */
   NewJob addTo(NewJob job) {
     NewJob named =

@@ -28,8 +28,16 @@ public final class JobReader {
    *
    * @param job its ID is {@linkplain OrderedId#isUnnamed unnamed} if the record has none
    * @param problem why it is not a valid job, naming the field, or null
+   * @param count set if the record is no job, but gives a batch its count
    */
-  public record Item(NewJob job, @Nullable String problem) {}
+  public record Item(NewJob job, @Nullable String problem, @Nullable Count count) {
+    public Item(NewJob job, @Nullable String problem) {
+      this(job, problem, null);
+    }
+  }
+
+  /** A record with only {@code batch} and {@code parts}. */
+  public record Count(String batch, int parts) {}
 
   private final String defaultQueue;
   private final @Nullable String defaultType;
@@ -109,7 +117,9 @@ public final class JobReader {
     Long maxDelayMillis = null;
     var batch = new BatchFields();
     String problem = null;
+    int fields = 0;
     for (String field = in.firstField(); field != null; field = in.nextField()) {
+      fields++;
       switch (field) {
         case "id" -> id = in.string();
         case "order_key" -> orderKey = in.string();
@@ -185,7 +195,7 @@ public final class JobReader {
               ? "type is required"
               : check(job, id != null || !OrderedId.isUnnamed(job.id()));
     }
-    return new Item(job, problem);
+    return new Item(job, problem, fields == 2 ? batch.count() : null);
   }
 
   private static @Nullable String check(NewJob job, boolean hasId) {

@@ -16,6 +16,7 @@ paths:
         - {name: Tidewater-Sender, in: header, description: A random name for this producer. With it a resend has no second effect, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
         - {name: Tidewater-Serials, in: header, description: "The first job's serial, then the step to each next job's, separated by commas. Steps that are left out are 1", schema: {type: string}}
         - {name: Tidewater-Resent, in: header, description: How many of the first jobs may have been saved by an earlier try. Sent once any try has had no definite answer, schema: {type: integer, minimum: 0}}
+        - {name: Tidewater-Short-Lived, in: header, description: "The sender ends with its web request. Shards record its jobs on disk, and it takes none of their room for senders", schema: {type: string, enum: ["true"]}}
         - {name: Tidewater-Time, in: header, description: When this try was sent. One that is over a minute old gets 408. The reply then has the node's time, schema: {type: integer, format: int64}}
       requestBody:
         required: true
@@ -26,7 +27,7 @@ paths:
               additionalProperties: false
               required: [jobs]
               properties:
-                jobs: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/NewJob"}}
+                jobs: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/NewJob"}, description: "A node also takes an item with only batch and parts, which does what a PUT of that batch does"}
       responses:
         "200": {$ref: "#/components/responses/Enqueued"}
         "400": {$ref: "#/components/responses/Enqueued"}
@@ -720,6 +721,7 @@ components:
         retry_in_ms: *long
         permanent: {type: boolean}
         precedes_start: {type: boolean, description: Only with extend or release. The job has not started and can still expire}
+        settle_if_refused: {type: boolean, description: "With enqueue. If there is no room for the follow-ups the job is snoozed for ten seconds, and if they are invalid its attempt fails"}
         enqueue: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/NewJob"}, description: "Only with complete. Jobs that are saved in the same step, with no id, order_key or batch, and up to 1 MiB in all"}
         result: {type: string, description: "Only with complete. Up to 64 KiB, which is kept under keep_finished_ms"}
         result_base64: {type: string, format: byte}
